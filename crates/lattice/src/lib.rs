@@ -1,0 +1,1 @@
+//! Blocks and the rule, kept up incrementally.

@@ -1,0 +1,1 @@
+//! How two devices come to hold the same blocks.
