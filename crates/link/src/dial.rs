@@ -1,0 +1,99 @@
+//! Knocking until somebody answers.
+//!
+//! QUIC's first packet is a full datagram, too dear to repeat ten times a second at a peer that may be gone for days.
+//! A knock is nine bytes, which the peer sends back. Only then does the handshake start, knowing the round trip.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+/// A link that has just gone is likely to return soon, so at first we knock often.
+const EAGER_FOR: Duration = Duration::from_secs(60);
+const EAGER_GAP: Duration = Duration::from_millis(100);
+const PATIENT_GAP: Duration = Duration::from_secs(1);
+
+/// An answer that took longer belongs to an earlier time.
+const STALE: Duration = Duration::from_secs(10);
+
+/// First bytes that no QUIC packet has.
+const ASK: u8 = 0x01;
+const ANSWER: u8 = 0x02;
+
+/// A knock or its answer. They have the same size, so nobody can use us to amplify a flood.
+#[derive(Clone, Copy)]
+pub(crate) struct Knock {
+    pub(crate) is_answer: bool,
+    /// Names the dial, and keeps out answers from those who did not see the knock.
+    nonce: u32,
+    /// When it was sent, in the dialler's milliseconds.
+    stamp: u32,
+}
+
+impl Knock {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let &[kind @ (ASK | ANSWER), a, b, c, d, e, f, g, h] = bytes else { return None };
+        let (nonce, stamp) = (u32::from_le_bytes([a, b, c, d]), u32::from_le_bytes([e, f, g, h]));
+        Some(Self { is_answer: kind == ANSWER, nonce, stamp })
+    }
+
+    pub(crate) fn encode(self) -> Vec<u8> {
+        let kind = if self.is_answer { ANSWER } else { ASK };
+        [&[kind][..], &self.nonce.to_le_bytes(), &self.stamp.to_le_bytes()].concat()
+    }
+
+    pub(crate) fn answer(self) -> Self {
+        Self { is_answer: true, ..self }
+    }
+}
+
+/// One peer that we keep a link to.
+pub(crate) struct Dial {
+    /// All that its name resolves to. They take turns.
+    pub(crate) addresses: Vec<SocketAddr>,
+    nonce: u32,
+    knocks: usize,
+    /// When this spell of knocking began, or will begin.
+    since: Instant,
+    /// When to knock next; `None` while there is a connection.
+    next: Option<Instant>,
+}
+
+impl Dial {
+    pub(crate) fn new(now: Instant, nonce: u32) -> Self {
+        Self { addresses: Vec::new(), nonce, knocks: 0, since: now, next: Some(now) }
+    }
+
+    pub(crate) fn is_knocking(&self) -> bool {
+        self.next.is_some()
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Instant> {
+        self.next.filter(|_| !self.addresses.is_empty())
+    }
+
+    /// The knock that is due, if any.
+    pub(crate) fn knock(&mut self, now: Instant) -> Option<(SocketAddr, Knock)> {
+        self.deadline().filter(|&due| due <= now)?;
+        self.next = Some(now + if now - self.since < EAGER_FOR { EAGER_GAP } else { PATIENT_GAP });
+        self.knocks = (self.knocks + 1) % self.addresses.len();
+        Some((self.addresses[self.knocks], Knock { is_answer: false, nonce: self.nonce, stamp: self.stamp(now) }))
+    }
+
+    /// The round trip, if this is an answer that we were waiting for.
+    pub(crate) fn round_trip(&self, now: Instant, from: SocketAddr, answer: Knock) -> Option<Duration> {
+        let took = Duration::from_millis(self.stamp(now).wrapping_sub(answer.stamp).into());
+        let awaited = self.is_knocking() && self.since <= now && answer.nonce == self.nonce;
+        (awaited && self.addresses.contains(&from) && took < STALE).then_some(took)
+    }
+
+    pub(crate) fn stop(&mut self) {
+        self.next = None;
+    }
+
+    pub(crate) fn resume(&mut self, at: Instant) {
+        (self.since, self.next) = (at, Some(at));
+    }
+
+    fn stamp(&self, now: Instant) -> u32 {
+        (now - self.since).as_millis() as u32
+    }
+}

@@ -1,0 +1,267 @@
+//! All of a node's links, and who is let in. Datagrams and the time go in; datagrams and events come out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
+
+use crate::dial::{Dial, Knock};
+use crate::link::{End, Link};
+use crate::{Error, Event, Gate, Lane, LinkId, Stats, quic};
+
+/// Bounds on what others can start. Our own dials are bounded by their number.
+const MOST_LINKS: usize = 512;
+const MOST_HANDSHAKES: usize = 64;
+/// Beyond this, a caller must first show that it can hear us, so that forged addresses cannot take every place.
+const MOST_UNCHALLENGED: usize = 16;
+const MOST_REPLIES: usize = 2 * MOST_LINKS;
+
+/// How long a handshake may take. A dialler gives up sooner, since QUIC's retries slow down and knocks do not.
+const LISTENER_PATIENCE: Duration = Duration::from_secs(10);
+const DIALLER_PATIENCE: Duration = Duration::from_secs(3);
+/// A knock's round trip leaves out the time that full datagrams and signatures take.
+const HANDSHAKE_WORK: Duration = Duration::from_millis(30);
+
+/// The two ends of a datagram's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The peer's address.
+    pub remote: SocketAddr,
+    /// Which of our addresses the peer uses, if known. Replies must come from there.
+    pub local: Option<IpAddr>,
+}
+
+impl Route {
+    fn of(transmit: &Transmit) -> Self {
+        Self { remote: transmit.destination, local: transmit.src_ip }
+    }
+}
+
+/// The state machine behind [`Links`](crate::Links).
+///
+/// After any input, and at [`deadline`](Self::deadline), call [`tick`](Self::tick), then [`event`](Self::event) and
+/// [`transmit`](Self::transmit) until they have no more.
+pub struct Hub {
+    endpoint: Endpoint,
+    client: ClientConfig,
+    dials: Vec<Dial>,
+    links: BTreeMap<ConnectionHandle, Link>,
+    /// Links that have ended, of which the owner has not yet heard.
+    ended: VecDeque<LinkId>,
+    /// Datagrams that belong to no link, or to one that has ended.
+    replies: VecDeque<(Route, Vec<u8>)>,
+    /// Where the next search for an event or a datagram starts, so that a busy link starves no other.
+    event_turn: ConnectionHandle,
+    transmit_turn: ConnectionHandle,
+}
+
+impl Hub {
+    /// A hub with a fresh TLS key, which `gate` vouches for.
+    pub fn new(gate: &impl Gate) -> Result<Self, Error> {
+        let (endpoint, client) = quic::endpoint(gate)?;
+        Ok(Self {
+            endpoint,
+            client,
+            dials: Vec::new(),
+            links: BTreeMap::new(),
+            ended: VecDeque::new(),
+            replies: VecDeque::new(),
+            event_turn: ConnectionHandle(0),
+            transmit_turn: ConnectionHandle(0),
+        })
+    }
+
+    /// Adds a peer to keep a link to, and returns the dial's number. It waits for [`resolved`](Self::resolved).
+    pub fn dial(&mut self, now: Instant) -> usize {
+        self.dials.push(Dial::new(now, RandomState::new().hash_one(self.dials.len()) as u32));
+        self.dials.len() - 1
+    }
+
+    /// Says where a dial's peer may be found.
+    pub fn resolved(&mut self, dial: usize, addresses: Vec<SocketAddr>) {
+        self.dials[dial].addresses = addresses;
+    }
+
+    /// Whether a dial is still looking for its peer.
+    pub fn is_knocking(&self, dial: usize) -> bool {
+        self.dials[dial].is_knocking()
+    }
+
+    /// See [`Links::send`](crate::Links::send).
+    pub fn send(&mut self, now: Instant, link: LinkId, lane: Lane, message: &[u8]) {
+        if let Some(link) = self.find(link) {
+            link.send(now, lane, message);
+        }
+    }
+
+    /// See [`Links::close`](crate::Links::close).
+    pub fn close(&mut self, now: Instant, link: LinkId) {
+        if let Some(link) = self.find(link) {
+            link.close(now, End::Closed);
+        }
+    }
+
+    /// Ends every link, in a way that has the peers start knocking at once.
+    pub fn shutdown(&mut self, now: Instant) {
+        self.links.values_mut().for_each(|link| link.close(now, End::Gone));
+    }
+
+    /// See [`Links::stats`](crate::Links::stats).
+    pub fn stats(&self, link: LinkId) -> Option<Stats> {
+        self.links.values().find(|each| each.id == link)?.stats()
+    }
+
+    /// Takes a datagram from anybody.
+    pub fn receive(&mut self, now: Instant, route: Route, datagram: &[u8]) {
+        match Knock::decode(datagram) {
+            Some(answer) if answer.is_answer => return self.connect(now, route.remote, answer),
+            Some(knock) => return self.reply(route, knock.answer().encode()),
+            None => {}
+        }
+        let mut buffer = Vec::new();
+        let reply = match self.endpoint.handle(now, route.remote, route.local, None, datagram.into(), &mut buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let Some(link) = self.links.get_mut(&handle) else { return };
+                return link.receive(now, event, datagram);
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.accept(now, incoming, &mut buffer),
+            Some(DatagramEvent::Response(reply)) => {
+                quic::shorten_reset(&mut buffer);
+                Some(reply)
+            }
+            None => None,
+        };
+        if let Some(reply) = reply {
+            self.reply(Route::of(&reply), buffer);
+        }
+    }
+
+    /// Does what is due.
+    pub fn tick(&mut self, now: Instant) {
+        for (&handle, link) in &mut self.links {
+            link.tick(now);
+            while let Some(event) = link.connection.poll_endpoint_events() {
+                // `sweep` says this, once, when it drops the link.
+                if !event.is_drained()
+                    && let Some(event) = self.endpoint.handle_event(handle, event)
+                {
+                    link.connection.handle_event(event);
+                }
+            }
+        }
+        self.sweep(now);
+    }
+
+    /// When [`tick`](Self::tick) is next due.
+    pub fn deadline(&mut self, now: Instant) -> Option<Instant> {
+        let links = self.links.values_mut().map(|link| if link.end.is_some() { now } else { link.deadline() });
+        links.chain(self.dials.iter().filter_map(Dial::deadline)).min()
+    }
+
+    /// The next event. While nobody asks, no peer is admitted, and the peers' lanes fill up and stop.
+    pub fn event<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
+        if let Some(link) = self.ended.pop_front() {
+            return Some(Event::Down { link });
+        }
+        let event = in_turn(&mut self.links, &mut self.event_turn, |link| link.event(now, gate))?;
+        if let Event::Up { link, dial: None, .. } = event {
+            self.doubt_older(link);
+        }
+        Some(event)
+    }
+
+    /// Writes the next datagram to `buffer`, and says where it goes.
+    pub fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
+        if let Some((route, reply)) = self.replies.pop_front() {
+            *buffer = reply;
+            return Some(route);
+        }
+        if let Some((remote, knock)) = self.dials.iter_mut().find_map(|dial| dial.knock(now)) {
+            *buffer = knock.encode();
+            return Some(Route { remote, local: None });
+        }
+        in_turn(&mut self.links, &mut self.transmit_turn, |link| link.transmit(now, buffer)).as_ref().map(Route::of)
+    }
+
+    fn connect(&mut self, now: Instant, from: SocketAddr, answer: Knock) {
+        let mut dials = self.dials.iter().enumerate();
+        let Some((dial, round_trip)) = dials.find_map(|(at, dial)| Some((at, dial.round_trip(now, from, answer)?)))
+        else {
+            return;
+        };
+        let mut config = self.client.clone();
+        config.transport_config(quic::transport(round_trip + HANDSHAKE_WORK));
+        if let Ok((handle, connection)) = self.endpoint.connect(now, config, from, "kestrel") {
+            self.dials[dial].stop();
+            self.links.insert(handle, Link::new(now, connection, Some(dial), DIALLER_PATIENCE + 2 * round_trip));
+        }
+    }
+
+    fn accept(&mut self, now: Instant, incoming: Incoming, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        let handshakes = self.links.values().filter(|link| link.dial.is_none() && !link.is_up()).count();
+        if handshakes >= MOST_HANDSHAKES || self.links.len() >= MOST_LINKS {
+            return Some(self.endpoint.refuse(incoming, buffer));
+        }
+        if handshakes >= MOST_UNCHALLENGED && !incoming.remote_address_validated() {
+            let retry = self.endpoint.retry(incoming, buffer);
+            return retry.map_err(|error| self.endpoint.ignore(error.into_incoming())).ok();
+        }
+        match self.endpoint.accept(incoming, now, buffer, None) {
+            Ok((handle, connection)) => {
+                self.links.insert(handle, Link::new(now, connection, None, LISTENER_PATIENCE));
+                None
+            }
+            Err(error) => error.response,
+        }
+    }
+
+    /// A peer that dials again from the same address has probably restarted. A ping on its old link will tell.
+    fn doubt_older(&mut self, new: LinkId) {
+        let Some(address) = self.find(new).map(|link| link.connection.remote_address()) else { return };
+        let others = self.links.values_mut().filter(|link| link.id != new && link.is_up());
+        others.filter(|link| link.connection.remote_address() == address).for_each(|link| link.connection.ping());
+    }
+
+    /// Drops the links that have ended, with one goodbye each. If that is lost, the peer's next packet earns a reset.
+    fn sweep(&mut self, now: Instant) {
+        let ended: Vec<_> = self.links.extract_if(.., |_, link| link.end.is_some()).collect();
+        for (handle, mut link) in ended {
+            let mut buffer = Vec::new();
+            if let Some(goodbye) = link.transmit(now, &mut buffer) {
+                self.reply(Route::of(&goodbye), buffer);
+            }
+            self.endpoint.handle_event(handle, EndpointEvent::drained());
+            if let Some((dial, end)) = link.dial.zip(link.end) {
+                self.dials[dial].resume(now + end.pause());
+            }
+            if link.is_up() {
+                self.ended.push_back(link.id);
+            }
+        }
+    }
+
+    fn reply(&mut self, route: Route, datagram: Vec<u8>) {
+        if self.replies.len() < MOST_REPLIES {
+            self.replies.push_back((route, datagram));
+        }
+    }
+
+    fn find(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.values_mut().find(|link| link.id == id)
+    }
+}
+
+/// Asks each link once, starting at `turn`, until one gives something.
+fn in_turn<T>(
+    links: &mut BTreeMap<ConnectionHandle, Link>,
+    turn: &mut ConnectionHandle,
+    mut ask: impl FnMut(&mut Link) -> Option<T>,
+) -> Option<T> {
+    let mut ask = |(handle, link): (&ConnectionHandle, &mut Link)| Some((handle.0, ask(link)?));
+    let (index, found) =
+        links.range_mut(*turn..).find_map(&mut ask).or_else(|| links.range_mut(..*turn).find_map(&mut ask))?;
+    *turn = ConnectionHandle(index + 1);
+    Some(found)
+}

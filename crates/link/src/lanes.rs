@@ -1,0 +1,168 @@
+//! Messages on three one-way QUIC streams, one a lane. A message is its length in LEB128, then its bytes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
+
+use crate::{Lane, MAX_MESSAGE, MAX_QUEUED};
+
+/// What a waiting message costs beyond its bytes, so that a heap of tiny ones is bounded too.
+const BOOKKEEPING: usize = 64;
+
+/// The lanes can carry no more: a bound was passed, or the peer broke the protocol.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Broken;
+
+/// Messages waiting to be sent.
+pub(crate) struct Outbox {
+    lanes: [Waiting; 3],
+}
+
+struct Waiting {
+    stream: StreamId,
+    messages: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub(crate) fn open(connection: &mut Connection) -> Option<Self> {
+        let mut open = |priority| {
+            let stream = connection.streams().open(Dir::Uni)?;
+            connection.send_stream(stream).set_priority(priority).ok()?;
+            Some(Waiting { stream, messages: VecDeque::new(), bytes: 0 })
+        };
+        Some(Self { lanes: [open(2)?, open(1)?, open(0)?] })
+    }
+
+    pub(crate) fn queued(&self) -> [usize; 3] {
+        self.lanes.each_ref().map(|lane| lane.bytes)
+    }
+
+    pub(crate) fn push(&mut self, lane: Lane, message: &[u8]) -> Result<(), Broken> {
+        let held: usize = self.lanes.iter().map(|lane| lane.bytes + lane.messages.len() * BOOKKEEPING).sum();
+        if message.len() > MAX_MESSAGE || held + message.len() > MAX_QUEUED {
+            return Err(Broken);
+        }
+        let (lane, framed) = (&mut self.lanes[lane as usize], frame(message));
+        lane.bytes += framed.len();
+        lane.messages.push_back(framed.into());
+        Ok(())
+    }
+
+    /// Tops QUIC up to `window` unacknowledged bytes. QUIC fills each packet by priority.
+    pub(crate) fn feed(&mut self, connection: &mut Connection, window: u64) -> Result<(), Broken> {
+        // The window is shared, so each lane gets more of it than all the lanes after it can use up.
+        for (lane, share) in self.lanes.iter_mut().zip([3, 2, 1]) {
+            connection.set_send_window(window * share);
+            while let Some(message) = lane.messages.front_mut() {
+                let written = match connection.send_stream(lane.stream).write(message) {
+                    Ok(written) => written,
+                    Err(WriteError::Blocked) => break,
+                    Err(_) => return Err(Broken),
+                };
+                lane.bytes -= written;
+                if written < message.len() {
+                    *message = message.slice(written..);
+                    break;
+                }
+                lane.messages.pop_front();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn frame(message: &[u8]) -> Vec<u8> {
+    let (mut framed, mut length) = (Vec::with_capacity(message.len() + 4), message.len());
+    while length >= 0x80 {
+        framed.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    framed.push(length as u8);
+    framed.extend_from_slice(message);
+    framed
+}
+
+/// Messages that are arriving. Nothing is read until it is asked for, so a slow reader holds the peer back.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    lanes: Vec<(StreamId, Partial)>,
+}
+
+impl Inbox {
+    /// The next whole message, from the most urgent lane that has one.
+    pub(crate) fn next(&mut self, connection: &mut Connection) -> Result<Option<Vec<u8>>, Broken> {
+        // QUIC admits three streams, and yields them in the order in which they were opened.
+        while let Some(stream) = connection.streams().accept(Dir::Uni) {
+            self.lanes.push((stream, Partial::default()));
+        }
+        for (stream, partial) in &mut self.lanes {
+            let mut stream = connection.recv_stream(*stream);
+            let mut chunks = stream.read(true).map_err(|_| Broken)?;
+            loop {
+                match chunks.next(partial.wanted()) {
+                    Ok(Some(chunk)) => {
+                        if let Some(message) = partial.take(&chunk.bytes)? {
+                            return Ok(Some(message));
+                        }
+                    }
+                    Err(ReadError::Blocked) => break,
+                    Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken),
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[derive(Default)]
+struct Partial {
+    length: usize,
+    length_bits: u32,
+    body: Option<Vec<u8>>,
+}
+
+impl Partial {
+    fn wanted(&self) -> usize {
+        self.body.as_ref().map_or(1, |body| self.length - body.len())
+    }
+
+    /// Takes at most the bytes that are wanted, and gives the message if they complete it.
+    fn take(&mut self, bytes: &[u8]) -> Result<Option<Vec<u8>>, Broken> {
+        if let Some(body) = &mut self.body {
+            body.extend_from_slice(bytes);
+        } else if let Some(&byte) = bytes.first() {
+            self.length |= usize::from(byte & 0x7f) << self.length_bits;
+            self.length_bits += 7;
+            if self.length > MAX_MESSAGE || self.length_bits > 28 {
+                return Err(Broken);
+            }
+            self.body = (byte < 0x80).then(Vec::new);
+        }
+        Ok(if self.wanted() == 0 { std::mem::take(self).body } else { None })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(bytes: &[u8]) -> Result<Partial, Broken> {
+        let mut partial = Partial::default();
+        bytes.chunks(1).try_for_each(|byte| partial.take(byte).map(drop))?;
+        Ok(partial)
+    }
+
+    #[test]
+    fn a_length_that_is_too_large_or_never_ends_is_refused() {
+        assert!(read(&frame(&vec![0; MAX_MESSAGE + 1])[..4]).is_err());
+        assert!(read(&[0x80; 5]).is_err());
+    }
+
+    #[test]
+    fn a_claimed_length_reserves_no_memory() {
+        let partial = read(&frame(&vec![0; MAX_MESSAGE])[..10]).unwrap();
+        assert!(partial.body.unwrap().capacity() < 100);
+    }
+}

@@ -1,0 +1,121 @@
+//! Encrypted, paced message links over QUIC. This crate knows nothing about blocks.
+//!
+//! [`Links`] is a thin shell that runs a [`Hub`] on one UDP socket. The hub has no IO and no clock, so tests and
+//! benchmarks also run it in simulated time.
+//!
+//! | File | Idea |
+//! |---|---|
+//! | `shell` | the socket, the timer and name resolution |
+//! | `hub` | all of a node's links, and who is let in |
+//! | `dial` | knocking until somebody answers |
+//! | `link` | one connection, and whether it is still alive |
+//! | `lanes` | messages on three streams |
+//! | `report`, `pacer` | finding the link's rate from when datagrams arrive |
+//! | `tls`, `quic` | proofs inside the handshake, and QUIC's settings |
+
+mod dial;
+mod hub;
+mod lanes;
+mod link;
+mod pacer;
+mod quic;
+mod report;
+mod shell;
+mod tls;
+
+use std::time::Duration;
+
+pub use hub::{Hub, Route};
+pub use shell::{Events, Links};
+
+/// The largest message, in bytes. Memory for an incoming message grows only as its bytes arrive.
+pub const MAX_MESSAGE: usize = 4 << 20;
+
+/// A link that has more than this many bytes waiting to be sent is closed.
+pub const MAX_QUEUED: usize = 16 << 20;
+
+/// The largest UDP payload that fits a 1,500-byte IPv4 packet.
+const DATAGRAM: usize = 1472;
+
+/// Names a link from its [`Event::Up`] to its [`Event::Down`]. Never reused in a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// Each datagram is filled from the first lane that has bytes waiting, so an urgent message overtakes even a large
+/// one that is half sent. Messages are reliable and ordered within a lane, for as long as the link is up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Somebody is waiting for this.
+    Urgent,
+    /// Small, fresh things.
+    News,
+    /// Whatever room is left.
+    Bulk,
+}
+
+/// How both ends prove an enrolled key.
+pub trait Gate: Send + Sync + 'static {
+    /// What a good proof says about the other end.
+    type Peer: Send + 'static;
+
+    /// Binds our TLS key to our account. Anybody who dials us sees the proof.
+    ///
+    /// It should hold a deterministic signature. The proof for the all-zero key, which is never sent, then serves as
+    /// a secret that outlives the process, and lets it tell its peers after a restart that their links are gone.
+    fn prove(&self, link_key: &[u8; 32]) -> Vec<u8>;
+
+    /// Judges the proof of a peer that has shown that it holds `link_key`. Must not call into [`Links`].
+    fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<Self::Peer>;
+}
+
+/// What happens on the links. Each link gives one `Up`, then its messages, then one `Down`.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event<P> {
+    /// A peer has proved itself.
+    Up {
+        /// The new link.
+        link: LinkId,
+        /// What the gate made of the peer's proof.
+        peer: P,
+        /// The number that [`Links::dial`] gave, if it was we who dialled.
+        dial: Option<usize>,
+    },
+    /// A whole message has arrived.
+    Message {
+        /// The link that it came over.
+        link: LinkId,
+        /// The message.
+        bytes: Vec<u8>,
+    },
+    /// The link has ended. Messages that were on their way, in either direction, may be lost.
+    Down {
+        /// The link that ended.
+        link: LinkId,
+    },
+}
+
+/// How one link is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// The estimated rate towards the peer in bytes a second, headers included. A guess until some bulk has crossed.
+    pub rate: u64,
+    /// The smoothed round trip.
+    pub round_trip: Duration,
+    /// Bytes waiting in each lane (index with `lane as usize`), not counting the next few round trips' worth.
+    pub queued: [usize; 3],
+    /// Bytes sent, with IP and UDP headers, the handshake and retransmissions.
+    pub sent: u64,
+    /// Bytes received, counted in the same way.
+    pub received: u64,
+}
+
+/// Why links could not be started.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The address is taken, or not ours.
+    #[error("cannot listen on UDP {0}: {1}")]
+    Listen(std::net::SocketAddr, std::io::Error),
+    /// The system gave no randomness, or TLS refused our settings.
+    #[error("cannot set up encryption: {0}")]
+    Encryption(#[from] rustls::Error),
+}

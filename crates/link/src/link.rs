@@ -1,0 +1,224 @@
+//! One QUIC connection: its handshake, its paced sending, and whether it is still alive.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use quinn_proto::{Connection, ConnectionError, ConnectionEvent, Transmit, TransportErrorCode};
+
+use crate::lanes::{Inbox, Outbox};
+use crate::pacer::Pacer;
+use crate::report::{Report, Reporter};
+use crate::{Event, Gate, Lane, LinkId, Stats, quic, report, tls};
+
+/// The dialler pings after this much silence. It bounds how long an idle link takes to notice a restarted peer.
+const KEEP_ALIVE: Duration = Duration::from_millis(2500);
+/// Once an answer is overdue, both ends ping this often: enough tries that heavy loss does not look like death.
+const PING_GAP: Duration = Duration::from_millis(200);
+const DEAD_AFTER: Duration = Duration::from_secs(10);
+
+static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+
+/// Why a link ended. The number is what the peer is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum End {
+    /// One end went silent, restarted or shut down.
+    Gone = 0,
+    /// One end chose to close it, or a bound was passed.
+    Closed = 1,
+    /// One end did not accept the other.
+    Refused = 2,
+}
+
+impl End {
+    /// How long to leave it before dialling again, so that two ends that disagree do not spin.
+    pub(crate) fn pause(self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Gone => 0,
+            Self::Closed => 1,
+            Self::Refused => 4,
+        })
+    }
+
+    fn of(error: &ConnectionError) -> Self {
+        match error {
+            ConnectionError::Reset => Self::Gone,
+            ConnectionError::ApplicationClosed(close) => match close.error_code.into_inner() {
+                0 => Self::Gone,
+                1 => Self::Closed,
+                _ => Self::Refused,
+            },
+            // During the handshake, QUIC hides the number.
+            ConnectionError::ConnectionClosed(close) if close.error_code == TransportErrorCode::APPLICATION_ERROR => {
+                Self::Closed
+            }
+            _ => Self::Refused,
+        }
+    }
+}
+
+pub(crate) struct Link {
+    pub(crate) id: LinkId,
+    pub(crate) dial: Option<usize>,
+    pub(crate) connection: Connection,
+    pub(crate) end: Option<End>,
+    /// Present once the peer is proven.
+    up: Option<Up>,
+    prove_by: Instant,
+    heard_at: Instant,
+    pinged_at: Instant,
+    frames_heard: u64,
+    sent: u64,
+    received: u64,
+}
+
+struct Up {
+    outbox: Outbox,
+    inbox: Inbox,
+    pacer: Pacer,
+    reporter: Reporter,
+    /// Whether it was the pacer, and not a lack of things to send, that last stopped us.
+    held: bool,
+}
+
+impl Link {
+    pub(crate) fn new(now: Instant, connection: Connection, dial: Option<usize>, patience: Duration) -> Self {
+        Self {
+            id: LinkId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+            dial,
+            connection,
+            end: None,
+            up: None,
+            prove_by: now + patience,
+            heard_at: now,
+            pinged_at: now,
+            frames_heard: 0,
+            sent: 0,
+            received: 0,
+        }
+    }
+
+    pub(crate) fn is_up(&self) -> bool {
+        self.up.is_some()
+    }
+
+    pub(crate) fn send(&mut self, now: Instant, lane: Lane, message: &[u8]) {
+        if self.up.as_mut().is_some_and(|up| up.outbox.push(lane, message).is_err()) {
+            tracing::warn!(link = self.id.0, bytes = message.len(), "closing a link that cannot take a message");
+            self.close(now, End::Closed);
+        }
+    }
+
+    pub(crate) fn close(&mut self, now: Instant, end: End) {
+        self.connection.close(now, (*self.end.get_or_insert(end) as u32).into(), Default::default());
+    }
+
+    pub(crate) fn receive(&mut self, now: Instant, event: ConnectionEvent, datagram: &[u8]) {
+        self.connection.handle_event(event);
+        while let Some(event) = self.connection.poll() {
+            if let quinn_proto::Event::ConnectionLost { reason } = event {
+                tracing::debug!(link = self.id.0, %reason, "link lost");
+                self.end.get_or_insert(End::of(&reason));
+            }
+        }
+
+        // Anybody can send us a datagram. Only one that QUIC could open yields frames, and only once.
+        let frames = self.connection.stats().frame_rx;
+        let frames = frames.acks + frames.ping + frames.immediate_ack + frames.crypto + frames.stream + frames.datagram;
+        if std::mem::replace(&mut self.frames_heard, frames) == frames {
+            return;
+        }
+        self.heard_at = now;
+        self.received += report::wire_size(datagram) as u64;
+
+        let Some(up) = &mut self.up else { return };
+        up.reporter.arrived(now, datagram);
+        while let Some(bytes) = self.connection.datagrams().recv() {
+            if let Some(report) = Report::decode(&bytes) {
+                up.pacer.reported(now, report, self.connection.min_rtt());
+            }
+        }
+    }
+
+    /// `Up` once the peer is proven, and after that its messages.
+    pub(crate) fn event<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
+        if self.end.is_some() || self.connection.is_handshaking() {
+            return None;
+        }
+        let Some(up) = &mut self.up else { return self.admit(now, gate) };
+        let message = up.inbox.next(&mut self.connection).unwrap_or_else(|_| {
+            self.close(now, End::Refused);
+            None
+        });
+        message.map(|bytes| Event::Message { link: self.id, bytes })
+    }
+
+    fn admit<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
+        let Some((peer, outbox)) = tls::check(&self.connection, gate).zip(Outbox::open(&mut self.connection)) else {
+            tracing::debug!(from = %self.connection.remote_address(), "refused a peer's proof");
+            self.close(now, End::Refused);
+            return None;
+        };
+        let pacer = Pacer::new(now, self.connection.rtt());
+        self.up = Some(Up { outbox, inbox: Inbox::default(), pacer, reporter: Reporter::new(now), held: false });
+        Some(Event::Up { link: self.id, peer, dial: self.dial })
+    }
+
+    /// Writes the next datagram to `buffer`, if there is one and the pacer allows it.
+    pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+        if let Some(up) = self.up.as_mut().filter(|_| self.end.is_none()) {
+            up.held = up.pacer.ready_at() > now;
+            if up.held {
+                return None;
+            }
+            if let Some(report) = up.reporter.take(now, self.connection.min_rtt()) {
+                // A peer that takes no reports only slows itself down.
+                let _ = self.connection.datagrams().send(report.encode().into(), true);
+            }
+            if up.outbox.feed(&mut self.connection, 2 * up.pacer.flight()).is_err() {
+                self.close(now, End::Refused);
+            }
+        }
+        buffer.clear();
+        let transmit = self.connection.poll_transmit(now, 1, buffer)?;
+        self.sent += report::wire_size(buffer) as u64;
+        if let Some(up) = &mut self.up {
+            up.pacer.sent(now, buffer);
+        }
+        Some(transmit)
+    }
+
+    pub(crate) fn tick(&mut self, now: Instant) {
+        self.connection.handle_timeout(now);
+        if now >= self.give_up_at() {
+            self.close(now, End::Gone);
+        } else if self.ping_at().is_some_and(|at| at <= now) {
+            self.pinged_at = now;
+            self.connection.ping();
+        }
+    }
+
+    pub(crate) fn deadline(&mut self) -> Instant {
+        let paced = self.up.as_ref().filter(|up| up.held).map(|up| up.pacer.ready_at());
+        [self.connection.poll_timeout(), self.ping_at(), paced].into_iter().flatten().fold(self.give_up_at(), Ord::min)
+    }
+
+    fn give_up_at(&self) -> Instant {
+        if self.is_up() { self.heard_at + DEAD_AFTER } else { self.prove_by }
+    }
+
+    fn ping_at(&self) -> Option<Instant> {
+        self.up.as_ref()?;
+        let due = self.heard_at + KEEP_ALIVE;
+        if self.dial.is_some() && self.pinged_at < due {
+            return Some(due);
+        }
+        let overdue = due + (self.connection.rtt() + 2 * quic::ACK_DELAY).min(KEEP_ALIVE);
+        Some(overdue.max(self.pinged_at + PING_GAP))
+    }
+
+    pub(crate) fn stats(&self) -> Option<Stats> {
+        let up = self.up.as_ref()?;
+        let (rate, round_trip, queued) = (up.pacer.rate(), self.connection.rtt(), up.outbox.queued());
+        Some(Stats { rate, round_trip, queued, sent: self.sent, received: self.received })
+    }
+}

@@ -1,0 +1,222 @@
+//! The sender's half of pacing: a model of the link's queue, corrected by the peer's reports.
+//!
+//! The model is a queue that drains at `rate`. We send whenever it is shorter than about one datagram, so the link
+//! never idles and an urgent message never waits long. A report says when one datagram really left the queue, and we
+//! replay all later ones from there. While the queue is busy, the spacing of arrivals is the rate. If datagrams that
+//! should have queued did not, the rate is too low, and is raised ever faster. Loss alone changes nothing.
+//!
+//! Times are seconds since the link came up, sizes are bytes on the wire, and rates are bytes a second.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::report::{self, Report};
+
+const FULL: f64 = 1500.0;
+const SLOWEST: f64 = 500.0;
+const FASTEST: f64 = 2e9;
+
+/// The first guess at the rate, in full datagrams a round trip.
+const FIRST_FLIGHT: f64 = 6.0;
+/// The most that we aim to keep in the queue: what an urgent message can bear, and what a socket's buffer can hold.
+const LONGEST_QUEUE: f64 = 0.2;
+const LARGEST_QUEUE: f64 = 96_000.0;
+/// Whatever the peer claims, we are never silent for longer.
+const LONGEST_PAUSE: f64 = 1.5;
+/// More loss than this is not the radio's doing: it is a queue too short to show as delay.
+const RADIO_LOSS: f64 = 0.4;
+/// How often the queue is let run dry, to see the delay without it. Clocks drift and routes change.
+const FLOOR_PERIOD: f64 = 10.0;
+const MOST_UNREPORTED: usize = 1 << 14;
+
+/// A datagram that no report has covered yet.
+#[derive(Clone, Copy)]
+struct Sent {
+    tag: u32,
+    at: f64,
+    size: f64,
+    /// The rate at the time, if the model expected the datagram to queue.
+    queued_at_rate: Option<f64>,
+}
+
+/// What happened between two reports.
+struct Span {
+    last: Sent,
+    sent: f64,
+    received: f64,
+    /// The time between the two arrivals.
+    took: f64,
+    /// How much of that the link had nothing to carry.
+    idle: f64,
+    /// How long the last datagram queued.
+    waited: f64,
+}
+
+pub(crate) struct Pacer {
+    epoch: Instant,
+    rate: f64,
+    /// How many seconds of measurement stand behind `rate`.
+    evidence: f64,
+    round_trip: f64,
+    loss: f64,
+    /// When the model's queue will be empty.
+    empty_at: f64,
+    floor: Floor,
+    drained_at: f64,
+    /// Since when datagrams have found no queue where we expected one.
+    slack_since: Option<f64>,
+    unreported: VecDeque<Sent>,
+    unreported_bytes: f64,
+    /// The last report, and its arrival time with the wrapping undone.
+    previous: Option<(Report, f64)>,
+    reported_at: f64,
+}
+
+impl Pacer {
+    pub(crate) fn new(now: Instant, round_trip: Duration) -> Self {
+        let round_trip = round_trip.as_secs_f64().max(1e-4);
+        Self {
+            epoch: now,
+            rate: (FIRST_FLIGHT * FULL / round_trip).max(SLOWEST),
+            evidence: 0.0,
+            round_trip,
+            loss: 0.0,
+            empty_at: 0.0,
+            floor: Floor::default(),
+            drained_at: 0.0,
+            slack_since: Some(f64::NEG_INFINITY),
+            unreported: VecDeque::new(),
+            unreported_bytes: 0.0,
+            previous: None,
+            reported_at: 0.0,
+        }
+    }
+
+    pub(crate) fn rate(&self) -> u64 {
+        self.rate as u64
+    }
+
+    /// The most bytes that can be on their way while all is well.
+    pub(crate) fn flight(&self) -> u64 {
+        (self.rate * (2.0 * self.round_trip + self.target()) + 40.0 * FULL.min(self.rate / 100.0) + 6.0 * FULL) as u64
+    }
+
+    /// When the next datagram may go.
+    pub(crate) fn ready_at(&self) -> Instant {
+        let target = self.target();
+        let mut at = self.empty_at - if self.must_drain() { -target / 8.0 } else { target };
+        if let Some(last) = self.unreported.back().filter(|_| self.unreported_bytes > self.flight() as f64) {
+            // The peer has gone quiet. A trickle is enough to learn when it is back.
+            at = at.max(last.at + ((last.at - self.reported_at) / 2.0).clamp(0.002, 0.25));
+        }
+        self.epoch + Duration::from_secs_f64(at.max(0.0))
+    }
+
+    pub(crate) fn sent(&mut self, now: Instant, datagram: &[u8]) {
+        let (at, size) = (self.seconds(now), report::wire_size(datagram) as f64);
+        if self.empty_at <= at {
+            self.drained_at = at;
+        }
+        if self.unreported.len() == MOST_UNREPORTED {
+            self.unreported_bytes -= self.unreported.pop_front().map_or(0.0, |oldest| oldest.size);
+        }
+        let queued_at_rate = (self.empty_at - at >= self.target() / 2.0).then_some(self.rate);
+        self.unreported.push_back(Sent { tag: report::tag(datagram), at, size, queued_at_rate });
+        self.unreported_bytes += size;
+        self.empty_at = self.empty_at.max(at) + size / self.rate;
+    }
+
+    pub(crate) fn reported(&mut self, now: Instant, report: Report, round_trip: Duration) {
+        let Some(index) = self.unreported.iter().position(|sent| sent.tag == report.tag) else { return };
+        let (now, last) = (self.seconds(now), self.unreported[index]);
+        let (before, arrived_before) = self.previous.unwrap_or((report, 0.0));
+        let took = f64::from(report.micros.wrapping_sub(before.micros)) / 1e6;
+        let arrived = arrived_before + took;
+        self.round_trip = round_trip.as_secs_f64().max(1e-4);
+        self.reported_at = now;
+        self.floor.observe(now, arrived - last.at, last.size, self.rate);
+
+        let floor = self.floor.at(self.rate);
+        let sent: f64 = self.unreported.range(..=index).map(|sent| sent.size).sum();
+        if took > 0.0 {
+            let start = arrived_before - floor;
+            let idle = self.replay(start, ..=index) - start - sent / self.rate;
+            let received = f64::from(report.bytes.wrapping_sub(before.bytes)).min(sent);
+            let waited = arrived - floor - last.at - last.size / self.rate;
+            self.learn(&Span { last, sent, received, took, idle, waited });
+        }
+
+        self.unreported.drain(..=index);
+        self.unreported_bytes -= sent;
+        self.previous = Some((report, arrived));
+        self.empty_at = self.replay(arrived - self.floor.at(self.rate), ..).min(now + LONGEST_PAUSE);
+    }
+
+    fn learn(&mut self, span: &Span) {
+        let weight = (span.sent / (100.0 * FULL)).min(0.25);
+        self.loss += weight * (1.0 - span.received / span.sent - self.loss);
+        let target = self.target();
+        let overflowing = self.loss > RADIO_LOSS || span.waited > 2.0 * target + LONGEST_QUEUE;
+
+        if let Some(rate) = span.last.queued_at_rate.filter(|_| span.waited < target / 4.0 && !overflowing) {
+            let slack_for = span.last.at - *self.slack_since.get_or_insert(span.last.at);
+            let gain = 1.0 + (slack_for / (2.0 * self.round_trip)).min(1.0);
+            self.rate = self.rate.max(rate * gain);
+            self.evidence /= 2.0;
+        } else if span.idle <= span.took / 8.0 {
+            // What the radio lost still took its turn on the link. What a full queue dropped did not.
+            let carried = if overflowing { span.received } else { span.sent };
+            let busy = span.took - span.idle;
+            let memory = (2.0 * self.round_trip).clamp(0.05, 1.0);
+            self.rate = (self.rate * self.evidence + carried) / (self.evidence + busy);
+            self.evidence = (self.evidence + busy).min(memory);
+            self.slack_since = None;
+        }
+        self.rate = self.rate.clamp(SLOWEST, FASTEST);
+    }
+
+    /// When the queue is empty again, if it is done with all earlier datagrams at `start`.
+    fn replay(&self, start: f64, which: impl std::ops::RangeBounds<usize>) -> f64 {
+        self.unreported.range(which).fold(start, |empty_at, sent| empty_at.max(sent.at) + sent.size / self.rate)
+    }
+
+    /// How long a datagram should wait in the queue: enough to cover a late timer or a small error in the rate.
+    fn target(&self) -> f64 {
+        let slow = (FULL / self.rate + 0.01).min(LARGEST_QUEUE / self.rate);
+        slow.max(self.round_trip / 16.0).min(LONGEST_QUEUE)
+    }
+
+    fn must_drain(&self) -> bool {
+        self.empty_at - self.drained_at > FLOOR_PERIOD
+    }
+
+    fn seconds(&self, now: Instant) -> f64 {
+        (now - self.epoch).as_secs_f64()
+    }
+}
+
+/// The least one-way delay of late. It includes the unknown offset between the two clocks, which cancels out.
+#[derive(Default)]
+struct Floor {
+    /// The delay and size of the quickest datagram in this period and in the one before.
+    quickest: [Option<(f64, f64)>; 2],
+    period_began: f64,
+}
+
+impl Floor {
+    fn observe(&mut self, now: f64, delay: f64, size: f64, rate: f64) {
+        let age = now - self.period_began;
+        if age > FLOOR_PERIOD {
+            self.quickest = [None, self.quickest[0].filter(|_| age < 2.0 * FLOOR_PERIOD)];
+            self.period_began = now;
+        }
+        if self.quickest[0].is_none_or(|(least, its_size)| delay - size / rate < least - its_size / rate) {
+            self.quickest[0] = Some((delay, size));
+        }
+    }
+
+    /// The delay of a datagram of no size. It depends on the rate, so it is worked out afresh.
+    fn at(&self, rate: f64) -> f64 {
+        self.quickest.iter().flatten().map(|(delay, size)| delay - size / rate).fold(f64::INFINITY, f64::min)
+    }
+}

@@ -1,0 +1,131 @@
+//! TLS 1.3 in which each end's "certificate" is a fresh Ed25519 key followed by the gate's proof for that key.
+//!
+//! So the proofs cost no round trip of their own. TLS shows only that the peer holds the key; the hub then asks the
+//! gate about the proof before it reads a byte from the connection.
+
+use std::sync::Arc;
+
+use quinn_proto::Connection;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
+
+use crate::Gate;
+
+const PROTOCOL: &[u8] = b"kestrel/1";
+
+/// Makes a key for this run, and the settings with which to dial and to listen under it.
+pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServerConfig), Error> {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which would add a datagram each way")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let identity = Arc::new(SingleCertAndKey::from(identity(gate)?));
+
+    let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(HoldsKey))
+        .with_client_cert_resolver(identity.clone());
+    client.alpn_protocols = vec![PROTOCOL.to_vec()];
+    client.enable_sni = false;
+    client.resumption = rustls::client::Resumption::disabled();
+
+    let mut server = rustls::ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(Arc::new(HoldsKey))
+        .with_cert_resolver(identity);
+    server.alpn_protocols = vec![PROTOCOL.to_vec()];
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+
+    Ok((client.try_into().map_err(general)?, server.try_into().map_err(general)?))
+}
+
+/// What the gate makes of the peer of a connection whose handshake is done.
+pub(crate) fn check<G: Gate>(connection: &Connection, gate: &G) -> Option<G::Peer> {
+    let chain = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
+    let (key, proof) = chain.first()?.split_first_chunk()?;
+    gate.check(key, proof)
+}
+
+fn identity(gate: &impl Gate) -> Result<CertifiedKey, Error> {
+    let secret = Ed25519KeyPair::generate_pkcs8(&ring::rand::SystemRandom::new()).map_err(general)?;
+    let pair = Ed25519KeyPair::from_pkcs8(secret.as_ref()).map_err(general)?;
+    let key: [u8; 32] = pair.public_key().as_ref().try_into().map_err(general)?;
+    let certificate = [&key[..], &gate.prove(&key)].concat();
+    let signer = rustls::crypto::ring::sign::any_eddsa_type(&secret.as_ref().into())?;
+    Ok(CertifiedKey::new(vec![certificate.into()], signer))
+}
+
+fn general(error: impl ToString) -> Error {
+    Error::General(error.to_string())
+}
+
+/// Passes any peer that signs the handshake with the key at the front of its certificate.
+#[derive(Debug)]
+struct HoldsKey;
+
+type Verdict = Result<HandshakeSignatureValid, Error>;
+
+fn verify(message: &[u8], certificate: &[u8], signed: &DigitallySignedStruct) -> Verdict {
+    let key = certificate.first_chunk::<32>().ok_or(CertificateError::BadEncoding)?;
+    match UnparsedPublicKey::new(&ED25519, key).verify(message, signed.signature()) {
+        Ok(()) if signed.scheme == SignatureScheme::ED25519 => Ok(HandshakeSignatureValid::assertion()),
+        _ => Err(CertificateError::BadSignature.into()),
+    }
+}
+
+impl ServerCertVerifier for HoldsKey {
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
+        Err(rustls::PeerIncompatible::Tls13RequiredForQuic.into())
+    }
+
+    fn verify_tls13_signature(&self, message: &[u8], cert: &CertificateDer, signed: &DigitallySignedStruct) -> Verdict {
+        verify(message, cert, signed)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}
+
+impl ClientCertVerifier for HoldsKey {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> Verdict {
+        Err(rustls::PeerIncompatible::Tls13RequiredForQuic.into())
+    }
+
+    fn verify_tls13_signature(&self, message: &[u8], cert: &CertificateDer, signed: &DigitallySignedStruct) -> Verdict {
+        verify(message, cert, signed)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}

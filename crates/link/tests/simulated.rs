@@ -1,0 +1,152 @@
+//! What links promise, checked in simulated time.
+
+mod rig;
+
+use kestrel_link::{Lane, MAX_MESSAGE};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rig::*;
+
+const CLEAN: Profile = Profile { loss: 0.0, ..STANDARD };
+const FAST: Profile = Profile { rate: 20e6, delay: 0.002, loss: 0.0, jitter: 0.0, queue: 0.1 };
+
+/// How long until a message has crossed each way.
+fn time_to_talk(rig: &mut Rig) -> f64 {
+    let began = rig.now;
+    rig.sides.iter_mut().for_each(|side| side.inbox.clear());
+    while rig.sides.iter().any(|side| side.inbox.is_empty()) && rig.now < began + 60.0 {
+        (0..2).for_each(|side| rig.send(side, Lane::Urgent, b"hello"));
+        rig.run(0.05);
+    }
+    rig.now - began
+}
+
+#[test]
+fn each_lane_is_whole_and_in_order_under_loss() {
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut rig = Rig::connected(Profile { loss: 0.25, rate: 200_000.0, ..STANDARD }, 1);
+    let mut sent = Vec::new();
+    for _ in 0..300 {
+        let lane = [Lane::Urgent, Lane::News, Lane::Bulk][random.random_range(0..3)];
+        let mut message = vec![lane as u8; 1 + (random.random_range(0..20_000) >> random.random_range(0..12))];
+        random.fill(&mut message[1..]);
+        (0..2).for_each(|side| rig.send(side, lane, &message));
+        sent.push(message);
+        rig.run(random.random_range(0.0..0.02));
+    }
+    rig.until(300.0, |rig| rig.sides.iter().all(|side| side.inbox.len() == sent.len())).unwrap();
+    sent.sort_by_key(|message| message[0]);
+    for side in &mut rig.sides {
+        side.inbox.make_contiguous().sort_by_key(|message| message[0]);
+        assert!(side.inbox == sent);
+    }
+}
+
+#[test]
+fn urgent_and_news_overtake_a_large_message() {
+    let mut rig = Rig::connected(CLEAN, 0);
+    rig.send(1, Lane::Bulk, &[0; 500_000]);
+    rig.run(5.0);
+    rig.send(1, Lane::News, &[1; 100_000]);
+    rig.run(1.0);
+    rig.send(1, Lane::Urgent, &[]);
+    assert!(rig.until(0.5, |rig| !rig.sides[0].inbox.is_empty()).is_some());
+    rig.run(5.5);
+    assert_eq!(rig.sides[0].inbox.iter().map(Vec::len).collect::<Vec<_>>(), [0, 100_000]);
+}
+
+#[test]
+fn a_stranger_gets_no_link_whichever_end_it_is() {
+    for stranger in 0..2 {
+        let mut rig = Rig::new(CLEAN, 0);
+        rig.restart(stranger, STRANGER);
+        time_to_talk(&mut rig);
+        let honest = &rig.sides[1 - stranger];
+        assert_eq!((honest.ups, honest.downs, honest.inbox.len()), (0, 0, 0));
+        assert!(rig.ways[0].carried < 60 * 1000, "refusals are not retried in a tight loop");
+    }
+}
+
+#[test]
+fn handshakes_and_idling_are_cheap() {
+    let mut rig = Rig::connected(CLEAN, 0);
+    assert!(rig.now < 1.1);
+    rig.run(5.0);
+    let before = rig.ways.each_ref().map(|way| way.carried);
+    assert!(before.iter().all(|&bytes| bytes < 4000), "{before:?}");
+    rig.run(1000.0);
+    assert!(rig.ways.iter().zip(before).all(|(way, before)| way.carried - before < 30 * 1000));
+    assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
+}
+
+#[test]
+fn a_cut_link_is_reported_and_found_again() {
+    for cut in [1.0, 4.0, 8.0, 9.9, 40.0, 600.0] {
+        let mut rig = Rig::connected(CLEAN, 0);
+        Load::default().run(&mut rig, 2, 5.0);
+        rig.set_up(false);
+        rig.run(f64::min(cut, 10.1));
+        assert!(cut < 10.1 || rig.sides.iter().all(|side| side.downs == 1));
+        rig.run(cut - 10.1);
+        rig.set_up(true);
+        let took = time_to_talk(&mut rig);
+        assert!(took < 2.5, "{took} s after a cut of {cut} s");
+    }
+}
+
+#[test]
+fn a_restarted_peer_is_found_again_even_by_an_idle_link() {
+    for side in 0..2 {
+        let mut rig = Rig::connected(CLEAN, 0);
+        rig.run(20.0);
+        rig.restart(side, Badge(side as u8));
+        let found = |rig: &Rig| rig.is_up() && rig.sides[1 - side].ups == 2 && rig.sides[1 - side].downs == 1;
+        assert!(rig.until(4.5, found).is_some());
+        assert!(time_to_talk(&mut rig) < 1.0);
+    }
+}
+
+#[test]
+fn heavy_loss_does_not_end_a_link() {
+    for profile in [STANDARD, SATELLITE] {
+        let mut rig = Rig::connected(profile, 3);
+        rig.run(10.0);
+        rig.ways.iter_mut().for_each(|way| way.profile.loss = 0.3);
+        rig.run(3600.0);
+        Load::default().run(&mut rig, 2, 300.0);
+        assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
+    }
+}
+
+#[test]
+fn a_slow_reader_holds_the_sender_back_until_its_queue_is_full() {
+    let mut rig = Rig::connected(FAST, 0);
+    let largest = vec![7; MAX_MESSAGE];
+    rig.sides[1].reading = false;
+    (0..3).for_each(|_| rig.send(0, Lane::Bulk, &largest));
+    rig.run(30.0);
+    assert!(rig.ways[0].carried < 2 << 20);
+    rig.sides[1].reading = true;
+    rig.run(30.0);
+    assert!(rig.sides[1].inbox == vec![largest.clone(); 3]);
+
+    (0..5).for_each(|_| rig.send(0, Lane::Bulk, &largest));
+    rig.run(0.1);
+    assert_eq!((rig.sides[0].downs, rig.sides[1].downs), (1, 1));
+    assert!(time_to_talk(&mut rig) < 2.0);
+}
+
+#[test]
+fn noise_does_no_harm() {
+    let mut random = ChaCha8Rng::seed_from_u64(2);
+    let mut rig = Rig::connected(CLEAN, 0);
+    for _ in 0..20_000 {
+        let mut noise = vec![0; random.random_range(0..1473) >> random.random_range(0..8)];
+        random.fill(&mut noise[..]);
+        let (side, from) = (random.random_range(0..2), random.random_range(0..4));
+        let now = rig.clock(side);
+        rig.sides[side].hub.receive(now, route_to(from), &noise);
+    }
+    assert!(time_to_talk(&mut rig) < 2.0);
+    assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
+}
