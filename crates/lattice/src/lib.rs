@@ -1,1 +1,23 @@
 //! Blocks and the rule, kept up incrementally.
+//!
+//! Every verdict is a pure function of the set of blocks and checkpoints held. [`Lattice`] keeps that function up to
+//! date as the set grows, and [`plain`] recomputes it from nothing, as a check. Nothing here touches a socket, a
+//! file, a clock or a thread.
+
+mod block;
+mod checkpoint;
+pub mod fixture;
+mod id;
+mod keys;
+mod network;
+pub mod plain;
+mod rule;
+mod shelf;
+
+pub use block::{Block, Body, Certificate, Enrolment};
+pub use checkpoint::Checkpoint;
+pub use id::{Address, Amount, BadText, BlockId, Hash};
+pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
+pub use network::{Inadmissible, Network};
+pub use rule::{Lattice, Proposal, Standing, Verdict};
+pub use shelf::{Acct, Deed, MemoryShelf, Record, Ref, Shelf};

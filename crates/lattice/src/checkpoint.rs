@@ -1,0 +1,43 @@
+//! What the ledger signs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, Domain, Hash, Network, SecretKey, Signature};
+
+/// Anchors some heads, and the blocks before them in their accounts.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// Its place in the chain of checkpoints, from 1.
+    pub number: u64,
+    /// The hash of the one before; all zeros for the first.
+    pub prev: Hash,
+    /// The new head of each account that it advances, in order of address.
+    pub heads: Vec<BlockId>,
+    /// The ledger's signature on [`Checkpoint::hash`].
+    pub signature: Signature,
+}
+
+impl Checkpoint {
+    /// Signs a checkpoint. Whoever calls this must never do so twice for one number.
+    pub fn sign(network: &Network, ledger: &SecretKey, number: u64, prev: Hash, heads: Vec<BlockId>) -> Self {
+        let unsigned = Self { number, prev, heads, signature: Signature([0; 64]) };
+        Self { signature: ledger.sign(Domain::Checkpoint, &unsigned.hash(network)), ..unsigned }
+    }
+
+    /// Covers everything but the signature.
+    pub fn hash(&self, network: &Network) -> Hash {
+        let mut hasher = network.hasher(b'c');
+        hasher.update(&self.number.to_le_bytes()).update(&self.prev.0);
+        for head in &self.heads {
+            hasher.update(&head.account.0).update(&head.seq.to_le_bytes()).update(&head.hash.0);
+        }
+        Hash(hasher.finalize().into())
+    }
+
+    /// Whether it is well formed, and this network's ledger signed it.
+    pub fn is_authentic(&self, network: &Network) -> bool {
+        self.number > 0
+            && self.heads.is_sorted_by(|a, b| a.account < b.account)
+            && network.ledger().signed(Domain::Checkpoint, &self.hash(network), &self.signature)
+    }
+}

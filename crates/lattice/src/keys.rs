@@ -1,0 +1,162 @@
+//! Keys and signatures: Ed25519 under the ZIP-215 rules, which give one answer alone and in any batch.
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+use serde::{Deserialize, Serialize};
+use serde_big_array::BigArray;
+
+use crate::{Address, Hash};
+
+/// What a signature is for. Each has its own tag, so that none can pass for another.
+#[derive(Debug, Clone, Copy)]
+pub enum Domain {
+    /// An account's block, and so all before it.
+    Block,
+    /// A witness has this block on its disk.
+    Receipt,
+    /// A packer answers for a bundle.
+    Bundle,
+    /// A link's key belongs to this account.
+    Handshake,
+    /// A key is enrolled.
+    Voucher,
+    /// A registrar may enrol.
+    Certificate,
+    /// The ledger's checkpoint.
+    Checkpoint,
+}
+
+impl Domain {
+    /// The bytes that are signed. `subject` comes from a hash keyed by the network, so they name that too.
+    fn message(self, subject: &Hash) -> Vec<u8> {
+        let tag: &[u8] = match self {
+            Self::Block => b"kestrel block\0",
+            Self::Receipt => b"kestrel receipt\0",
+            Self::Bundle => b"kestrel bundle\0",
+            Self::Handshake => b"kestrel handshake\0",
+            Self::Voucher => b"kestrel voucher\0",
+            Self::Certificate => b"kestrel certificate\0",
+            Self::Checkpoint => b"kestrel checkpoint\0",
+        };
+        [tag, &subject.0].concat()
+    }
+}
+
+/// An Ed25519 signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "BigArray")] pub [u8; 64]);
+
+/// The public half of an account's key, or of the ledger's.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    /// The account that this key owns.
+    pub fn address(&self) -> Address {
+        Address(blake3::derive_key("kestrel 2027 address", &self.0))
+    }
+
+    /// False for a key of small order, under which anybody can sign.
+    pub fn is_sound(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+    }
+
+    /// Whether this key signed `subject` for that purpose.
+    pub fn signed(&self, domain: Domain, subject: &Hash, signature: &Signature) -> bool {
+        VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.0.into(), &domain.message(subject)))
+            .is_ok()
+    }
+}
+
+/// The secret half.
+#[derive(Clone)]
+pub struct SecretKey {
+    seed: [u8; 32],
+    signing: SigningKey,
+}
+
+impl SecretKey {
+    /// The key that 32 secret bytes stand for.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self { seed, signing: SigningKey::from(seed) }
+    }
+
+    /// The bytes to keep.
+    pub fn seed(&self) -> [u8; 32] {
+        self.seed
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(VerificationKeyBytes::from(&self.signing).into())
+    }
+
+    /// Signs `subject` for one purpose. The same input gives the same bytes.
+    pub fn sign(&self, domain: Domain, subject: &Hash) -> Signature {
+        Signature(self.signing.sign(&domain.message(subject)).into())
+    }
+}
+
+/// Many signatures checked at once, at under half the cost.
+#[derive(Default)]
+pub struct Batch {
+    verifier: batch::Verifier,
+    transcript: blake3::Hasher,
+}
+
+impl Batch {
+    /// Adds the claim that `key` signed `subject`.
+    pub fn add(&mut self, key: &PublicKey, domain: Domain, subject: &Hash, signature: &Signature) {
+        let message = domain.message(subject);
+        self.transcript.update(&key.0).update(&signature.0).update(&message);
+        self.verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &message));
+    }
+
+    /// Whether every claim is true.
+    pub fn holds(self) -> bool {
+        // The weights come from a hash of the whole batch, so no signer can choose them and no entropy is needed.
+        self.verifier.verify(ChaCha20Rng::from_seed(self.transcript.finalize().into())).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+
+    use super::*;
+
+    #[test]
+    fn a_signature_serves_one_purpose() {
+        let (key, subject) = (SecretKey::from_seed([1; 32]), Hash([2; 32]));
+        let signature = key.sign(Domain::Block, &subject);
+        assert!(key.public().signed(Domain::Block, &subject, &signature));
+        assert!(!key.public().signed(Domain::Receipt, &subject, &signature));
+    }
+
+    #[test]
+    fn crafted_signatures_get_one_answer_alone_and_in_any_batch() {
+        let honest = SecretKey::from_seed([1; 32]);
+        let mut answers = Vec::new();
+        for (case, (a, r)) in EIGHT_TORSION.iter().flat_map(|a| EIGHT_TORSION.iter().map(move |r| (a, r))).enumerate() {
+            let (key, subject) = (PublicKey(a.compress().0), Hash([case as u8; 32]));
+            assert!(!key.is_sound());
+            let mut crafted = Signature([0; 64]);
+            crafted.0[..32].copy_from_slice(&r.compress().0);
+            crafted.0[32] = u8::from(case % 3 == 0);
+            let alone = key.signed(Domain::Block, &subject, &crafted);
+            for company in 0..4 {
+                let mut batch = Batch::default();
+                batch.add(&key, Domain::Block, &subject, &crafted);
+                for other in (0..company).map(|n| Hash([n; 32])) {
+                    batch.add(&honest.public(), Domain::Block, &other, &honest.sign(Domain::Block, &other));
+                }
+                assert_eq!(batch.holds(), alone);
+            }
+            answers.push(alone);
+        }
+        assert!(answers.contains(&true) && answers.contains(&false));
+    }
+}

@@ -1,0 +1,153 @@
+//! The two keys that define a network, and what they admit.
+
+use crate::{Address, Block, BlockId, Body, Certificate, Domain, Enrolment, Hash, PublicKey, SecretKey};
+
+/// Why a block may not be held, whoever signed it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Inadmissible {
+    /// See the message.
+    #[error("an account starts with the open block of its own key, and has no other")]
+    Misplaced,
+    /// See the message.
+    #[error("the key is not enrolled in this network")]
+    NotEnrolled,
+    /// See the message.
+    #[error("only the agency may mint")]
+    NotAgency,
+}
+
+/// One relief programme. Every hash is keyed by it, so nothing signed for one network means anything in another.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Network {
+    agency: PublicKey,
+    ledger: PublicKey,
+    agency_address: Address,
+    name: Hash,
+}
+
+impl Network {
+    /// The network of this agency and this ledger.
+    pub fn new(agency: PublicKey, ledger: PublicKey) -> Self {
+        let name = Hash(blake3::derive_key("kestrel 2027 network", &[agency.address().0, ledger.address().0].concat()));
+        Self { agency, ledger, agency_address: agency.address(), name }
+    }
+
+    /// The key that mints, enrols, and certifies registrars.
+    pub fn agency(&self) -> &PublicKey {
+        &self.agency
+    }
+
+    /// The key that signs checkpoints.
+    pub fn ledger(&self) -> &PublicKey {
+        &self.ledger
+    }
+
+    /// Tells this network from any other.
+    pub fn name(&self) -> Hash {
+        self.name
+    }
+
+    /// A block's id. The hash covers the network, the block's place, the previous hash and the content.
+    pub fn id(&self, block: &Block) -> BlockId {
+        let mut hasher = self.hasher(b'b');
+        hasher.update(&block.account.0).update(&block.seq.to_le_bytes()).update(&block.prev.0);
+        match &block.body {
+            Body::Open(_) => hasher.update(b"o"),
+            Body::Mint { amount } => hasher.update(b"m").update(&amount.cents().to_le_bytes()),
+            Body::Send { to, amount, minute } => {
+                hasher.update(b"s").update(&to.0).update(&amount.cents().to_le_bytes()).update(&minute.to_le_bytes())
+            }
+            Body::Receive { source } => {
+                hasher.update(b"r").update(&source.account.0).update(&source.seq.to_le_bytes()).update(&source.hash.0)
+            }
+        };
+        BlockId { account: block.account, seq: block.seq, hash: Hash(hasher.finalize().into()) }
+    }
+
+    /// What is signed in order to vouch for `bytes` (an address, a link's key) in this network only.
+    pub fn subject(&self, bytes: &[u8]) -> Hash {
+        Hash(self.hasher(b's').update(bytes).finalize().into())
+    }
+
+    /// Checks all that a block must satisfy by itself. Its owner's signature is the caller's business.
+    pub fn admits(&self, block: &Block) -> Result<(), Inadmissible> {
+        match &block.body {
+            Body::Open(enrolment) if *block != Block::open((**enrolment).clone()) => Err(Inadmissible::Misplaced),
+            Body::Open(enrolment) if !self.enrols(enrolment) => Err(Inadmissible::NotEnrolled),
+            Body::Open(_) => Ok(()),
+            _ if block.seq == 0 => Err(Inadmissible::Misplaced),
+            Body::Mint { .. } if block.account != self.agency_address => Err(Inadmissible::NotAgency),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the agency, or a registrar that it certified, vouched for this key.
+    pub fn enrols(&self, enrolment: &Enrolment) -> bool {
+        let voucher = match &enrolment.registrar {
+            None => &self.agency,
+            Some(Certificate { key, signature }) => {
+                if !key.is_sound() || !self.agency.signed(Domain::Certificate, &self.about(key), signature) {
+                    return false;
+                }
+                key
+            }
+        };
+        enrolment.key.is_sound() && voucher.signed(Domain::Voucher, &self.about(&enrolment.key), &enrolment.voucher)
+    }
+
+    /// Vouches for `key`, as the agency or else as the holder of `registrar`.
+    pub fn enrol(&self, signer: &SecretKey, registrar: Option<Certificate>, key: PublicKey) -> Enrolment {
+        Enrolment { key, registrar, voucher: signer.sign(Domain::Voucher, &self.about(&key)) }
+    }
+
+    /// Lets the holder of `key` enrol people.
+    pub fn certify(&self, agency: &SecretKey, key: PublicKey) -> Certificate {
+        Certificate { key, signature: agency.sign(Domain::Certificate, &self.about(&key)) }
+    }
+
+    fn about(&self, key: &PublicKey) -> Hash {
+        self.subject(&key.address().0)
+    }
+
+    pub(crate) fn hasher(&self, kind: u8) -> blake3::Hasher {
+        let mut hasher = blake3::Hasher::new_keyed(&self.name.0);
+        hasher.update(&[kind]);
+        hasher
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{Fixture, mint};
+
+    #[test]
+    fn only_the_agency_and_its_registrars_enrol() {
+        let (ours, theirs) = (Fixture::new(1), Fixture::new(2));
+        let (network, kiosk, resident) = (&ours.network, ours.key(1), ours.key(2).public());
+        let admits = |enrolment| network.admits(&Block::open(enrolment));
+
+        let certificate = network.certify(&ours.key(0), kiosk.public());
+        assert_eq!(admits(network.enrol(&kiosk, Some(certificate.clone()), resident)), Ok(()));
+        for bad in [
+            network.enrol(&kiosk, None, resident),
+            network.enrol(&kiosk, Some(network.certify(&kiosk, kiosk.public())), resident),
+            network.enrol(&ours.key(3), Some(certificate), resident),
+            network.enrol(&ours.key(0), None, PublicKey([0; 32])),
+            theirs.enrolment(2),
+        ] {
+            assert_eq!(admits(bad), Err(Inadmissible::NotEnrolled));
+        }
+    }
+
+    #[test]
+    fn only_the_agency_mints_and_only_an_open_comes_first() {
+        let fixture = Fixture::new(1);
+        let network = &fixture.network;
+        let minted = |n| Block::after(&network.id(&fixture.open(n)), mint(5));
+        assert_eq!(network.admits(&minted(0)), Ok(()));
+        assert_eq!(network.admits(&minted(1)), Err(Inadmissible::NotAgency));
+        assert_eq!(network.admits(&Block { seq: 0, ..minted(0) }), Err(Inadmissible::Misplaced));
+        assert_eq!(network.admits(&Block { seq: 1, ..fixture.open(1) }), Err(Inadmissible::Misplaced));
+    }
+}

@@ -1,0 +1,175 @@
+//! The rule, one file for each step: `connect`, `winner`, `effect`, and `anchor` for finality.
+//!
+//! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::settle`]
+//! then revisits those, and only those. Read verdicts and balances only after it.
+
+mod anchor;
+mod connect;
+mod effect;
+mod propose;
+mod read;
+mod standing;
+mod winner;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anchor::Checkpoints;
+pub use propose::Proposal;
+use standing::Standings;
+pub use standing::{Standing, Verdict};
+
+use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Record, Ref, Shelf, Signature};
+
+/// A set of blocks and checkpoints, and the rule's verdict on each block.
+///
+/// It believes what it is given: the caller checks signatures and [`Network::admits`] first.
+pub struct Lattice<S> {
+    network: Network,
+    shelf: S,
+    accounts: Vec<Account>,
+    by_prefix: BTreeSet<(u64, Acct)>,
+    standings: Standings,
+    /// Every held block that is not in its account's `chain`: those that lost, and those that wait.
+    others: BTreeMap<(Acct, u32, Hash), Ref>,
+    /// Each waiting block and one id that it waits for, indexed both ways.
+    waiting: BTreeMap<Ref, BlockId>,
+    awaited: BTreeSet<(BlockId, Ref)>,
+    /// The place in causal order of each block that connected later than it arrived.
+    late: BTreeMap<Ref, u64>,
+    claims: effect::Claims,
+    /// Accounts whose `effected` may be short of their `chain`.
+    stale: Vec<Acct>,
+    /// Accounts whose `anchored` is short of their `chain`.
+    unanchored: BTreeSet<Acct>,
+    checkpoints: Checkpoints,
+    minted: u64,
+    visits: u64,
+}
+
+#[derive(Default)]
+struct Account {
+    /// The winners, by sequence number.
+    chain: Vec<Ref>,
+    /// How many of them are anchored.
+    anchored: u32,
+    /// How many of them `balance` reflects.
+    effected: u32,
+    /// Wide, because until the lattice settles it may count money that is about to be rejected.
+    balance: u128,
+    final_balance: u64,
+    forked: bool,
+}
+
+impl<S: Shelf> Lattice<S> {
+    /// The lattice of everything on `shelf`, settled.
+    pub fn new(network: Network, shelf: S) -> Self {
+        let (addresses, blocks) = (shelf.addresses(), shelf.blocks());
+        let mut lattice = Self {
+            network,
+            accounts: (0..addresses).map(|_| Account::default()).collect(),
+            by_prefix: (0..addresses).map(Acct).map(|account| (shelf.address(account).prefix(), account)).collect(),
+            shelf,
+            standings: Standings::default(),
+            others: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            awaited: BTreeSet::new(),
+            late: BTreeMap::new(),
+            claims: effect::Claims::default(),
+            stale: Vec::new(),
+            unanchored: BTreeSet::new(),
+            checkpoints: Checkpoints::default(),
+            minted: 0,
+            visits: 0,
+        };
+        for index in 0..lattice.shelf.checkpoints() {
+            lattice.replay_to(lattice.shelf.blocks_before(index));
+            lattice.note_checkpoint(&lattice.shelf.checkpoint(index), index);
+            lattice.settle();
+        }
+        lattice.replay_to(blocks);
+        lattice.settle();
+        lattice
+    }
+
+    /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
+    pub fn insert(&mut self, id: &BlockId, block: &Block, signature: Option<&Signature>) -> Ref {
+        let account = self.intern(&id.account);
+        if let Some(held) = self.find_in(account, id.seq, &id.hash) {
+            return held;
+        }
+        let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
+        let deed = match block.body {
+            Body::Open(_) => Deed::Open,
+            Body::Mint { amount } => Deed::Mint { amount },
+            Body::Send { to, amount, minute } => Deed::Send { to: self.intern(&to), amount, minute },
+            Body::Receive { source } => self.claim_of(account, self.find(&source)),
+        };
+        let record = Record { hash: id.hash, account, seq: id.seq, prev, deed };
+        let rebuildable = prev.is_some() && !matches!(deed, Deed::Receive { source: None, .. });
+        self.shelf.push_block(&record, (!rebuildable).then_some(block), signature);
+        self.arrive(&record)
+    }
+
+    /// [`Lattice::insert`] without the look-ups, for a caller that knows where the blocks that this one names are
+    /// held. A receive's `offered` is filled in here.
+    pub fn insert_after(&mut self, prev: Ref, hash: Hash, deed: Deed, signature: Option<&Signature>) -> Ref {
+        let Record { account, seq, .. } = self.record(prev);
+        if let Some(held) = self.find_in(account, seq + 1, &hash) {
+            return held;
+        }
+        let deed = match deed {
+            Deed::Open | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
+            Deed::Receive { source, .. } => self.claim_of(account, source),
+            other => other,
+        };
+        let record = Record { hash, account, seq: seq + 1, prev: Some(prev), deed };
+        self.shelf.push_block(&record, None, signature);
+        self.arrive(&record)
+    }
+
+    /// The number of an address, which is given one if it has none.
+    pub fn intern(&mut self, address: &Address) -> Acct {
+        self.account(address).unwrap_or_else(|| {
+            let account = Acct(self.accounts.len() as u32);
+            self.shelf.push_address(address);
+            self.accounts.push(Account::default());
+            self.by_prefix.insert((address.prefix(), account));
+            account
+        })
+    }
+
+    /// Brings every verdict and balance up to date with what was inserted.
+    pub fn settle(&mut self) {
+        while self.count_next_checkpoint() {}
+        self.take_effect();
+    }
+
+    /// The shelf, for its owner to flush. Pushing to it would corrupt the lattice.
+    pub fn shelf_mut(&mut self) -> &mut S {
+        &mut self.shelf
+    }
+
+    fn replay_to(&mut self, end: u32) {
+        for at in self.len()..end {
+            self.arrive(&self.shelf.record(Ref(at)));
+        }
+    }
+
+    fn arrive(&mut self, record: &Record) -> Ref {
+        let at = self.standings.push(&record.hash);
+        self.claims.grow();
+        if self.at_seq(record.account, record.seq).next().is_some() {
+            self.of_mut(record.account).forked = true;
+        }
+        self.connect_or_wait(at, record);
+        at
+    }
+
+    fn of(&self, account: Acct) -> &Account {
+        &self.accounts[account.0 as usize]
+    }
+
+    fn of_mut(&mut self, account: Acct) -> &mut Account {
+        &mut self.accounts[account.0 as usize]
+    }
+}

@@ -1,0 +1,209 @@
+//! Questions that a settled lattice answers.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use super::{Lattice, Standing, Verdict};
+use crate::{Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Record, Ref, Shelf, Signature};
+
+/// About the whole set.
+impl<S: Shelf> Lattice<S> {
+    /// The network that its blocks belong to.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// The shelf.
+    pub fn shelf(&self) -> &S {
+        &self.shelf
+    }
+
+    /// How many blocks are held. Nothing is ever renumbered, so the blocks below a past length are a snapshot.
+    pub fn len(&self) -> u32 {
+        self.standings.len()
+    }
+
+    /// Whether no block is held.
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// How many blocks are not final.
+    pub fn provisional(&self) -> u32 {
+        self.standings.provisional
+    }
+
+    /// The blocks that are waiting, in order of arrival.
+    pub fn waiting(&self) -> impl ExactSizeIterator<Item = Ref> {
+        self.waiting.keys().copied()
+    }
+
+    /// Covers the last checkpoint that counts, and every provisional block with its verdict.
+    ///
+    /// It is built on a sum, which a determined cheat can make collide: show it, and take it as a hint, no more.
+    pub fn digest(&self) -> Hash {
+        let sum = self.standings.sum.map(u64::to_le_bytes);
+        Hash(self.network.hasher(b'd').update(&self.last_checkpoint().1.0).update(sum.as_flattened()).finalize().into())
+    }
+
+    /// All the money there is.
+    pub fn minted(&self) -> u64 {
+        self.minted
+    }
+
+    /// Grows whenever a block's verdict changes after its arrival.
+    pub fn revisions(&self) -> u64 {
+        self.standings.revisions
+    }
+
+    /// How many times the rule has looked at a block: the measure of its work.
+    pub fn visits(&self) -> u64 {
+        self.visits
+    }
+}
+
+/// About accounts.
+impl<S: Shelf> Lattice<S> {
+    /// The number of an address that some held block mentions.
+    pub fn account(&self, address: &Address) -> Option<Acct> {
+        let prefix = address.prefix();
+        self.accounts_in(prefix..=prefix).map(|(_, account)| account).find(|account| self.address(*account) == *address)
+    }
+
+    /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are included.
+    pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, Acct)> {
+        self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()
+    }
+
+    /// An account's address.
+    pub fn address(&self, account: Acct) -> Address {
+        self.shelf.address(account)
+    }
+
+    /// An account's key and voucher, if its `open` is held.
+    pub fn enrolment(&self, account: Acct) -> Option<Enrolment> {
+        match self.block(*self.winners(account).first()?).body {
+            Body::Open(enrolment) => Some(*enrolment),
+            _ => None,
+        }
+    }
+
+    /// An account's winners, by sequence number.
+    pub fn winners(&self, account: Acct) -> &[Ref] {
+        &self.of(account).chain
+    }
+
+    /// An account's other blocks, lost or waiting, by sequence number and hash.
+    pub fn others(&self, account: Acct) -> impl DoubleEndedIterator<Item = Ref> {
+        self.others.range((account, 0, Hash::default())..=(account, u32::MAX, Hash::MAX)).map(|(_, at)| *at)
+    }
+
+    /// An account's blocks with this sequence number, the winner first.
+    pub fn at_seq(&self, account: Acct, seq: u32) -> impl Iterator<Item = Ref> {
+        let others = self.others.range((account, seq, Hash::default())..=(account, seq, Hash::MAX));
+        self.winners(account).get(seq as usize).into_iter().chain(others.map(|(_, at)| at)).copied()
+    }
+
+    /// The blocks of an account that nothing followed when `mark` blocks were held. A forked account has several.
+    pub fn heads(&self, account: Acct, mark: u32) -> impl Iterator<Item = Ref> {
+        let mut winner = self.winners(account).iter().rev().find(|at| at.0 < mark).copied();
+        let mut others: Vec<Ref> = self.others(account).filter(|at| at.0 < mark).collect();
+        if !others.is_empty() {
+            let followed: BTreeSet<Ref> = others.iter().filter_map(|at| self.prev(*at, &self.record(*at))).collect();
+            winner = winner.filter(|at| !followed.contains(at));
+            others.retain(|at| !followed.contains(at));
+        }
+        winner.into_iter().chain(others)
+    }
+
+    /// How many of an account's winners are anchored.
+    pub fn anchored(&self, account: Acct) -> u32 {
+        self.of(account).anchored
+    }
+
+    /// An account's balance after all its winners.
+    pub fn balance(&self, account: Acct) -> u64 {
+        u64::try_from(self.of(account).balance).expect("a settled balance is at most all the money there is")
+    }
+
+    /// An account's balance after its anchored blocks.
+    pub fn final_balance(&self, account: Acct) -> u64 {
+        self.of(account).final_balance
+    }
+
+    /// Whether two blocks are held for one of its sequence numbers.
+    pub fn is_forked(&self, account: Acct) -> bool {
+        self.of(account).forked
+    }
+}
+
+/// About blocks.
+impl<S: Shelf> Lattice<S> {
+    /// Where a block is held.
+    pub fn find(&self, id: &BlockId) -> Option<Ref> {
+        self.find_in(self.account(&id.account)?, id.seq, &id.hash)
+    }
+
+    /// [`Lattice::find`], when the account's number is known.
+    pub fn find_in(&self, account: Acct, seq: u32, hash: &Hash) -> Option<Ref> {
+        let winner = self.winners(account).get(seq as usize).filter(|at| self.record(**at).hash == *hash);
+        winner.or_else(|| self.others.get(&(account, seq, *hash))).copied()
+    }
+
+    /// A block in local numbers.
+    pub fn record(&self, at: Ref) -> Record {
+        self.shelf.record(at)
+    }
+
+    /// A block's id.
+    pub fn id(&self, at: Ref) -> BlockId {
+        let Record { account, seq, hash, .. } = self.record(at);
+        BlockId { account: self.address(account), seq, hash }
+    }
+
+    /// A block as it was signed.
+    pub fn block(&self, at: Ref) -> Block {
+        let record = self.record(at);
+        let body = match record.deed {
+            Deed::Mint { amount } => Some(Body::Mint { amount }),
+            Deed::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
+            Deed::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
+            Deed::Open => None,
+        };
+        match record.prev.zip(body) {
+            Some((prev, body)) => Block::after(&self.id(prev), body),
+            None => self.shelf.whole(at).expect("a block that its record cannot rebuild is kept whole"),
+        }
+    }
+
+    /// A block's own signature. One without is vouched for by a descendant or a checkpoint.
+    pub fn signature(&self, at: Ref) -> Option<Signature> {
+        self.shelf.signature(at)
+    }
+
+    /// The block before this one in its account, if it is held. `record` is that of `at`.
+    pub fn prev(&self, at: Ref, record: &Record) -> Option<Ref> {
+        record.prev.or_else(|| self.find_in(record.account, record.seq.checked_sub(1)?, &self.block(at).prev))
+    }
+
+    /// The block that this receive claims, if it is held. `record` is that of `at`.
+    pub fn source(&self, at: Ref, record: &Record) -> Option<Ref> {
+        let Deed::Receive { source, .. } = record.deed else { return None };
+        source.or_else(|| self.find(&self.block(at).source_id()?))
+    }
+
+    /// The connected receives of a send's payee that name it.
+    pub fn claims(&self, send: Ref) -> impl Iterator<Item = Ref> {
+        self.claims.on(send)
+    }
+
+    /// A block's verdict, and whether it is final.
+    pub fn standing(&self, at: Ref) -> Standing {
+        self.standings.get(at)
+    }
+
+    /// What a block does to its own account's balance.
+    pub fn change(&self, at: Ref) -> i64 {
+        if self.standing(at).verdict == Verdict::Applied { self.worth(at, &self.record(at)) } else { 0 }
+    }
+}

@@ -1,0 +1,145 @@
+//! Where the lattice keeps what never changes, so that only verdicts and chains need memory.
+
+use crate::{Address, Amount, Block, Checkpoint, Hash, Signature};
+
+/// A held block, numbered in order of arrival. It means nothing on another device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ref(pub u32);
+
+/// An address, numbered in the order first seen. It means nothing on another device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Acct(pub u32);
+
+/// A block with its long names replaced by local numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Record {
+    /// The block's hash.
+    pub hash: Hash,
+    /// Whose chain it is in.
+    pub account: Acct,
+    /// Its place there.
+    pub seq: u32,
+    /// The block before it, if that was held when this one arrived. See [`crate::Lattice::prev`].
+    pub prev: Option<Ref>,
+    /// What it does.
+    pub deed: Deed,
+}
+
+/// A [`crate::Body`] in local numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Deed {
+    /// Starts an account.
+    Open,
+    /// New money.
+    Mint {
+        /// How much.
+        amount: Amount,
+    },
+    /// A payment.
+    Send {
+        /// The payee.
+        to: Acct,
+        /// How much.
+        amount: Amount,
+        /// The signer's clock.
+        minute: u32,
+    },
+    /// Claims a payment.
+    Receive {
+        /// The block claimed, if that was held when this one arrived. See [`crate::Lattice::source`].
+        source: Option<Ref>,
+        /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
+        offered: u64,
+    },
+}
+
+/// Append-only storage for a lattice. Addresses, blocks and checkpoints are each numbered from 0 as they are pushed.
+///
+/// Pushing cannot fail: a shelf on a disk holds back what it cannot write yet, and tells its owner.
+pub trait Shelf {
+    /// Adds an address.
+    fn push_address(&mut self, address: &Address);
+    /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
+    /// one that is not held.
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>);
+    /// Adds a checkpoint.
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
+
+    /// How many addresses there are.
+    fn addresses(&self) -> u32;
+    /// How many blocks there are.
+    fn blocks(&self) -> u32;
+    /// How many checkpoints there are.
+    fn checkpoints(&self) -> u32;
+
+    /// Reads an address.
+    fn address(&self, account: Acct) -> Address;
+    /// Reads a block's record.
+    fn record(&self, at: Ref) -> Record;
+    /// Reads the whole block, if it was pushed with one.
+    fn whole(&self, at: Ref) -> Option<Block>;
+    /// Reads a block's own signature, if it was pushed with one.
+    fn signature(&self, at: Ref) -> Option<Signature>;
+    /// Reads a checkpoint.
+    fn checkpoint(&self, index: u32) -> Checkpoint;
+    /// How many blocks had been pushed before that checkpoint was.
+    fn blocks_before(&self, checkpoint: u32) -> u32;
+}
+
+/// A shelf on the heap, for tests and tools.
+#[derive(Debug, Clone, Default)]
+pub struct MemoryShelf {
+    addresses: Vec<Address>,
+    blocks: Vec<(Record, Option<Box<Block>>, Option<Signature>)>,
+    checkpoints: Vec<(Checkpoint, u32)>,
+}
+
+impl Shelf for MemoryShelf {
+    fn push_address(&mut self, address: &Address) {
+        self.addresses.push(*address);
+    }
+
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>) {
+        self.blocks.push((*record, whole.cloned().map(Box::new), signature.copied()));
+    }
+
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.checkpoints.push((checkpoint.clone(), self.blocks()));
+    }
+
+    fn addresses(&self) -> u32 {
+        self.addresses.len() as u32
+    }
+
+    fn blocks(&self) -> u32 {
+        self.blocks.len() as u32
+    }
+
+    fn checkpoints(&self) -> u32 {
+        self.checkpoints.len() as u32
+    }
+
+    fn address(&self, account: Acct) -> Address {
+        self.addresses[account.0 as usize]
+    }
+
+    fn record(&self, at: Ref) -> Record {
+        self.blocks[at.0 as usize].0
+    }
+
+    fn whole(&self, at: Ref) -> Option<Block> {
+        self.blocks[at.0 as usize].1.as_deref().cloned()
+    }
+
+    fn signature(&self, at: Ref) -> Option<Signature> {
+        self.blocks[at.0 as usize].2
+    }
+
+    fn checkpoint(&self, index: u32) -> Checkpoint {
+        self.checkpoints[index as usize].0.clone()
+    }
+
+    fn blocks_before(&self, checkpoint: u32) -> u32 {
+        self.checkpoints[checkpoint as usize].1
+    }
+}
