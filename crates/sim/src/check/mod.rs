@@ -1,0 +1,97 @@
+//! The check: holds a record against each promise of the design and the contract. It has no clock and runs nothing.
+
+mod answers;
+mod payments;
+pub mod record;
+mod rule;
+mod settlement;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use crate::history::Event;
+use record::Record;
+
+const BREACHES_SHOWN: usize = 5;
+
+/// What can be broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Promise 1.
+    Saved,
+    /// Promise 2.
+    Agreement,
+    /// Promise 3.
+    Balances,
+    /// Promise 4.
+    Settlement,
+    /// Promise 5.
+    Finality,
+    /// The contract's terms for `POST /v1/payments`.
+    Contract,
+    /// A wallet catches up before it signs.
+    NoFork,
+    /// The run itself.
+    Running,
+}
+
+const PROMISES: [(Promise, &str); 8] = [
+    (Promise::Saved, "A saved payment is on two devices, and is never lost"),
+    (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
+    (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
+    (Promise::Settlement, "The ledger applies each winner once and in order, and an anchor stands"),
+    (Promise::Finality, "What was shown as final never changes"),
+    (Promise::Contract, "One key signs at most one block, and a refusal signs nothing"),
+    (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
+    (Promise::Running, "No process dies, and the healed mesh settles"),
+];
+
+/// What the check found.
+#[derive(Debug, Default)]
+pub struct Findings {
+    /// Each broken promise, with the evidence.
+    pub breaches: Vec<(Promise, String)>,
+    /// Honest accounts that forked after losing a disk while a neighbour was out of reach: a known cost.
+    pub excused_forks: usize,
+}
+
+impl Findings {
+    fn require(&mut self, holds: bool, promise: Promise, evidence: impl FnOnce() -> String) {
+        if !holds {
+            self.breaches.push((promise, evidence()));
+        }
+    }
+}
+
+/// Judges a record.
+pub fn check(record: &Record) -> Findings {
+    let mut findings = Findings::default();
+    for entry in &record.history {
+        if let Event::Trouble { what } = &entry.event {
+            findings.breaches.push((Promise::Running, format!("at {:.1} s: {} {what}", entry.t, entry.node)));
+        }
+    }
+    findings.require(record.settled.is_some(), Promise::Running, || "the record never says `settled`".into());
+    let outcomes = rule::check(record::DUMP, &record.ledger, &mut findings);
+    let balances = settlement::check(record, &outcomes, &mut findings);
+    payments::check(record, &mut findings);
+    answers::check(record, &balances, &mut findings);
+    findings
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        for (promise, words) in PROMISES {
+            let found: Vec<_> = self.breaches.iter().filter(|(broken, _)| *broken == promise).collect();
+            writeln!(out, "{}  {words}.", if found.is_empty() { "  held" } else { "BROKEN" })?;
+            for (_, evidence) in found.iter().take(BREACHES_SHOWN) {
+                writeln!(out, "          {evidence}")?;
+            }
+            if found.len() > BREACHES_SHOWN {
+                writeln!(out, "          and {} more", found.len() - BREACHES_SHOWN)?;
+            }
+        }
+        Ok(())
+    }
+}

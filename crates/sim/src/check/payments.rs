@@ -1,0 +1,223 @@
+//! The wallets: what each was asked to pay, against what it answered and what it signed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::record::{Block, Kind, Life, Record};
+use super::{Findings, Promise, rule};
+use crate::history::{Event, Order, Pay, Reach, Verdict};
+use crate::plan::Role;
+
+/// How long a wallet that lost its disk may need all of its neighbours, once it can reach any.
+const CATCH_UP_SECONDS: f64 = 10.0;
+
+/// The tries with one idempotency key on one disk of one node, each with the time of its answer.
+struct Key<'a> {
+    node: &'a str,
+    life: &'a Life,
+    disk: usize,
+    tries: Vec<(f64, &'a Pay)>,
+}
+
+/// What is known of the accounts before and after the run.
+struct Facts<'a> {
+    enrolled: BTreeSet<&'a str>,
+    all_money: i128,
+    /// What an account surely had at every moment: its grant, less all that it ever tried to send.
+    least_balance: BTreeMap<&'a str, i128>,
+}
+
+pub(super) fn check(record: &Record, findings: &mut Findings) {
+    let mut keys = BTreeMap::new();
+    for (entry, pay) in record.pays() {
+        let (node, life) = (entry.node.as_str(), &record.nodes[&entry.node]);
+        let disk = life.disk_at(pay.call.sent);
+        let key = keys.entry((node, disk, &pay.order.key)).or_insert(Key { node, life, disk, tries: Vec::new() });
+        key.tries.push((entry.t, pay));
+    }
+    let (keys, facts): (Vec<_>, _) = (keys.into_values().collect(), Facts::of(record));
+    for key in &keys {
+        saved_is_kept(record, key, findings);
+        one_block(record, key, findings);
+        refusals_are_right(record, key, &facts, findings);
+    }
+    nothing_else_is_signed(record, &keys, findings);
+    senders_remember(record, &keys, findings);
+    honest_wallets_do_not_fork(record, findings);
+}
+
+impl<'a> Key<'a> {
+    fn first_sent(&self) -> f64 {
+        self.tries.iter().map(|(_, pay)| pay.call.sent).fold(f64::INFINITY, f64::min)
+    }
+
+    fn ids(&self) -> BTreeSet<&'a str> {
+        self.tries.iter().filter_map(|(_, pay)| Some(pay.call.told.as_ref()?.id.as_str())).collect()
+    }
+
+    fn name(&self) -> String {
+        format!("{}'s key {}", self.node, self.tries[0].1.order.key)
+    }
+}
+
+impl<'a> Facts<'a> {
+    fn of(record: &'a Record) -> Self {
+        let mut least_balance = BTreeMap::new();
+        for (id, outcome) in rule::decide(&record.before) {
+            *least_balance.entry(record.before[id].account.as_str()).or_default() += outcome.change;
+        }
+        for send in new_sends(record) {
+            *least_balance.entry(&send.account).or_default() -= i128::from(send.amount.unwrap_or(0));
+        }
+        let mints = record.ledger.values().filter(|block| block.kind == Kind::Mint);
+        let all_money = mints.filter_map(|mint| mint.amount).map(i128::from).sum();
+        Self {
+            enrolled: record.before.values().map(|block| block.account.as_str()).collect(),
+            all_money,
+            least_balance,
+        }
+    }
+}
+
+fn new_sends(record: &Record) -> impl Iterator<Item = &Block> {
+    record.ledger.values().filter(|block| block.kind == Kind::Send && !record.before.contains_key(&block.id))
+}
+
+fn saved_is_kept(record: &Record, key: &Key, findings: &mut Findings) {
+    for (t, pay) in &key.tries {
+        let Some(paid) = &pay.call.told else { continue };
+        let (node, id, status) = (key.node, &paid.id, pay.call.status);
+        findings.require(status == if paid.saved { 201 } else { 202 }, Promise::Contract, || {
+            format!("{node} answered {status} with saved={} for {id}", paid.saved)
+        });
+        findings.require(!paid.saved || !key.life.was_cut_off(key.first_sent(), *t), Promise::Saved, || {
+            format!("{node} said at {t:.2} s that {id} was saved, and had been alone since before it was asked")
+        });
+        let is_lost = record.settled.is_some() && !record.ledger.contains_key(id);
+        findings.require(!is_lost || !paid.saved, Promise::Saved, || {
+            format!("{node} said at {t:.2} s that {id} was saved, and the ledger never got it")
+        });
+        let kept_its_disk = key.life.disks_lost.len() == key.disk;
+        findings.require(!is_lost || paid.saved || !kept_its_disk, Promise::Balances, || {
+            format!("{node} signed {id} at {t:.2} s and kept its disk, and the ledger never got it")
+        });
+    }
+}
+
+fn one_block(record: &Record, key: &Key, findings: &mut Findings) {
+    let ids = key.ids();
+    findings.require(ids.len() <= 1, Promise::Contract, || format!("{} signed {ids:?}", key.name()));
+    for (_, Pay { order, call }) in &key.tries {
+        if let Some(block) = call.told.as_ref().and_then(|paid| record.ledger.get(&paid.id)) {
+            findings.require(terms(block) == wanted(key.life, order), Promise::Contract, || {
+                format!("{} asked for {order:?}, and was answered with {block:?}", key.name())
+            });
+        }
+    }
+}
+
+/// Payer, payee and amount.
+type Terms<'a> = (&'a str, Option<&'a str>, Option<u64>);
+
+fn terms(send: &Block) -> Terms<'_> {
+    (&send.account, send.to.as_deref(), send.amount)
+}
+
+fn wanted<'a>(payer: &'a Life, order: &'a Order) -> Terms<'a> {
+    (&payer.address, Some(&order.to), Some(order.amount))
+}
+
+fn refusals_are_right(record: &Record, key: &Key, facts: &Facts, findings: &mut Findings) {
+    let is_same = |a: &Order, b: &Order| (&a.to, a.amount) == (&b.to, b.amount);
+    for (t, Pay { order, call }) in &key.tries {
+        let mut require = |holds, what| {
+            let said =
+                || format!("{} got {} {} at {t:.2} s for {order:?}, {what}", key.name(), call.status, call.error);
+            findings.require(holds, Promise::Contract, said);
+        };
+        let amount = i128::from(order.amount);
+        let is_payable = (1..=facts.all_money).contains(&amount) && facts.enrolled.contains(order.to.as_str());
+        require(is_payable || call.told.is_none(), "which cannot be paid");
+        // 401 is a token that a restart has replaced.
+        let is_known = call.told.is_some() || [0, 401, 422, 503].contains(&call.status);
+        require(is_known, "which is no answer of the contract");
+        if call.status == 422 {
+            let signed = |(answered, pay): &(f64, &Pay)| {
+                *answered < call.sent && pay.call.told.is_some() && is_same(&pay.order, order)
+            };
+            require(!key.tries.iter().any(signed), "which it had already signed");
+            let is_reused = key.tries.iter().any(|(_, pay)| !is_same(&pay.order, order));
+            let is_funded = facts.least_balance.get(key.life.address.as_str()).is_some_and(|least| amount <= *least);
+            let is_plain = !record.forked.contains(&key.life.address) && order.to != key.life.address;
+            require(!(is_payable && is_funded && is_plain) || is_reused, "which was a good payment");
+        }
+    }
+}
+
+/// Every send of a wallet is one that a client was told of, or one whose request got no answer: once for each key.
+fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings) {
+    let (mut told, mut unanswered) = (BTreeMap::new(), BTreeMap::<Terms, usize>::new());
+    for key in keys {
+        let ids = key.ids();
+        if ids.is_empty() {
+            let open = key.tries.iter().filter(|(_, pay)| ![401, 422, 503].contains(&pay.call.status));
+            for terms in open.map(|(_, pay)| wanted(key.life, &pay.order)).collect::<BTreeSet<_>>() {
+                *unanswered.entry(terms).or_default() += 1;
+            }
+        }
+        for id in ids {
+            // Two phones with one key, or one with two disks, can sign the very same block.
+            let is_shared = told.insert(id, (key.node, key.disk)) == Some((key.node, key.disk));
+            findings.require(!is_shared, Promise::Contract, || format!("{} and another key share {id}", key.name()));
+        }
+    }
+    let wallets: BTreeSet<_> = record.nodes.values().map(|node| &node.address).collect();
+    for send in new_sends(record).filter(|send| wallets.contains(&send.account) && !told.contains_key(&*send.id)) {
+        let left = unanswered.entry(terms(send)).or_default();
+        findings.require(*left > 0, Promise::Contract, || format!("no request accounts for {send:?}"));
+        *left = left.saturating_sub(1);
+    }
+}
+
+/// A block is durable on its sender before anyone hears of it, so no crash makes the sender forget it.
+fn senders_remember(record: &Record, keys: &[Key], findings: &mut Findings) {
+    let mut signed = BTreeMap::new();
+    for key in keys {
+        for (t, paid) in key.tries.iter().filter_map(|(t, pay)| Some((*t, pay.call.told.as_ref()?))) {
+            signed.entry((key.node, key.disk, &paid.id)).or_insert(t);
+        }
+    }
+    for entry in &record.history {
+        let Event::Payment { id, call } = &entry.event else { continue };
+        let known = signed.get(&(&*entry.node, record.nodes[&entry.node].disk_at(entry.t), id));
+        findings.require(call.status != 404 || known.is_none_or(|t| *t >= call.sent), Promise::Saved, || {
+            format!("{} signed {id}, kept its disk, and did not know it at {:.2} s", entry.node, entry.t)
+        });
+    }
+}
+
+fn honest_wallets_do_not_fork(record: &Record, findings: &mut Findings) {
+    for (node, life) in record.nodes.iter().filter(|(_, life)| life.role != Role::Cheat) {
+        if !record.forked.contains(&life.address) {
+            continue;
+        }
+        let is_excused = life.disks_lost.iter().any(|&lost| missed_a_neighbour(life, lost));
+        findings.excused_forks += usize::from(is_excused);
+        findings.require(is_excused, Promise::NoFork, || {
+            let own = record.ledger.values().filter(|block| block.account == life.address);
+            let first = own.filter(|block| block.verdict == Verdict::Lost).min_by_key(|block| block.seq);
+            format!("{node} forked; it lost disks at {:?} s; its first loser is {first:?}", life.disks_lost)
+        });
+    }
+    if record.forked.is_empty() {
+        for block in record.ledger.values().filter(|block| !record.before.contains_key(&block.id)) {
+            let is_sound = matches!(block.verdict, Verdict::Applied | Verdict::Waiting);
+            findings.require(is_sound, Promise::Balances, || format!("nobody forked, and a wallet signed {block:?}"));
+        }
+    }
+}
+
+/// Whether, on its return from a lost disk, a node met only some of its neighbours: perhaps none that knew better.
+fn missed_a_neighbour(life: &Life, lost: f64) -> bool {
+    let back = life.reach.iter().find(|(t, reach)| *t >= lost && *reach > Reach::Alone).map_or(lost, |(t, _)| *t);
+    life.reaches(back, back + CATCH_UP_SECONDS).any(|reach| reach == Reach::Some)
+}

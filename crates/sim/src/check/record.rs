@@ -1,0 +1,190 @@
+//! A record's folder, read into memory: the history, the dumps and the postings.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::history::{self, Entry, Event, Pay, Reach, Standing, Verdict};
+use crate::plan::Role;
+
+/// The dump of the forged history that every node started from.
+pub const BEFORE: &str = "before.csv";
+/// The ledger's last dump.
+pub const DUMP: &str = "dump.csv";
+/// The ledger's postings.
+pub const POSTINGS: &str = "postings.csv";
+
+/// A dump's rows, by id.
+pub(crate) type Dump = BTreeMap<String, Block>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+pub(crate) struct Block {
+    pub id: String,
+    pub account: String,
+    pub seq: u64,
+    pub prev: Option<String>,
+    pub kind: Kind,
+    pub to: Option<String>,
+    pub amount: Option<u64>,
+    pub source: Option<String>,
+    pub anchored: Option<u64>,
+    pub verdict: Verdict,
+    #[serde(rename = "final")]
+    pub is_final: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Kind {
+    Open,
+    Mint,
+    Send,
+    Receive,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub(crate) struct Posting {
+    pub checkpoint: u64,
+    pub account: String,
+    pub seq: u64,
+    pub id: String,
+    pub change: i64,
+}
+
+/// What happened to one node, in order of time.
+pub(crate) struct Life {
+    pub role: Role,
+    pub address: String,
+    pub crashes: Vec<f64>,
+    pub disks_lost: Vec<f64>,
+    pub reach: Vec<(f64, Reach)>,
+}
+
+/// A node's word on how a block stands.
+pub(crate) struct Sighting<'a> {
+    pub node: &'a str,
+    pub id: &'a str,
+    pub sent: f64,
+    pub t: f64,
+    pub standing: Standing,
+}
+
+/// All the evidence of one run.
+pub struct Record {
+    pub(crate) history: Vec<Entry>,
+    pub(crate) before: Dump,
+    pub(crate) ledger: Dump,
+    pub(crate) postings: Vec<Posting>,
+    /// The other dumps, by file.
+    pub(crate) dumps: BTreeMap<String, Dump>,
+    pub(crate) nodes: BTreeMap<String, Life>,
+    /// The accounts for which the ledger holds two blocks with one sequence number.
+    pub(crate) forked: BTreeSet<String>,
+    pub(crate) settled: Option<f64>,
+}
+
+impl Record {
+    /// Reads the record in a folder. Fails only if it is malformed.
+    pub fn read(folder: &Path) -> Result<Self> {
+        let (history, ledger) = (history::read(folder)?, dump(&folder.join(DUMP))?);
+        let (mut nodes, mut dumps, mut settled) = (BTreeMap::new(), BTreeMap::new(), None);
+        for entry in &history {
+            if let Event::Node { role, address } = entry.event.clone() {
+                let life = Life { role, address, crashes: vec![], disks_lost: vec![], reach: vec![] };
+                nodes.insert(entry.node.clone(), life);
+            }
+        }
+        for Entry { t, node, event } in &history {
+            match event {
+                Event::Settled => settled = Some(*t),
+                Event::Traffic { .. } | Event::Trouble { .. } | Event::Note { .. } => {}
+                _ => {
+                    let life = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
+                    match event {
+                        Event::Crash => life.crashes.push(*t),
+                        Event::DiskLost => life.disks_lost.push(*t),
+                        Event::Reach { reach } => life.reach.push((*t, *reach)),
+                        Event::Dump { file, .. } if file != DUMP && !dumps.contains_key(file) => {
+                            dumps.insert(file.clone(), dump(&folder.join(file))?);
+                        }
+                        _ => {}
+                    }
+                }
+            }
+        }
+        let mut places = BTreeSet::new();
+        let rivals = ledger.values().filter(|block| !places.insert((&block.account, block.seq)));
+        let forked = rivals.map(|block| block.account.clone()).collect();
+        let (before, postings) = (dump(&folder.join(BEFORE))?, rows(&folder.join(POSTINGS))?);
+        Ok(Self { history, before, ledger, postings, dumps, nodes, forked, settled })
+    }
+
+    pub(crate) fn pays(&self) -> impl Iterator<Item = (&Entry, &Pay)> {
+        self.history
+            .iter()
+            .filter_map(|entry| if let Event::Pay(pay) = &entry.event { Some((entry, pay)) } else { None })
+    }
+
+    pub(crate) fn sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
+        self.history.iter().filter_map(|Entry { t, node, event }| {
+            let (id, sent, standing) = match event {
+                Event::Pay(pay) => pay.call.told.as_ref().map(|paid| (&paid.id, pay.call.sent, paid.standing))?,
+                Event::Payment { id, call } => (id, call.sent, call.told?),
+                _ => return None,
+            };
+            Some(Sighting { node, id, sent, t: *t, standing })
+        })
+    }
+
+    /// Whether a request left after the mesh had settled.
+    pub(crate) fn is_late(&self, sent: f64) -> bool {
+        self.settled.is_some_and(|settled| sent >= settled)
+    }
+}
+
+impl Block {
+    pub fn standing(&self) -> Standing {
+        Standing { verdict: self.verdict, is_final: self.is_final == 1 }
+    }
+}
+
+impl Life {
+    /// Every reach that the node had from one time to another.
+    pub fn reaches(&self, from: f64, to: f64) -> impl Iterator<Item = Reach> {
+        let (earlier, later) = self.reach.split_at(self.reach.partition_point(|(t, _)| *t <= from));
+        let first = earlier.last().map_or(Reach::All, |(_, reach)| *reach);
+        std::iter::once(first).chain(later.iter().take_while(move |(t, _)| *t <= to).map(|(_, reach)| *reach))
+    }
+
+    /// Whether the node could exchange nothing with anyone for this whole time.
+    pub fn was_cut_off(&self, from: f64, to: f64) -> bool {
+        self.reaches(from, to).all(|reach| reach <= Reach::Alone)
+    }
+
+    /// How many disks the node had lost by this time.
+    pub fn disk_at(&self, t: f64) -> usize {
+        self.disks_lost.partition_point(|lost| *lost <= t)
+    }
+}
+
+/// An id's account and sequence number.
+pub(crate) fn place(id: &str) -> &str {
+    id.rsplit_once('.').map_or("", |(place, _)| place)
+}
+
+fn dump(path: &Path) -> Result<Dump> {
+    let mut blocks = Dump::new();
+    for block in rows::<Block>(path)? {
+        ensure!(!blocks.contains_key(&block.id), "{} lists {} twice", path.display(), block.id);
+        blocks.insert(block.id.clone(), block);
+    }
+    Ok(blocks)
+}
+
+fn rows<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>> {
+    let read = || csv::Reader::from_path(path)?.deserialize().collect::<csv::Result<_>>();
+    read().with_context(|| format!("reading {}", path.display()))
+}

@@ -1,0 +1,118 @@
+//! The HTTP calls of the contract, as a client makes them. Each is written to the history.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use reqwest::RequestBuilder;
+use serde::de::DeserializeOwned;
+
+use crate::history::{Account, Call, Event, Order, Paid, Pay, Standing, Status};
+use crate::mesh::Mesh;
+
+/// A wallet answers within 2 s, saved or not; the rest is for a busy machine.
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+impl Mesh {
+    /// A payment with a fresh idempotency key.
+    pub fn order(&self, payee: usize, amount: u64) -> Order {
+        let key = format!("sim-{}", self.keys_used.fetch_add(1, SeqCst));
+        Order { key, to: self.address(payee).to_owned(), amount, due: None }
+    }
+
+    /// Asks for a payment once.
+    pub async fn pay_once(&self, node: usize, order: &Order) -> Call<Paid> {
+        let request = self.http.post(self.url(node, "payments")).header("Idempotency-Key", &order.key);
+        let call = self.call(node, request.json(&serde_json::json!({ "to": order.to, "amount": order.amount }))).await;
+        self.record(node, Event::Pay(Pay { order: order.clone(), call: call.clone() }));
+        call
+    }
+
+    /// Asks for a payment, with the same key, until it is saved or refused or these seconds have passed.
+    ///
+    /// It gives up when the phone loses its disk, because the app that remembered the key is lost with it.
+    pub async fn pay(&self, node: usize, order: &Order, seconds: f64) -> Option<Paid> {
+        let (disk, deadline, mut last) = (self.disks_lost(node), self.history.now() + seconds, None);
+        while self.disks_lost(node) == disk && self.history.now() < deadline {
+            let call = self.pay_once(node, order).await;
+            last = call.told.or(last);
+            if call.status == 422 || last.as_ref().is_some_and(|paid: &Paid| paid.saved) {
+                break;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        last
+    }
+
+    /// How a send stands on this node, if it says.
+    pub async fn payment(&self, node: usize, id: &str) -> Option<Standing> {
+        self.payment_since(node, id, None).await
+    }
+
+    /// The same, but an answer that repeats `known` is not recorded, which keeps polling out of the history.
+    pub(crate) async fn payment_since(&self, node: usize, id: &str, known: Option<Standing>) -> Option<Standing> {
+        let call = self.call(node, self.http.get(self.url(node, &format!("payments/{id}")))).await;
+        let told = call.told;
+        if call.status != 0 && (told.is_none() || told != known) {
+            self.record(node, Event::Payment { id: id.to_owned(), call });
+        }
+        told
+    }
+
+    /// How the account of `owner` stands on this node, if it says.
+    pub async fn account(&self, node: usize, owner: usize) -> Option<Account> {
+        let address = self.address(owner).to_owned();
+        let call = self.call(node, self.http.get(self.url(node, &format!("accounts/{address}")))).await;
+        let told = call.told;
+        self.record(node, Event::Account { address, call });
+        told
+    }
+
+    /// What the node holds, if it says. This is polled, so recording it is left to the caller.
+    pub async fn status(&self, node: usize) -> Call<Status> {
+        self.call(node, self.http.get(self.url(node, "status"))).await
+    }
+
+    fn url(&self, node: usize, path: &str) -> String {
+        format!("http://{}/v1/{path}", self.api(node))
+    }
+
+    async fn call<T: DeserializeOwned>(&self, node: usize, request: RequestBuilder) -> Call<T> {
+        let sent = self.history.now();
+        let request = request.bearer_auth(self.token(node).unwrap_or_default()).timeout(ANSWER_WITHIN);
+        let answer = async {
+            let response = request.send().await?;
+            reqwest::Result::Ok((response.status(), response.text().await?))
+        };
+        let (status, told, error) = match answer.await {
+            Ok((status, body)) if status.is_success() => match serde_json::from_str(&body) {
+                Ok(told) => (status.as_u16(), Some(told), String::new()),
+                Err(error) => (status.as_u16(), None, format!("{error}: {body}")),
+            },
+            Ok((status, body)) => (status.as_u16(), None, body),
+            Err(error) => (0, None, if error.is_timeout() { "timed out" } else { "no connection" }.to_owned()),
+        };
+        Call { sent, status, told, error }
+    }
+}
+
+/// Asks again and again until there is an answer; `what` is what we wait for.
+pub(crate) async fn until<T, F>(seconds: f64, what: &str, mut ask: impl FnMut() -> F) -> Result<T>
+where
+    F: Future<Output = Option<T>>,
+{
+    let deadline = tokio::time::Instant::now() + Duration::from_secs_f64(seconds);
+    loop {
+        match ask().await {
+            Some(answer) => return Ok(answer),
+            None if tokio::time::Instant::now() > deadline => bail!("waited {seconds:.0} s in vain for {what}"),
+            None => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
+}
+
+/// Sleeps for some seconds, or not at all if they are negative.
+pub(crate) async fn sleep(seconds: f64) {
+    tokio::time::sleep(Duration::from_secs_f64(seconds.max(0.0))).await;
+}

@@ -1,0 +1,262 @@
+//! The record of a run: all that clients sent and were told, and all that was done to the nodes.
+//!
+//! It is one JSON object a line, in `history.jsonl`, so that any driver can write one. `docs/scenarios.md` has the
+//! format. Times are seconds on one clock, the driver's.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, LineWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::locked;
+use crate::plan::Role;
+
+/// The history's name inside a record's folder.
+pub const FILE: &str = "history.jsonl";
+
+/// One line of the history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// When it happened; for a call, when the answer came or was given up.
+    pub t: f64,
+    /// Whom it concerns; empty if the whole mesh.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub node: String,
+    /// What happened.
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// What can be recorded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "kebab-case")]
+pub enum Event {
+    /// The node exists.
+    Node {
+        /// What it is.
+        role: Role,
+        /// Its account; empty for the ledger.
+        #[serde(default)]
+        address: String,
+    },
+    /// One try of `POST /v1/payments`.
+    Pay(Pay),
+    /// `GET /v1/payments/{id}`.
+    Payment {
+        /// The send asked about.
+        id: String,
+        /// The answer.
+        #[serde(flatten)]
+        call: Call<Standing>,
+    },
+    /// `GET /v1/accounts/{address}`.
+    Account {
+        /// The account asked about.
+        address: String,
+        /// The answer.
+        #[serde(flatten)]
+        call: Call<Account>,
+    },
+    /// `GET /v1/status`.
+    Status(Call<Status>),
+    /// The node's process was killed, or lost its power.
+    Crash,
+    /// The stopped node's disk was wiped, or replaced by an old copy.
+    DiskLost,
+    /// The node's reach changed. Less reach is recorded after it took effect, and more reach before.
+    Reach {
+        /// What it is now.
+        reach: Reach,
+    },
+    /// Every fault is healed and all nodes agree, so each later answer must match the last dumps.
+    Settled,
+    /// A dump of the node's disk.
+    Dump {
+        /// Its path inside the record's folder. Nodes with equal dumps may share a file.
+        file: String,
+        /// Taken after the mesh settled, not from the disk that a crash left.
+        last: bool,
+    },
+    /// What the links carried from the start of the load until the mesh settled, headers included.
+    Traffic {
+        /// How many links there are.
+        links: usize,
+        /// Over all links, both ways.
+        bytes: u64,
+        /// In the busiest direction of the busiest link.
+        busiest: u64,
+    },
+    /// Something that fails the run and that only the driver can see, such as a process that died by itself.
+    Trouble {
+        /// In plain words.
+        what: String,
+    },
+    /// For people to read.
+    Note {
+        /// In plain words.
+        what: String,
+    },
+}
+
+/// Whom a node can talk to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Reach {
+    /// It is stopped or paused.
+    Down,
+    /// No running neighbour hears it, or it hears none.
+    Alone,
+    /// Some of its neighbours.
+    Some,
+    /// All of its neighbours, both ways.
+    All,
+}
+
+/// An HTTP call and its answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call<T> {
+    /// When the request left.
+    pub sent: f64,
+    /// The HTTP status, or 0 if no answer came.
+    pub status: u16,
+    /// The body of a 2xx answer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub told: Option<T>,
+    /// The body of any other answer, or why none came.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub error: String,
+}
+
+/// One try at a payment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pay {
+    /// What was asked.
+    #[serde(flatten)]
+    pub order: Order,
+    /// What was answered.
+    #[serde(flatten)]
+    pub call: Call<Paid>,
+}
+
+/// What a client asks a wallet to pay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    /// The idempotency key.
+    pub key: String,
+    /// The payee's address.
+    pub to: String,
+    /// In cents.
+    pub amount: u64,
+    /// When the load meant to send it. Staged and deliberately bad payments have none, and are not timed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub due: Option<f64>,
+}
+
+/// A wallet's answer to a payment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Paid {
+    /// The block that it signed.
+    pub id: String,
+    /// Whether another device holds it.
+    pub saved: bool,
+    /// How it stands.
+    #[serde(flatten)]
+    pub standing: Standing,
+}
+
+/// How a block stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// What the rule says.
+    pub verdict: Verdict,
+    /// Whether that can no longer change.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+}
+
+/// What the rule says of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    /// Its past is missing.
+    Waiting,
+    /// It took effect.
+    Applied,
+    /// Another block has its place.
+    Lost,
+    /// It spends more than there is.
+    Unfunded,
+    /// It claims what is not there to claim.
+    BadSource,
+}
+
+/// A node's view of an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// Signed, so that a wrong answer can be recorded.
+    pub balance: i64,
+    /// From anchored blocks alone.
+    pub final_balance: i64,
+    /// Whether two blocks are held for one sequence number.
+    pub forked: bool,
+}
+
+/// A node's view of all that it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Blocks held.
+    pub blocks: usize,
+    /// How many are not final.
+    pub provisional: usize,
+    /// Equal on nodes that agree.
+    pub digest: String,
+}
+
+/// Writes a history as it happens, so that an interrupted run leaves one too.
+pub struct Recorder {
+    began: Instant,
+    file: Mutex<(LineWriter<File>, std::io::Result<()>)>,
+}
+
+impl Recorder {
+    /// Starts the history, and its clock, in this folder.
+    pub fn create(folder: &Path) -> Result<Self> {
+        let file = LineWriter::new(File::create_new(folder.join(FILE))?);
+        Ok(Self { began: Instant::now(), file: Mutex::new((file, Ok(()))) })
+    }
+
+    /// The time on the history's clock.
+    pub fn now(&self) -> f64 {
+        self.began.elapsed().as_micros() as f64 / 1e6
+    }
+
+    /// Adds a line. A failure to write is kept for [`Self::finish`].
+    pub fn record(&self, node: &str, event: Event) {
+        let entry = Entry { t: self.now(), node: node.to_owned(), event };
+        let (file, outcome) = &mut *locked(&self.file);
+        if outcome.is_ok() {
+            *outcome = serde_json::to_string(&entry).map_err(Into::into).and_then(|line| writeln!(file, "{line}"));
+        }
+    }
+
+    /// Fails if any line was not written.
+    pub fn finish(&self) -> Result<()> {
+        std::mem::replace(&mut locked(&self.file).1, Ok(())).context("writing the history")
+    }
+}
+
+/// Reads the history in a folder, in order of time.
+pub fn read(folder: &Path) -> Result<Vec<Entry>> {
+    let path = folder.join(FILE);
+    let file = File::open(&path).with_context(|| format!("opening {}", path.display()))?;
+    let mut entries: Vec<Entry> = Vec::new();
+    for (number, line) in (1..).zip(BufReader::new(file).lines()) {
+        entries.push(serde_json::from_str(&line?).with_context(|| format!("{}, line {number}", path.display()))?);
+    }
+    entries.sort_by(|a, b| a.t.total_cmp(&b.t));
+    Ok(entries)
+}

@@ -1,0 +1,93 @@
+//! What a mesh needs from this machine: child processes that cannot outlive it, addresses, and copies of disks.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, getrlimit, setrlimit};
+
+/// Starts the `kestrel` binary, always in a process group whose leader kills the group when we are gone.
+///
+/// The leader waits on a pipe that only we hold. The kernel closes it however we end, so SIGKILL is covered too.
+pub(crate) struct Launcher {
+    binary: PathBuf,
+    leader: Child,
+}
+
+impl Launcher {
+    pub fn new(binary: &Path) -> Result<Self> {
+        // A group with a paused member gets SIGHUP when its parent dies, which must not end the leader first.
+        let script = "trap '' HUP INT TERM; read line; kill -s KILL 0";
+        let mut leader = Command::new("/bin/sh");
+        leader.args(["-c", script]).process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        Ok(Self { binary: binary.to_owned(), leader: leader.spawn().context("starting /bin/sh")? })
+    }
+
+    pub fn command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(subcommand).process_group(self.leader.id() as i32).stdin(Stdio::null());
+        command
+    }
+}
+
+impl Drop for Launcher {
+    fn drop(&mut self) {
+        // Waiting closes the pipe first.
+        let _ = self.leader.wait();
+    }
+}
+
+/// Runs a command to its end, and returns what it printed.
+pub(crate) fn output(command: &mut Command) -> Result<String> {
+    let output = command.output().with_context(|| format!("running {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+/// Every link is a socket, and so is every open request.
+pub(crate) fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = Some(limit.maximum.unwrap_or(65_536));
+    // If this fails, a mesh that is too large says so when it opens its sockets.
+    let _ = setrlimit(Resource::Nofile, limit);
+}
+
+/// Loopback addresses that are free for both TCP and UDP.
+///
+/// Each mesh takes a loopback host of its own where the system has many, so that no other mesh can take a port while
+/// its node is down. The ports lie below the ephemeral range for the same reason.
+pub(crate) fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
+    let own = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+    let host = IpAddr::V4(if UdpSocket::bind((own, 0)).is_ok() { own } else { Ipv4Addr::LOCALHOST });
+    let free = |address: &SocketAddr| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
+    let ports = rand::random_range(10_000..20_000)..32_768;
+    let found: Vec<_> = ports.map(|port| SocketAddr::new(host, port)).filter(free).take(count).collect();
+    ensure!(found.len() == count, "there are too few free ports on {host}");
+    Ok(found)
+}
+
+/// Makes `to` a copy of the folder `from`, or an empty folder.
+pub(crate) fn replace_folder(to: &Path, from: Option<&Path>) -> Result<()> {
+    match fs::remove_dir_all(to) {
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+        _ => fs::create_dir_all(to)?,
+    }
+    let mut queue: Vec<_> = from.map(|from| (from.to_owned(), to.to_owned())).into_iter().collect();
+    while let Some((from, to)) = queue.pop() {
+        for entry in fs::read_dir(&from).with_context(|| format!("copying {}", from.display()))? {
+            let entry = entry?;
+            let copy = to.join(entry.file_name());
+            if entry.file_type()?.is_dir() {
+                fs::create_dir(&copy)?;
+                queue.push((entry.path(), copy));
+            } else {
+                fs::copy(entry.path(), copy)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,223 @@
+//! The map of a mesh: every node and every link, laid out from a topology and a seed.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::scenario::{Links, Topology};
+use crate::shape::Profile;
+
+const MOST_NODES: usize = 10_000;
+const PHONES_A_VILLAGE: usize = 16;
+const PHONES_A_GATEWAY_HEARS: usize = 3;
+
+/// What a process is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// The settlement ledger.
+    Ledger,
+    /// A node with an uplink.
+    Gateway,
+    /// The only phone of its account.
+    Phone,
+    /// One of two phones that run one key.
+    Cheat,
+}
+
+/// One process.
+#[derive(Clone, Debug, Serialize)]
+pub struct Node {
+    /// Such as `phone-7`, `gateway-2`, `cheat-1a` or `ledger`.
+    pub name: String,
+    /// What it is.
+    pub role: Role,
+    /// Its account's number in the forged trace. The ledger has none.
+    pub account: Option<usize>,
+    /// Counted from 1. The ledger is in none.
+    pub valley: Option<usize>,
+    /// Counted from 1, through all valleys.
+    pub village: Option<usize>,
+}
+
+/// A link, which works both ways.
+#[derive(Clone, Debug)]
+pub struct Link {
+    /// The node that dials, and the node that it dials.
+    pub ends: [usize; 2],
+    /// How good it is.
+    pub profile: Profile,
+}
+
+/// Every node and link. Elsewhere they are known by their place in these lists.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The ledger comes first.
+    pub nodes: Vec<Node>,
+    /// No two join the same nodes.
+    pub links: Vec<Link>,
+    /// Accounts are numbered from 1 to this, the idle ones last.
+    pub accounts: usize,
+    /// Whether the ledger keeps a second copy of its log.
+    pub mirror: bool,
+    joined: BTreeSet<[usize; 2]>,
+}
+
+impl Node {
+    /// Whether this is a phone that takes part in the load.
+    pub fn is_honest_phone(&self) -> bool {
+        self.role == Role::Phone
+    }
+}
+
+impl Plan {
+    /// The ledger's place among the nodes.
+    pub const LEDGER: usize = 0;
+
+    /// Villages are rings with random chords, a valley is a ring of villages, and valleys stand in a line.
+    pub fn new(topology: &Topology, links: &Links, seed: u64) -> Result<Self> {
+        let &Topology { phones, gateways, cheats, valleys, bridges, .. } = topology;
+        let most = phones.max(gateways).max(cheats).max(valleys).max(bridges).max(topology.neighbours);
+        ensure!(most.max(topology.villages.unwrap_or(0)) <= MOST_NODES, "no count may pass {MOST_NODES}");
+        ensure!(phones >= 2, "a mesh needs at least 2 phones");
+        ensure!(gateways.min(valleys).min(bridges) >= 1, "a mesh needs a gateway, a valley and a bridge");
+        let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
+        ensure!(each >= 1 && phones >= valleys * each, "there are too few phones for every village to have one");
+        ensure!(
+            cheats == 0 || (valleys >= 2 && phones >= 2 * valleys * each),
+            "cheats need 2 valleys, 2 phones a village"
+        );
+
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let ledger = Node { name: "ledger".into(), role: Role::Ledger, account: None, valley: None, village: None };
+        let mut plan =
+            Self { nodes: vec![ledger], links: vec![], accounts: 0, mirror: topology.mirror, joined: BTreeSet::new() };
+        let mut villages = vec![Vec::new(); valleys * each];
+        for phone in 0..phones {
+            let village = phone * villages.len() / phones;
+            plan.accounts += 1;
+            villages[village].push(plan.add(format!("phone-{}", phone + 1), Role::Phone, village, each));
+        }
+        for village in &villages {
+            for (place, &phone) in village.iter().enumerate() {
+                plan.join(phone, village[(place + 1) % village.len()], links.village);
+            }
+            for &phone in village {
+                let strangers: Vec<_> = village.iter().filter(|&&other| plan.may_join(phone, other)).collect();
+                for &&other in strangers.choose_multiple(rng, topology.neighbours.saturating_sub(2).div_ceil(2)) {
+                    plan.join(phone, other, links.village);
+                }
+            }
+        }
+        let mut bridge = |plan: &mut Self, near: &[usize], far: &[usize], profile| {
+            let far: Vec<_> = far.choose_multiple(rng, bridges).collect();
+            for (&a, &b) in near.choose_multiple(rng, bridges).zip(far) {
+                plan.join(a, b, profile);
+            }
+        };
+        for valley in villages.chunks(each).filter(|valley| valley.len() > 1) {
+            for place in 0..if each == 2 { 1 } else { each } {
+                bridge(&mut plan, &valley[place], &valley[(place + 1) % each], links.road);
+            }
+        }
+        let by_valley: Vec<_> = villages.chunks(each).map(<[_]>::concat).collect();
+        for pair in by_valley.windows(2) {
+            bridge(&mut plan, &pair[0], &pair[1], links.ridge);
+        }
+
+        let mut settle = |plan: &mut Self, name, role, village: usize| {
+            let node = plan.add(name, role, village, each);
+            for &phone in villages[village].choose_multiple(rng, PHONES_A_GATEWAY_HEARS) {
+                plan.join(node, phone, links.village);
+            }
+            node
+        };
+        for gateway in 0..gateways {
+            plan.accounts += 1;
+            let village = gateway * villages.len() / gateways;
+            let node = settle(&mut plan, format!("gateway-{}", gateway + 1), Role::Gateway, village);
+            plan.join(node, Self::LEDGER, links.uplink);
+        }
+        for cheat in 0..cheats {
+            plan.accounts += 1;
+            settle(&mut plan, format!("cheat-{}a", cheat + 1), Role::Cheat, cheat % each);
+            settle(&mut plan, format!("cheat-{}b", cheat + 1), Role::Cheat, villages.len() - 1 - cheat % each);
+        }
+        plan.accounts += topology.idle_accounts;
+        Ok(plan)
+    }
+
+    fn add(&mut self, name: String, role: Role, village: usize, villages_a_valley: usize) -> usize {
+        let (valley, village) = (Some(village / villages_a_valley + 1), Some(village + 1));
+        self.nodes.push(Node { name, role, account: Some(self.accounts), valley, village });
+        self.nodes.len() - 1
+    }
+
+    fn may_join(&self, a: usize, b: usize) -> bool {
+        a != b && !self.joined.contains(&[a.min(b), a.max(b)])
+    }
+
+    fn join(&mut self, a: usize, b: usize, profile: Profile) {
+        if self.may_join(a, b) {
+            self.joined.insert([a.min(b), a.max(b)]);
+            self.links.push(Link { ends: [a, b], profile });
+        }
+    }
+
+    /// The nodes that a target names: one node, `phones`, `gateways`, `cheats`, `cheat-N`, `village-N` or `valley-N`.
+    pub fn select(&self, target: &str) -> Result<Vec<usize>> {
+        let number = |prefix| target.strip_prefix(prefix).and_then(|rest: &str| rest.parse::<usize>().ok());
+        let found = self.all(|node| match target {
+            "phones" => node.role == Role::Phone,
+            "gateways" => node.role == Role::Gateway,
+            "cheats" => node.role == Role::Cheat,
+            _ if number("valley-").is_some() => node.valley == number("valley-"),
+            _ if number("village-").is_some() => node.village == number("village-"),
+            _ => node.name == target || node.name.strip_suffix(['a', 'b']) == Some(target),
+        });
+        ensure!(!found.is_empty(), "this mesh has no `{target}`");
+        Ok(found)
+    }
+
+    /// The nodes that pass a test.
+    pub fn all(&self, test: impl Fn(&Node) -> bool) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| test(&self.nodes[node])).collect()
+    }
+
+    /// The cheat's other phone.
+    pub fn twin(&self, node: usize) -> Option<usize> {
+        (0..self.nodes.len()).find(|&other| other != node && self.nodes[other].account == self.nodes[node].account)
+    }
+
+    /// The nodes that have a link to this one.
+    pub fn neighbours(&self, node: usize) -> Vec<usize> {
+        let ends = self.links.iter().map(|link| link.ends);
+        ends.filter(|ends| ends.contains(&node)).map(|[a, b]| if a == node { b } else { a }).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_valley_holds_together_by_itself() {
+        for (phones, gateways, valleys) in [(2, 1, 2), (9, 60, 2), (100, 6, 3), (1000, 60, 12)] {
+            let topology = Topology { phones, gateways, valleys, ..Topology::default() };
+            let plan = Plan::new(&topology, &Links::default(), 7).unwrap();
+            assert_eq!(plan.nodes.len(), phones + gateways + 1);
+            for valley in 1..=valleys {
+                let members = plan.select(&format!("valley-{valley}")).unwrap();
+                let (mut seen, mut queue) = (BTreeSet::from([members[0]]), vec![members[0]]);
+                while let Some(node) = queue.pop() {
+                    queue.extend(plan.neighbours(node).into_iter().filter(|n| members.contains(n) && seen.insert(*n)));
+                }
+                assert_eq!(seen.len(), members.len());
+            }
+        }
+    }
+}

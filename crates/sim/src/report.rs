@@ -1,0 +1,164 @@
+//! The figures of a run, worked out from its record alone.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::check::Findings;
+use crate::check::record::{Kind, Record};
+use crate::history::{Event, Reach, Verdict};
+
+/// A payment that is not saved this long after it was due is a miss, and its client stops asking.
+pub(crate) const PATIENCE_SECONDS: f64 = 10.0;
+
+/// Times run from when a payment was due. One never seen saved, or final, counts as waiting until the record ends.
+#[derive(Default, Serialize)]
+pub(crate) struct Report {
+    ok: bool,
+    breaches: usize,
+    processes: usize,
+    accounts: usize,
+    blocks: usize,
+    verdicts: BTreeMap<Verdict, usize>,
+    forked_accounts: usize,
+    excused_forks: usize,
+    crashes: usize,
+    disks_lost: usize,
+    payments: usize,
+    saved: usize,
+    refused: usize,
+    misses: usize,
+    saved_p50_s: f64,
+    saved_p99_s: f64,
+    worst_minute_saved_p99_s: f64,
+    /// Leaves out payments whose phone was down or alone at some moment of their wait.
+    in_range_worst_minute_saved_p99_s: f64,
+    in_range_misses: usize,
+    final_p50_s: f64,
+    final_p99_s: f64,
+    links: usize,
+    link_bytes_per_payment: f64,
+    busiest_link_bytes_per_payment: f64,
+}
+
+#[derive(Default)]
+struct Timed<'a> {
+    due: f64,
+    id: Option<&'a str>,
+    saved: Option<f64>,
+    refused: bool,
+}
+
+impl Report {
+    pub fn new(record: &Record, findings: &Findings) -> Self {
+        let mut report = Self {
+            ok: findings.breaches.is_empty(),
+            breaches: findings.breaches.len(),
+            processes: record.nodes.len(),
+            blocks: record.ledger.len(),
+            forked_accounts: record.forked.len(),
+            excused_forks: findings.excused_forks,
+            crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
+            disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
+            ..Self::default()
+        };
+        for block in record.ledger.values() {
+            report.accounts += usize::from(block.kind == Kind::Open);
+            *report.verdicts.entry(block.verdict).or_default() += 1;
+        }
+        report.time(record);
+        for entry in &record.history {
+            if let Event::Traffic { links, bytes, busiest } = entry.event {
+                let each = |bytes| (bytes as f64 / report.payments.max(1) as f64).round();
+                (report.link_bytes_per_payment, report.busiest_link_bytes_per_payment) = (each(bytes), each(busiest));
+                report.links = links;
+            }
+        }
+        report
+    }
+
+    fn time(&mut self, record: &Record) {
+        let (mut payments, mut final_at) = (BTreeMap::<_, Timed>::new(), BTreeMap::new());
+        for (entry, pay) in record.pays() {
+            let Some(due) = pay.order.due else { continue };
+            let payment = payments.entry((&*entry.node, &pay.order.key)).or_insert(Timed { due, ..Timed::default() });
+            payment.refused |= pay.call.status == 422;
+            if let Some(paid) = &pay.call.told {
+                payment.id = Some(&paid.id);
+                payment.saved = payment.saved.or(paid.saved.then_some(entry.t));
+            }
+        }
+        for seen in record.sightings().filter(|seen| seen.standing.is_final) {
+            final_at.entry((seen.node, seen.id)).or_insert(seen.t);
+        }
+        let end = record.settled.or(record.history.last().map(|entry| entry.t)).unwrap_or(0.0);
+        let first = payments.values().map(|payment| payment.due).fold(f64::INFINITY, f64::min);
+        let (mut minutes, mut in_range, mut finals) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        self.payments = payments.len();
+        for ((node, _), Timed { due, id, saved, refused }) in payments {
+            if refused {
+                self.refused += 1;
+                continue;
+            }
+            let wait = saved.map_or((end - due).max(PATIENCE_SECONDS), |saved| saved - due);
+            let (is_miss, minute) = (usize::from(wait >= PATIENCE_SECONDS), ((due - first) / 60.0) as u64);
+            self.saved += usize::from(saved.is_some());
+            self.misses += is_miss;
+            minutes.entry(minute).or_insert_with(Vec::new).push(wait);
+            if record.nodes[node].reaches(due, due + wait.min(PATIENCE_SECONDS)).all(|reach| reach > Reach::Alone) {
+                self.in_range_misses += is_miss;
+                in_range.entry(minute).or_insert_with(Vec::new).push(wait);
+            }
+            finals.push(id.and_then(|id| final_at.get(&(node, id))).unwrap_or(&end) - due);
+        }
+        let all: Vec<f64> = minutes.values().flatten().copied().collect();
+        let worst = |minutes: BTreeMap<_, Vec<f64>>| minutes.values().map(|m| quantile(m, 0.99)).fold(0.0, f64::max);
+        (self.saved_p50_s, self.saved_p99_s) = (quantile(&all, 0.5), quantile(&all, 0.99));
+        (self.final_p50_s, self.final_p99_s) = (quantile(&finals, 0.5), quantile(&finals, 0.99));
+        (self.worst_minute_saved_p99_s, self.in_range_worst_minute_saved_p99_s) = (worst(minutes), worst(in_range));
+    }
+}
+
+/// By nearest rank, to the millisecond.
+fn quantile(seconds: &[f64], share: f64) -> f64 {
+    let mut sorted = seconds.to_vec();
+    sorted.sort_by(f64::total_cmp);
+    let rank = (sorted.len() as f64 * share).ceil() as usize;
+    sorted.get(rank.saturating_sub(1)).map_or(0.0, |seconds| (seconds * 1000.0).round() / 1000.0)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Self { processes, accounts, blocks, forked_accounts, crashes, disks_lost, .. } = self;
+        let rejected = blocks - self.verdicts.get(&Verdict::Applied).unwrap_or(&0);
+        writeln!(
+            out,
+            "{processes} processes, {accounts} accounts ({forked_accounts} forked), {blocks} blocks ({rejected} not applied)."
+        )?;
+        if crashes + disks_lost > 0 {
+            writeln!(out, "{crashes} crashes, {disks_lost} lost disks, {} forks excused by one.", self.excused_forks)?;
+        }
+        if self.payments > 0 {
+            let Self { payments, saved, refused, misses, in_range_misses, .. } = self;
+            writeln!(
+                out,
+                "{payments} payments: {saved} saved, {refused} refused, {misses} missed ({in_range_misses} with a neighbour in range)."
+            )?;
+            let Self { saved_p50_s: p50, saved_p99_s: p99, worst_minute_saved_p99_s: worst, .. } = self;
+            let in_range = self.in_range_worst_minute_saved_p99_s;
+            writeln!(
+                out,
+                "Pay to saved: median {p50} s, p99 {p99} s; in the worst minute {worst} s, or {in_range} s in range."
+            )?;
+            writeln!(
+                out,
+                "Pay to final on the payer's phone: median {} s, p99 {} s.",
+                self.final_p50_s, self.final_p99_s
+            )?;
+            let Self { links, link_bytes_per_payment: all, busiest_link_bytes_per_payment: busiest, .. } = self;
+            writeln!(out, "Bytes a payment: {all} over all {links} links, {busiest} one way on the busiest.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! Waiting for a healed mesh to come to rest, and the last questions to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use tokio::task::JoinSet;
+
+use crate::client::sleep;
+use crate::history::{Event, Status};
+use crate::mesh::Mesh;
+use crate::plan::Role;
+
+impl Mesh {
+    /// Waits until all nodes hold the same blocks, all of them final, and all money that was sent has been claimed.
+    pub async fn settle(self: &Arc<Self>, seconds: f64) -> Result<()> {
+        let deadline = self.history.now() + seconds;
+        loop {
+            ensure!(!self.notice_deaths(), "a node ended by itself");
+            let Err(why) = self.is_at_rest().await else { return Ok(()) };
+            ensure!(self.history.now() < deadline, "the mesh did not settle in {seconds:.0} s: {why}");
+            sleep(0.2 + self.plan.nodes.len() as f64 / 1000.0).await;
+        }
+    }
+
+    async fn is_at_rest(self: &Arc<Self>) -> Result<()> {
+        let before = self.agreed().await?;
+        let mut owners = self.plan.all(|node| node.account.is_some());
+        owners.dedup_by_key(|&mut node| self.plan.nodes[node].account);
+        let (expected, mut held) = (i128::from(self.grant) * owners.len() as i128, 0);
+        for (node, told) in self.ask_each(owners, |mesh, node| async move { mesh.account(node, node).await }).await {
+            let Some(account) = told else { bail!("{} does not tell its own balance", self.name(node)) };
+            held += i128::from(account.balance);
+        }
+        ensure!(held == expected, "the wallets hold {held} cents of the {expected} that they were granted");
+        ensure!(self.agreed().await? == before, "blocks are still being signed");
+        Ok(())
+    }
+
+    async fn agreed(self: &Arc<Self>) -> Result<Status> {
+        let (all, mut views) = (self.plan.all(|_| true), BTreeMap::<_, Vec<&str>>::new());
+        for (node, call) in self.ask_each(all, |mesh, node| async move { mesh.status(node).await }).await {
+            let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
+            views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
+        }
+        let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
+            let (count, some) = (names.len(), names[..names.len().min(3)].join(", "));
+            format!("{count} ({some}) hold {blocks} blocks, {provisional} provisional, digest {digest:.8}")
+        });
+        let shown = shown.collect::<Vec<_>>().join("; ");
+        match views.pop_first() {
+            Some(((blocks, 0, digest), _)) if views.is_empty() => Ok(Status { blocks, provisional: 0, digest }),
+            _ => bail!(shown),
+        }
+    }
+
+    /// Marks the mesh as settled, and asks every node what it holds and what it makes of each cheat.
+    pub(crate) async fn ask_last_questions(self: &Arc<Self>) {
+        self.history.record("", Event::Settled);
+        let ask = |mesh: Arc<Self>, node| async move {
+            mesh.record(node, Event::Status(mesh.status(node).await));
+            if mesh.plan.nodes[node].role != Role::Ledger {
+                for owner in mesh.plan.all(|other| other.role == Role::Cheat).into_iter().step_by(2).chain([node, 1]) {
+                    mesh.account(node, owner).await;
+                }
+            }
+        };
+        self.ask_each(self.plan.all(|_| true), ask).await;
+    }
+
+    /// Asks these nodes all at once.
+    pub(crate) async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        self: &Arc<Self>,
+        nodes: Vec<usize>,
+        ask: impl Fn(Arc<Self>, usize) -> F,
+    ) -> BTreeMap<usize, T> {
+        let questions = nodes.into_iter().map(|node| (node, ask(self.clone(), node)));
+        let asked: JoinSet<_> = questions.map(|(node, answer)| async move { (node, answer.await) }).collect();
+        asked.join_all().await.into_iter().collect()
+    }
+}

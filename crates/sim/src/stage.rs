@@ -1,0 +1,128 @@
+//! Faults that take several steps: double spends, and disks that are destroyed at the worst moment.
+
+use anyhow::{Context, Result, ensure};
+use tokio::task::block_in_place;
+
+use crate::client::{sleep, until};
+use crate::history::{Paid, Verdict};
+use crate::mesh::{Disk, Mesh};
+use crate::plan::Plan;
+
+/// How long a step may take on a link that is up.
+pub(crate) const STEP_SECONDS: f64 = 60.0;
+
+/// One side of a double spend.
+#[derive(Clone, Debug)]
+pub struct Branch {
+    /// The cheat's phone.
+    pub phone: usize,
+    /// The honest neighbour who was paid.
+    pub payee: usize,
+    /// In cents.
+    pub amount: u64,
+    /// What the cheat's phone answered.
+    pub paid: Paid,
+}
+
+impl Mesh {
+    /// Pays, and fails unless the payment is saved.
+    pub async fn pay_saved(&self, payer: usize, payee: usize, amount: u64) -> Result<Paid> {
+        let paid = self.pay(payer, &self.order(payee, amount), STEP_SECONDS).await.filter(|paid| paid.saved);
+        paid.with_context(|| format!("{}'s payment of {amount} was not saved", self.name(payer)))
+    }
+
+    /// An honest phone next to this node.
+    pub fn honest_neighbour(&self, node: usize) -> Result<usize> {
+        let found = self.plan.neighbours(node).into_iter().find(|&other| self.plan.nodes[other].is_honest_phone());
+        found.with_context(|| format!("{} has no honest neighbour", self.name(node)))
+    }
+
+    /// Has a cheat spend the whole balance on both phones at once, each time to a neighbour.
+    ///
+    /// Both phones must be running. A cheat has money for this once.
+    pub async fn double_spend(&self, cheat: usize) -> Result<[Branch; 2]> {
+        let twin = self.plan.twin(cheat).with_context(|| format!("{} is no cheat", self.name(cheat)))?;
+        let amount = until(STEP_SECONDS, "the cheat's balance", || self.account(cheat, cheat)).await?.balance as u64;
+        let spend = |phone| async move {
+            let payee = self.honest_neighbour(phone)?;
+            anyhow::Ok(Branch { phone, payee, amount, paid: self.pay_saved(phone, payee, amount).await? })
+        };
+        let (a, b) = tokio::try_join!(spend(cheat), spend(twin))?;
+        Ok([a, b])
+    }
+
+    /// Has the payee of a double spend pass half of it on, with all of their own money, so that the payment stands or
+    /// falls with the branch. Does nothing if the money has not shown within these seconds.
+    pub async fn spend_onward(&self, branch: &Branch, seconds: f64) -> Result<Option<Branch>> {
+        let phone = branch.payee;
+        let rich = || async {
+            let is_paid = self.payment(phone, &branch.paid.id).await?.verdict == Verdict::Applied;
+            let balance = self.account(phone, phone).await?.balance as u64;
+            (is_paid && balance > self.grant / 2 + branch.amount).then_some(balance)
+        };
+        let Ok(balance) = until(seconds, "the money", rich).await else { return Ok(None) };
+        let valley = self.plan.nodes[phone].valley;
+        let others = self.plan.all(|node| node.is_honest_phone() && node.valley == valley);
+        let payee = others.into_iter().rfind(|&other| other != phone).context("a valley has one phone")?;
+        let amount = balance - branch.amount / 2;
+        let paid = self.pay(phone, &self.order(payee, amount), seconds).await;
+        Ok(paid.map(|paid| Branch { phone, payee, amount, paid }))
+    }
+
+    /// Stages a double spend across a cut, and lets only the higher hash reach the ledger before all is healed.
+    pub async fn anchor_higher(&self, cheat: usize) -> Result<()> {
+        let valley = |node: usize| self.plan.nodes[node].valley;
+        let ridges = self.cut(|from, to| valley(from) != valley(to) && from != Plan::LEDGER && to != Plan::LEDGER);
+        let uplinks = self.cut_off(&[Plan::LEDGER]);
+        let mut branches = self.double_spend(cheat).await?;
+        // The ids differ only in their hashes, which are hex of one length.
+        branches.sort_by(|a, b| a.paid.id.cmp(&b.paid.id));
+        let [lower, higher] = &branches;
+        let (a, b) = tokio::join!(self.spend_onward(lower, STEP_SECONDS), self.spend_onward(higher, STEP_SECONDS));
+        ensure!(a?.is_some() && b?.is_some(), "a payee never saw the cheat's money");
+
+        let shut_out = self.cut_off(&self.plan.all(|node| node.valley == valley(lower.phone)));
+        self.heal(uplinks);
+        let anchored = || async { self.payment(higher.payee, &higher.paid.id).await.filter(|told| told.is_final) };
+        let verdict = until(STEP_SECONDS, "the higher hash to be final", anchored).await?.verdict;
+        ensure!(verdict == Verdict::Applied, "the higher hash is {verdict:?}, though the ledger saw no other");
+        let before = self.payment(lower.payee, &lower.paid.id).await.map(|told| told.verdict);
+        ensure!(before == Some(Verdict::Applied), "the lower hash is {before:?} on its side of the cut");
+        self.heal(shut_out);
+        self.heal(ridges);
+        Ok(())
+    }
+
+    /// Leaves a phone with one witness, pays, and the moment after "saved" kills both and destroys one's disk.
+    ///
+    /// The one that lost its disk stays down until the payment is final on the other, which alone could carry it.
+    pub async fn lose_after_saved(&self, sender: usize, lose_sender: bool) -> Result<()> {
+        let witness = self.honest_neighbour(sender)?;
+        let (victim, survivor) = if lose_sender { (sender, witness) } else { (witness, sender) };
+        let cut = self.cut_off(&[sender, witness]);
+        let paid = self.pay_saved(sender, witness, 4242).await?;
+        block_in_place(|| {
+            self.pause(sender).and(self.pause(witness))?;
+            self.replace_disk(victim, Disk::Main, None)?;
+            self.kill(survivor)?;
+            self.restart(survivor)
+        })?;
+        self.heal(cut);
+        let settled = || async { self.payment(survivor, &paid.id).await.filter(|told| told.is_final) };
+        let outcome =
+            until(STEP_SECONDS, &format!("{} to settle through {}", paid.id, self.name(survivor)), settled).await;
+        self.restart(victim)?;
+        outcome.map(drop)
+    }
+
+    /// Cuts a phone off, and pays on it for these seconds. The check sees to it that it never says "saved".
+    pub async fn pay_alone(&self, phone: usize, seconds: f64) -> Result<()> {
+        let order = self.order(self.honest_neighbour(phone)?, 1313);
+        let cut = self.cut_off(&[phone]);
+        tokio::join!(self.pay(phone, &order, seconds), sleep(seconds));
+        self.heal(cut);
+        let saved = self.pay(phone, &order, STEP_SECONDS).await.is_some_and(|paid| paid.saved);
+        ensure!(saved, "{} did not save its payment once it had neighbours again", self.name(phone));
+        Ok(())
+    }
+}
