@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, SocketAddr};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
 
 use crate::dial::{Dial, Knock};
+use crate::handshake::Flight;
 use crate::link::{End, Link};
 use crate::{Error, Event, Gate, Lane, LinkId, Stats, quic};
 
@@ -17,12 +18,6 @@ const MOST_HANDSHAKES: usize = 64;
 /// Beyond this, a caller must first show that it can hear us, so that forged addresses cannot take every place.
 const MOST_UNCHALLENGED: usize = 16;
 const MOST_REPLIES: usize = 2 * MOST_LINKS;
-
-/// How long a handshake may take. A dialler gives up sooner, since QUIC's retries slow down and knocks do not.
-const LISTENER_PATIENCE: Duration = Duration::from_secs(10);
-const DIALLER_PATIENCE: Duration = Duration::from_secs(3);
-/// A knock's round trip leaves out the time that full datagrams and signatures take.
-const HANDSHAKE_WORK: Duration = Duration::from_millis(30);
 
 /// The two ends of a datagram's way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +29,7 @@ pub struct Route {
 }
 
 impl Route {
-    fn of(transmit: &Transmit) -> Self {
+    pub(crate) fn of(transmit: &Transmit) -> Self {
         Self { remote: transmit.destination, local: transmit.src_ip }
     }
 }
@@ -182,7 +177,7 @@ impl Hub {
             *buffer = knock.encode();
             return Some(Route { remote, local: None });
         }
-        in_turn(&mut self.links, &mut self.transmit_turn, |link| link.transmit(now, buffer)).as_ref().map(Route::of)
+        in_turn(&mut self.links, &mut self.transmit_turn, |link| link.transmit(now, buffer))
     }
 
     fn connect(&mut self, now: Instant, from: SocketAddr, answer: Knock) {
@@ -191,11 +186,9 @@ impl Hub {
         else {
             return;
         };
-        let mut config = self.client.clone();
-        config.transport_config(quic::transport(round_trip + HANDSHAKE_WORK));
-        if let Ok((handle, connection)) = self.endpoint.connect(now, config, from, "kestrel") {
+        if let Ok((handle, connection)) = self.endpoint.connect(now, self.client.clone(), from, "kestrel") {
             self.dials[dial].stop();
-            self.links.insert(handle, Link::new(now, connection, Some(dial), DIALLER_PATIENCE + 2 * round_trip));
+            self.links.insert(handle, Link::new(now, connection, Some(dial), Flight::of_dialler(round_trip)));
         }
     }
 
@@ -210,7 +203,7 @@ impl Hub {
         }
         match self.endpoint.accept(incoming, now, buffer, None) {
             Ok((handle, connection)) => {
-                self.links.insert(handle, Link::new(now, connection, None, LISTENER_PATIENCE));
+                self.links.insert(handle, Link::new(now, connection, None, Flight::default()));
                 None
             }
             Err(error) => error.response,
@@ -229,8 +222,8 @@ impl Hub {
         let ended: Vec<_> = self.links.extract_if(.., |_, link| link.end.is_some()).collect();
         for (handle, mut link) in ended {
             let mut buffer = Vec::new();
-            if let Some(goodbye) = link.transmit(now, &mut buffer) {
-                self.reply(Route::of(&goodbye), buffer);
+            if let Some(route) = link.transmit(now, &mut buffer) {
+                self.reply(route, buffer);
             }
             self.endpoint.handle_event(handle, EndpointEvent::drained());
             if let Some((dial, end)) = link.dial.zip(link.end) {

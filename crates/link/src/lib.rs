@@ -7,13 +7,14 @@
 //! |---|---|
 //! | `shell` | the socket, the timer and name resolution |
 //! | `hub` | all of a node's links, and who is let in |
-//! | `dial` | knocking until somebody answers |
+//! | `dial`, `handshake` | knocking until somebody answers, and getting through loss |
 //! | `link` | one connection, and whether it is still alive |
 //! | `lanes` | messages on three streams |
 //! | `report`, `pacer` | finding the link's rate from when datagrams arrive |
 //! | `tls`, `quic` | proofs inside the handshake, and QUIC's settings |
 
 mod dial;
+mod handshake;
 mod hub;
 mod lanes;
 mod link;

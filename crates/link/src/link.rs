@@ -3,17 +3,19 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use quinn_proto::{Connection, ConnectionError, ConnectionEvent, Transmit, TransportErrorCode};
+use quinn_proto::{Connection, ConnectionError, ConnectionEvent, TransportErrorCode};
 
+use crate::handshake::Flight;
 use crate::lanes::{Inbox, Outbox};
 use crate::pacer::Pacer;
 use crate::report::{Report, Reporter};
-use crate::{Event, Gate, Lane, LinkId, Stats, quic, report, tls};
+use crate::{Event, Gate, Lane, LinkId, Route, Stats, quic, report, tls};
 
 /// The dialler pings after this much silence. It bounds how long an idle link takes to notice a restarted peer.
 const KEEP_ALIVE: Duration = Duration::from_millis(2500);
 /// Once an answer is overdue, both ends ping this often: enough tries that heavy loss does not look like death.
 const PING_GAP: Duration = Duration::from_millis(200);
+/// The longest silence, and the longest handshake.
 const DEAD_AFTER: Duration = Duration::from_secs(10);
 
 static NEXT_ID: AtomicU64 = AtomicU64::new(1);
@@ -63,7 +65,8 @@ pub(crate) struct Link {
     pub(crate) end: Option<End>,
     /// Present once the peer is proven.
     up: Option<Up>,
-    prove_by: Instant,
+    flight: Option<Flight>,
+    began: Instant,
     heard_at: Instant,
     pinged_at: Instant,
     frames_heard: u64,
@@ -81,14 +84,15 @@ struct Up {
 }
 
 impl Link {
-    pub(crate) fn new(now: Instant, connection: Connection, dial: Option<usize>, patience: Duration) -> Self {
+    pub(crate) fn new(now: Instant, connection: Connection, dial: Option<usize>, flight: Flight) -> Self {
         Self {
             id: LinkId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             dial,
             connection,
             end: None,
             up: None,
-            prove_by: now + patience,
+            flight: Some(flight),
+began: now,
             heard_at: now,
             pinged_at: now,
             frames_heard: 0,
@@ -120,6 +124,7 @@ impl Link {
                 self.end.get_or_insert(End::of(&reason));
             }
         }
+        self.flight.take_if(|flight| !flight.received(now, &self.connection, datagram));
 
         // Anybody can send us a datagram. Only one that QUIC could open yields frames, and only once.
         let frames = self.connection.stats().frame_rx;
@@ -164,7 +169,14 @@ impl Link {
     }
 
     /// Writes the next datagram to `buffer`, if there is one and the pacer allows it.
-    pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Transmit> {
+    pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
+        buffer.clear();
+        let route = Route { remote: self.connection.remote_address(), local: self.connection.local_ip() };
+        if let Some(repeat) = self.flight.as_mut().filter(|_| self.end.is_none()).and_then(|flight| flight.repeat(now)) {
+            buffer.extend_from_slice(repeat);
+            self.count(now, buffer);
+            return Some(route);
+        }
         if let Some(up) = self.up.as_mut().filter(|_| self.end.is_none()) {
             up.held = up.pacer.ready_at() > now;
             if up.held {
@@ -178,13 +190,19 @@ impl Link {
                 self.close(now, End::Refused);
             }
         }
-        buffer.clear();
         let transmit = self.connection.poll_transmit(now, 1, buffer)?;
-        self.sent += report::wire_size(buffer) as u64;
-        if let Some(up) = &mut self.up {
-            up.pacer.sent(now, buffer);
+        self.count(now, buffer);
+        Some(Route::of(&transmit))
+    }
+
+    fn count(&mut self, now: Instant, datagram: &[u8]) {
+        self.sent += report::wire_size(datagram) as u64;
+        if let Some(flight) = &mut self.flight {
+            flight.sent(now, &self.connection, datagram);
         }
-        Some(transmit)
+        if let Some(up) = &mut self.up {
+            up.pacer.sent(now, datagram);
+        }
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
@@ -199,11 +217,12 @@ impl Link {
 
     pub(crate) fn deadline(&mut self) -> Instant {
         let paced = self.up.as_ref().filter(|up| up.held).map(|up| up.pacer.ready_at());
-        [self.connection.poll_timeout(), self.ping_at(), paced].into_iter().flatten().fold(self.give_up_at(), Ord::min)
+        let repeat = self.flight.as_ref().and_then(Flight::deadline);
+        [self.connection.poll_timeout(), self.ping_at(), paced, repeat].into_iter().flatten().fold(self.give_up_at(), Ord::min)
     }
 
     fn give_up_at(&self) -> Instant {
-        if self.is_up() { self.heard_at + DEAD_AFTER } else { self.prove_by }
+        (if self.is_up() { self.heard_at } else { self.began }) + DEAD_AFTER
     }
 
     fn ping_at(&self) -> Option<Instant> {

@@ -27,6 +27,8 @@ const LONGEST_PAUSE: f64 = 1.5;
 const RADIO_LOSS: f64 = 0.4;
 /// How often the queue is let run dry, to see the delay without it. Clocks drift and routes change.
 const FLOOR_PERIOD: f64 = 10.0;
+/// How late a timer usually is.
+const TIMER: f64 = 0.002;
 const MOST_UNREPORTED: usize = 1 << 14;
 
 /// A datagram that no report has covered yet.
@@ -35,8 +37,9 @@ struct Sent {
     tag: u32,
     at: f64,
     size: f64,
-    /// The rate at the time, if the model expected the datagram to queue.
-    queued_at_rate: Option<f64>,
+    /// The model's rate at the time, and how long it expected the datagram to queue.
+    rate: f64,
+    wait: f64,
 }
 
 /// What happened between two reports.
@@ -62,6 +65,8 @@ pub(crate) struct Pacer {
     /// When the model's queue will be empty.
     empty_at: f64,
     floor: Floor,
+    /// When we last sent to an empty queue, and when we last sent such a datagram that was then reported.
+    emptied_at: f64,
     drained_at: f64,
     /// Since when datagrams have found no queue where we expected one.
     slack_since: Option<f64>,
@@ -83,7 +88,8 @@ impl Pacer {
             loss: 0.0,
             empty_at: 0.0,
             floor: Floor::default(),
-            drained_at: 0.0,
+            emptied_at: 0.0,
+drained_at: 0.0,
             slack_since: Some(f64::NEG_INFINITY),
             unreported: VecDeque::new(),
             unreported_bytes: 0.0,
@@ -98,13 +104,13 @@ impl Pacer {
 
     /// The most bytes that can be on their way while all is well.
     pub(crate) fn flight(&self) -> u64 {
-        (self.rate * (2.0 * self.round_trip + self.target()) + 40.0 * FULL.min(self.rate / 100.0) + 6.0 * FULL) as u64
+        let unripe = (0.3 * self.rate).clamp(6.0 * FULL, 48.0 * FULL);
+        (self.rate * (2.0 * self.round_trip + self.target()) + unripe) as u64
     }
 
     /// When the next datagram may go.
     pub(crate) fn ready_at(&self) -> Instant {
-        let target = self.target();
-        let mut at = self.empty_at - if self.must_drain() { -target / 8.0 } else { target };
+        let mut at = self.empty_at - self.allowed_wait();
         if let Some(last) = self.unreported.back().filter(|_| self.unreported_bytes > self.flight() as f64) {
             // The peer has gone quiet. A trickle is enough to learn when it is back.
             at = at.max(last.at + ((last.at - self.reported_at) / 2.0).clamp(0.002, 0.25));
@@ -115,13 +121,13 @@ impl Pacer {
     pub(crate) fn sent(&mut self, now: Instant, datagram: &[u8]) {
         let (at, size) = (self.seconds(now), report::wire_size(datagram) as f64);
         if self.empty_at <= at {
-            self.drained_at = at;
+            self.emptied_at = at;
         }
         if self.unreported.len() == MOST_UNREPORTED {
             self.unreported_bytes -= self.unreported.pop_front().map_or(0.0, |oldest| oldest.size);
         }
-        let queued_at_rate = (self.empty_at - at >= self.target() / 2.0).then_some(self.rate);
-        self.unreported.push_back(Sent { tag: report::tag(datagram), at, size, queued_at_rate });
+        let wait = self.empty_at - at;
+        self.unreported.push_back(Sent { tag: report::tag(datagram), at, size, rate: self.rate, wait });
         self.unreported_bytes += size;
         self.empty_at = self.empty_at.max(at) + size / self.rate;
     }
@@ -134,6 +140,9 @@ impl Pacer {
         let arrived = arrived_before + took;
         self.round_trip = round_trip.as_secs_f64().max(1e-4);
         self.reported_at = now;
+        if last.wait <= TIMER {
+ self.drained_at = last.at;
+}
         self.floor.observe(now, arrived - last.at, last.size, self.rate);
 
         let floor = self.floor.at(self.rate);
@@ -158,10 +167,10 @@ impl Pacer {
         let target = self.target();
         let overflowing = self.loss > RADIO_LOSS || span.waited > 2.0 * target + LONGEST_QUEUE;
 
-        if let Some(rate) = span.last.queued_at_rate.filter(|_| span.waited < target / 4.0 && !overflowing) {
+        if span.last.wait >= target / 2.0 && span.waited < target / 4.0 && !overflowing {
             let slack_for = span.last.at - *self.slack_since.get_or_insert(span.last.at);
             let gain = 1.0 + (slack_for / (2.0 * self.round_trip)).min(1.0);
-            self.rate = self.rate.max(rate * gain);
+            self.rate = self.rate.max(span.last.rate * gain);
             self.evidence /= 2.0;
         } else if span.idle <= span.took / 8.0 {
             // What the radio lost still took its turn on the link. What a full queue dropped did not.
@@ -186,8 +195,16 @@ impl Pacer {
         slow.max(self.round_trip / 16.0).min(LONGEST_QUEUE)
     }
 
-    fn must_drain(&self) -> bool {
-        self.empty_at - self.drained_at > FLOOR_PERIOD
+    /// The target, except while draining. That takes one short gap, and then no queue until a report shows the result.
+    fn allowed_wait(&self) -> f64 {
+        let due = self.drained_at + FLOOR_PERIOD;
+        if self.empty_at < due {
+            self.target()
+        } else if self.emptied_at < due {
+            -self.target() / 4.0
+        } else {
+            TIMER.min(self.target() / 4.0)
+        }
     }
 
     fn seconds(&self, now: Instant) -> f64 {
@@ -206,8 +223,8 @@ struct Floor {
 impl Floor {
     fn observe(&mut self, now: f64, delay: f64, size: f64, rate: f64) {
         let age = now - self.period_began;
-        if age > FLOOR_PERIOD {
-            self.quickest = [None, self.quickest[0].filter(|_| age < 2.0 * FLOOR_PERIOD)];
+        if age > 1.5 * FLOOR_PERIOD {
+            self.quickest = [None, self.quickest[0].filter(|_| age < 3.0 * FLOOR_PERIOD)];
             self.period_began = now;
         }
         if self.quickest[0].is_none_or(|(least, its_size)| delay - size / rate < least - its_size / rate) {

@@ -16,8 +16,8 @@ use crate::{DATAGRAM, Error, Gate, tls};
 /// The longest that an acknowledgement waits for company.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(150);
 
-/// The round trip that a listener assumes until it has measured one.
-const FIRST_ROUND_TRIP: Duration = Duration::from_millis(333);
+/// Long, so that QUIC leaves a lost handshake to `Flight`. The first measurement replaces it.
+const FIRST_ROUND_TRIP: Duration = Duration::from_secs(2);
 
 /// How far a lane may run ahead of its reader. This bounds what a peer can make us hold.
 const LANE_WINDOW: u32 = 1 << 20;
@@ -26,7 +26,9 @@ const LANE_WINDOW: u32 = 1 << 20;
 pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Error> {
     let (client, server) = tls::configure(gate)?;
     let mut server = ServerConfig::with_crypto(Arc::new(server));
-    server.transport_config(transport(FIRST_ROUND_TRIP));
+    server.transport_config(transport());
+    let mut client = ClientConfig::new(Arc::new(client));
+    client.transport_config(transport());
 
     // The same key after a restart lets us answer a stale packet with a reset that its sender believes.
     let secret = digest::digest(&digest::SHA256, &gate.prove(&[0; 32]));
@@ -37,12 +39,12 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     config.grease_quic_bit(false);
 
     let endpoint = Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None);
-    Ok((endpoint, ClientConfig::new(Arc::new(client))))
+    Ok((endpoint, client))
 }
 
-pub(crate) fn transport(round_trip: Duration) -> Arc<TransportConfig> {
+fn transport() -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(15u32.into()).max_ack_delay(Some(ACK_DELAY));
+    acks.ack_eliciting_threshold(15u32.into()).reordering_threshold(1u32.into()).max_ack_delay(Some(ACK_DELAY));
 
     let mut config = TransportConfig::default();
     config
@@ -51,7 +53,7 @@ pub(crate) fn transport(round_trip: Duration) -> Arc<TransportConfig> {
         .stream_receive_window(LANE_WINDOW.into())
         .datagram_receive_buffer_size(Some(DATAGRAM))
         .max_idle_timeout(None)
-        .initial_rtt(round_trip)
+        .initial_rtt(FIRST_ROUND_TRIP)
         .initial_mtu(DATAGRAM as u16)
         // Otherwise a burst of loss is taken for a narrow path, and datagrams shrink for good.
         .min_mtu(DATAGRAM as u16)
