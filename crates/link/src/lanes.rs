@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
 use crate::{Lane, MAX_MESSAGE, MAX_QUEUED};
@@ -52,21 +52,21 @@ impl Outbox {
 
     /// Tops QUIC up to `window` unacknowledged bytes. QUIC fills each packet by priority.
     pub(crate) fn feed(&mut self, connection: &mut Connection, window: u64) -> Result<(), Broken> {
+        // A write takes up the window until the last of it is acknowledged.
+        let piece_bytes = window as usize / 16;
         // The window is shared, so each lane gets more of it than all the lanes after it can use up.
         for (lane, share) in self.lanes.iter_mut().zip([3, 2, 1]) {
             connection.set_send_window(window * share);
             while let Some(message) = lane.messages.front_mut() {
-                let written = match connection.send_stream(lane.stream).write(message) {
+                let piece = &message[..message.len().min(piece_bytes)];
+                let written = match connection.send_stream(lane.stream).write(piece) {
                     Ok(written) => written,
                     Err(WriteError::Blocked) => break,
                     Err(_) => return Err(Broken),
                 };
                 lane.bytes -= written;
-                if written < message.len() {
-                    *message = message.slice(written..);
-                    break;
-                }
-                lane.messages.pop_front();
+                message.advance(written);
+                lane.messages.pop_front_if(|message| message.is_empty());
             }
         }
         Ok(())

@@ -102,7 +102,8 @@ pub struct Stats {
     pub rate: u64,
     /// The smoothed round trip.
     pub round_trip: Duration,
-    /// Bytes waiting in each lane (index with `lane as usize`), not counting the next few round trips' worth.
+    /// Bytes waiting in each lane (index with `lane as usize`), beyond those already handed to QUIC. It takes about
+    /// five round trips' worth, plus two seconds' worth on a slow link.
     pub queued: [usize; 3],
     /// Bytes sent, with IP and UDP headers, the handshake and retransmissions.
     pub sent: u64,

@@ -92,7 +92,7 @@ impl Link {
             end: None,
             up: None,
             flight: Some(flight),
-began: now,
+            began: now,
             heard_at: now,
             pinged_at: now,
             frames_heard: 0,
@@ -172,7 +172,8 @@ began: now,
     pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
         buffer.clear();
         let route = Route { remote: self.connection.remote_address(), local: self.connection.local_ip() };
-        if let Some(repeat) = self.flight.as_mut().filter(|_| self.end.is_none()).and_then(|flight| flight.repeat(now)) {
+        if let Some(repeat) = self.flight.as_mut().filter(|_| self.end.is_none()).and_then(|flight| flight.repeat(now))
+        {
             buffer.extend_from_slice(repeat);
             self.count(now, buffer);
             return Some(route);
@@ -218,7 +219,10 @@ began: now,
     pub(crate) fn deadline(&mut self) -> Instant {
         let paced = self.up.as_ref().filter(|up| up.held).map(|up| up.pacer.ready_at());
         let repeat = self.flight.as_ref().and_then(Flight::deadline);
-        [self.connection.poll_timeout(), self.ping_at(), paced, repeat].into_iter().flatten().fold(self.give_up_at(), Ord::min)
+        [self.connection.poll_timeout(), self.ping_at(), paced, repeat]
+            .into_iter()
+            .flatten()
+            .fold(self.give_up_at(), Ord::min)
     }
 
     fn give_up_at(&self) -> Instant {

@@ -89,7 +89,7 @@ impl Pacer {
             empty_at: 0.0,
             floor: Floor::default(),
             emptied_at: 0.0,
-drained_at: 0.0,
+            drained_at: 0.0,
             slack_since: Some(f64::NEG_INFINITY),
             unreported: VecDeque::new(),
             unreported_bytes: 0.0,
@@ -104,8 +104,9 @@ drained_at: 0.0,
 
     /// The most bytes that can be on their way while all is well.
     pub(crate) fn flight(&self) -> u64 {
-        let unripe = (0.3 * self.rate).clamp(6.0 * FULL, 48.0 * FULL);
-        (self.rate * (2.0 * self.round_trip + self.target()) + unripe) as u64
+        // A report waits for more datagrams and for its turn in the other queue, and a few in a row may be lost.
+        let unripe = self.rate.clamp(4.0 * FULL, 48.0 * FULL);
+        (self.rate * (2.5 * self.round_trip + self.target()) + unripe) as u64
     }
 
     /// When the next datagram may go.
@@ -141,8 +142,8 @@ drained_at: 0.0,
         self.round_trip = round_trip.as_secs_f64().max(1e-4);
         self.reported_at = now;
         if last.wait <= TIMER {
- self.drained_at = last.at;
-}
+            self.drained_at = last.at;
+        }
         self.floor.observe(now, arrived - last.at, last.size, self.rate);
 
         let floor = self.floor.at(self.rate);
@@ -166,18 +167,24 @@ drained_at: 0.0,
         self.loss += weight * (1.0 - span.received / span.sent - self.loss);
         let target = self.target();
         let overflowing = self.loss > RADIO_LOSS || span.waited > 2.0 * target + LONGEST_QUEUE;
+        // A datagram also finds no queue when most of those before it were dropped.
+        let slack = span.last.wait >= target / 2.0 && span.waited < target / 4.0 && span.received > span.sent / 2.0;
 
-        if span.last.wait >= target / 2.0 && span.waited < target / 4.0 && !overflowing {
+        if slack && !overflowing {
             let slack_for = span.last.at - *self.slack_since.get_or_insert(span.last.at);
             let gain = 1.0 + (slack_for / (2.0 * self.round_trip)).min(1.0);
             self.rate = self.rate.max(span.last.rate * gain);
             self.evidence /= 2.0;
         } else if span.idle <= span.took / 8.0 {
-            // What the radio lost still took its turn on the link. What a full queue dropped did not.
-            let carried = if overflowing { span.received } else { span.sent };
+            // What the radio lost took its turn on the link. What a full queue dropped did not. We cannot tell which
+            // it was, so a span with losses only bounds the rate, and we lean a little towards the lower bound.
             let busy = span.took - span.idle;
+            let expected = if overflowing || self.evidence == 0.0 { 0.0 } else { 0.97 * self.rate * busy };
+            let carried = expected.clamp(span.received, span.sent);
             let memory = (2.0 * self.round_trip).clamp(0.05, 1.0);
-            self.rate = (self.rate * self.evidence + carried) / (self.evidence + busy);
+            // A receiver that stalls looks like a slow link, so one report can at most halve a measured rate.
+            let least: f64 = if self.evidence == 0.0 { 0.0 } else { self.rate / 2.0 };
+            self.rate = least.max((self.rate * self.evidence + carried) / (self.evidence + busy));
             self.evidence = (self.evidence + busy).min(memory);
             self.slack_since = None;
         }
