@@ -179,19 +179,15 @@ impl Link {
             return Some(route);
         }
         if let Some(up) = self.up.as_mut().filter(|_| self.end.is_none()) {
-            up.held = quic::stock().is_none() && up.pacer.ready_at() > now;
+            up.held = up.pacer.ready_at() > now;
             if up.held {
                 return None;
             }
-            if let Some(report) = up.reporter.take(now, self.connection.min_rtt()).filter(|_| quic::stock().is_none()) {
+            if let Some(report) = up.reporter.take(now, self.connection.min_rtt()) {
                 // A peer that takes no reports only slows itself down.
                 let _ = self.connection.datagrams().send(report.encode().into(), true);
             }
-            if up
-                .outbox
-                .feed(&mut self.connection, if quic::stock().is_some() { 1 << 22 } else { 2 * up.pacer.flight() })
-                .is_err()
-            {
+            if up.outbox.feed(&mut self.connection, 2 * up.pacer.flight()).is_err() {
                 self.close(now, End::Refused);
             }
         }

@@ -60,22 +60,7 @@ fn transport() -> Arc<TransportConfig> {
         .mtu_discovery_config(None)
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(OpenWindow));
-    match stock() {
-        Some("cubic") => {
-            config.congestion_controller_factory(Arc::new(quinn_proto::congestion::CubicConfig::default()))
-        }
-        Some(_) => config.congestion_controller_factory(Arc::new(quinn_proto::congestion::BbrConfig::default())),
-        None => return Arc::new(config),
-    };
-    config.ack_frequency_config(None);
     Arc::new(config)
-}
-
-/// For comparison: `KESTREL_STOCK=cubic` or `bbr` puts one of quinn's controllers in the pacer's place.
-pub(crate) fn stock() -> Option<&'static str> {
-    static STOCK: std::sync::LazyLock<Option<String>> =
-        std::sync::LazyLock::new(|| std::env::var("KESTREL_STOCK").ok());
-    STOCK.as_deref()
 }
 
 /// Cuts a stateless reset to the least size, which is too small to earn a reset in return. Otherwise two ends that
