@@ -26,6 +26,8 @@ pub enum Domain {
     Certificate,
     /// The ledger's checkpoint.
     Checkpoint,
+    /// The ledger wrote this entry in its books.
+    Entry,
 }
 
 impl Domain {
@@ -39,6 +41,7 @@ impl Domain {
             Self::Voucher => b"kestrel voucher\0",
             Self::Certificate => b"kestrel certificate\0",
             Self::Checkpoint => b"kestrel checkpoint\0",
+            Self::Entry => b"kestrel entry\0",
         };
         [tag, &subject.0].concat()
     }

@@ -37,7 +37,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// A connected block's place in an order where each block comes after all that it needs.
-    pub(super) fn order(&self, at: Ref) -> u64 {
+    pub fn order(&self, at: Ref) -> u64 {
         self.late.get(&at).copied().unwrap_or(u64::from(at.0 + 1) << 32)
     }
 

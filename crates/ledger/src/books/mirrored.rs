@@ -1,0 +1,55 @@
+//! Two copies of the books, so that one that has gone back in time is noticed.
+
+use kestrel_lattice::Network;
+
+use super::{Books, BooksError, Posting, Tip};
+use crate::Entry;
+
+/// Books whose entries are safe only once both copies have them.
+pub struct Mirrored<B> {
+    /// The copy that is written first.
+    pub main: B,
+    /// The other.
+    pub mirror: B,
+}
+
+impl<B: Books> Books for Mirrored<B> {
+    fn network(&self) -> &Network {
+        self.main.network()
+    }
+
+    /// Refills the shorter copy from the longer first.
+    fn tip(&mut self) -> Result<Tip, BooksError> {
+        let mut copies = [(self.main.tip()?, &mut self.main, "main"), (self.mirror.tip()?, &mut self.mirror, "mirror")];
+        copies.sort_by_key(|(tip, ..)| tip.number);
+        let [(behind, shorter, name), (tip, longer, _)] = copies;
+        if behind.number < tip.number {
+            tracing::warn!("the {name} copy of the books ends at {} of {}: refilling it", behind.number, tip.number);
+        } else if behind != tip {
+            return Err(BooksError::Diverged(tip.number));
+        }
+        for number in behind.number + 1..=tip.number {
+            match shorter.append(&longer.entry(number)?) {
+                Err(BooksError::Overtaken) => return Err(BooksError::Diverged(number - 1)),
+                other => other?,
+            }
+        }
+        Ok(tip)
+    }
+
+    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+        self.main.entry(number).or_else(|error| {
+            tracing::error!("reading the mirror, because {error}; remove the main copy to have it rebuilt");
+            self.mirror.entry(number)
+        })
+    }
+
+    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+        self.main.append(entry)?;
+        self.mirror.append(entry).map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
+    }
+
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+        self.main.postings(skip, most)
+    }
+}

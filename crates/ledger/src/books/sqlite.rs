@@ -1,0 +1,133 @@
+//! Books in one SQLite file.
+
+use std::path::Path;
+
+use kestrel_lattice::{Address, BlockId, Hash, Network, PublicKey};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
+
+use super::{Books, BooksError, Posting, Tip};
+use crate::Entry;
+
+/// The cache holds the address index and the balances of a million accounts.
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+    PRAGMA foreign_keys = ON; PRAGMA cache_size = -131072; PRAGMA temp_store = MEMORY;";
+
+/// Books in one SQLite file.
+pub struct Sqlite {
+    connection: Connection,
+    network: Network,
+}
+
+impl Sqlite {
+    /// Makes empty books in a file that holds none. The path `:memory:` keeps them off the disk.
+    pub fn create(file: &Path, network: &Network) -> Result<Self, BooksError> {
+        let mut connection = Connection::open(file)?;
+        connection.execute_batch(SETTINGS)?;
+        let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if transaction.table_exists(None, "network")? {
+            return Err(BooksError::Exists(file.display().to_string()));
+        }
+        transaction.execute_batch(include_str!("sqlite.sql"))?;
+        transaction.execute("INSERT INTO network VALUES (?, ?)", [network.agency().0, network.ledger().0])?;
+        transaction.commit()?;
+        Ok(Self { connection, network: network.clone() })
+    }
+
+    /// Opens books that exist.
+    pub fn open(file: &Path) -> Result<Self, BooksError> {
+        let missing = || BooksError::Missing(file.parent().unwrap_or(file).display().to_string());
+        if !file.try_exists()? {
+            return Err(missing());
+        }
+        let connection = Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+        connection.execute_batch(SETTINGS)?;
+        if !connection.table_exists(None, "network")? {
+            return Err(missing());
+        }
+        let network = connection.query_row("SELECT agency, ledger FROM network", [], |row| {
+            Ok(Network::new(PublicKey(row.get(0)?), PublicKey(row.get(1)?)))
+        })?;
+        // A process that died between its write and its fsync left a commit that can be read but is not durable.
+        connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
+        Ok(Self { connection, network })
+    }
+}
+
+impl Books for Sqlite {
+    fn network(&self) -> &Network {
+        &self.network
+    }
+
+    fn tip(&mut self) -> Result<Tip, BooksError> {
+        tip(&self.connection)
+    }
+
+    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+        let mut select = self.connection.prepare_cached("SELECT entry FROM checkpoints WHERE number = ?")?;
+        let bytes: Vec<u8> = select.query_row([number as i64], |row| row.get(0))?;
+        Entry::decode(&bytes, number, &self.network)
+    }
+
+    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+        let (checkpoint, hash) = (entry.checkpoint(), entry.tip(&self.network).hash);
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        if tip(&transaction)? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
+            return Err(BooksError::Overtaken);
+        }
+        let number = checkpoint.number as i64;
+        transaction.prepare_cached("INSERT INTO checkpoints VALUES (?, ?, ?, ?)")?.execute(params![
+            number,
+            checkpoint.prev.0,
+            hash.0,
+            entry.encode()
+        ])?;
+        {
+            // `OR ROLLBACK` spares SQLite from preparing to undo each statement by itself.
+            let mut enrol = transaction.prepare_cached("INSERT OR ROLLBACK INTO accounts (address) VALUES (?)")?;
+            let mut post = transaction.prepare_cached(
+                "INSERT OR ROLLBACK INTO postings (checkpoint, account, seq, hash, change)
+                 VALUES (?, (SELECT id FROM accounts WHERE address = ?), ?, ?, ?)",
+            )?;
+            for Posting { id, change, .. } in entry.postings(&self.network) {
+                if id.seq == 0 {
+                    enrol.execute([id.account.0])?;
+                }
+                post.execute(params![number, id.account.0, id.seq, id.hash.0, change])?;
+            }
+        }
+        Ok(transaction.commit()?)
+    }
+
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+        let mut select = self.connection.prepare_cached(
+            "SELECT checkpoint, address, seq, hash, change FROM postings JOIN accounts ON id = account
+             WHERE position > ? ORDER BY position LIMIT ?",
+        )?;
+        let rows = select.query_map(params![skip as i64, most], |row| {
+            let id = BlockId { account: Address(row.get(1)?), seq: row.get(2)?, hash: Hash(row.get(3)?) };
+            Ok(Posting { checkpoint: row.get::<_, i64>(0)? as u64, id, change: row.get(4)? })
+        })?;
+        Ok(rows.collect::<Result<_, _>>()?)
+    }
+}
+
+fn tip(connection: &Connection) -> Result<Tip, BooksError> {
+    let mut select = connection.prepare_cached("SELECT number, hash FROM checkpoints ORDER BY number DESC LIMIT 1")?;
+    let tip = select.query_row([], |row| Ok(Tip { number: row.get::<_, i64>(0)? as u64, hash: Hash(row.get(1)?) }));
+    Ok(tip.optional()?.unwrap_or_default())
+}
+
+impl From<rusqlite::Error> for BooksError {
+    fn from(error: rusqlite::Error) -> Self {
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::Corrupt(error.to_string()),
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+impl From<std::io::Error> for BooksError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Failed(error.to_string())
+    }
+}

@@ -1,0 +1,84 @@
+//! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
+
+use kestrel_lattice::{Block, Checkpoint, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::{BooksError, Posting, Tip};
+
+/// A checkpoint, and every block that it needs beyond those of earlier entries.
+///
+/// The ledger signs the whole, so that one check finds a flipped bit or a forgery anywhere in it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    content: Content,
+    signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Content {
+    pub checkpoint: Checkpoint,
+    /// The blocks that it anchors, in the order applied, with what each does to its account's balance.
+    pub anchored: Vec<(Block, i64)>,
+    /// The losers that those claim, their past, and the signed descendants that prove them. Parents come first.
+    pub evidence: Vec<(Block, Option<Signature>)>,
+}
+
+impl Content {
+    pub fn sign(self, network: &Network, key: &SecretKey) -> Entry {
+        Entry { signature: key.sign(Domain::Entry, &self.subject(network)), content: self }
+    }
+
+    fn subject(&self, network: &Network) -> Hash {
+        network.subject(&postcard::to_stdvec(self).expect("an entry can be written"))
+    }
+}
+
+impl Entry {
+    /// Its checkpoint.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.content.checkpoint
+    }
+
+    /// The tip of books that end with it.
+    pub fn tip(&self, network: &Network) -> Tip {
+        Tip { number: self.checkpoint().number, hash: self.checkpoint().hash(network) }
+    }
+
+    /// One posting for each block that it anchors, in the order applied.
+    pub fn postings(&self, network: &Network) -> impl ExactSizeIterator<Item = Posting> {
+        let checkpoint = self.checkpoint().number;
+        self.content.anchored.iter().map(move |(block, change)| Posting {
+            checkpoint,
+            id: network.id(block),
+            change: *change,
+        })
+    }
+
+    /// How many blocks and checkpoints it holds: the measure of the work that it makes.
+    pub(crate) fn weight(&self) -> usize {
+        1 + self.content.anchored.len() + self.content.evidence.len()
+    }
+
+    /// Gives its blocks to a lattice that has those of all earlier entries.
+    pub(crate) fn insert_blocks<S: Shelf>(&self, lattice: &mut Lattice<S>) {
+        let anchored = self.content.anchored.iter().map(|(block, _)| (block, None));
+        let evidence = self.content.evidence.iter().map(|(block, signature)| (block, signature.as_ref()));
+        for (block, signature) in anchored.chain(evidence) {
+            lattice.insert(&lattice.network().id(block), block, signature);
+        }
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("an entry can be written")
+    }
+
+    /// Reads what the books hold under `number`, and believes it only if the ledger wrote it there.
+    pub(crate) fn decode(bytes: &[u8], number: u64, network: &Network) -> Result<Self, BooksError> {
+        let genuine = |entry: &Self| {
+            entry.checkpoint().number == number
+                && network.ledger().signed(Domain::Entry, &entry.content.subject(network), &entry.signature)
+        };
+        let entry = postcard::from_bytes(bytes).ok().filter(genuine);
+        entry.ok_or_else(|| BooksError::Corrupt(format!("entry {number} is not what the ledger wrote")))
+    }
+}

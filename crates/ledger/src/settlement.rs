@@ -1,0 +1,206 @@
+//! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, errands come out.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{Checkpoint, Lattice, Ref, SecretKey, Shelf};
+
+use crate::entry::Content;
+use crate::errand::{Done, Task, restore};
+use crate::gather::{Heights, gather};
+use crate::{BooksError, Errand, Outcome, Tip};
+
+/// How often and how much the ledger settles.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    /// The time between checkpoints, unless there is a backlog.
+    pub interval: Duration,
+    /// The blocks in a checkpoint. A head takes 68 bytes, and the device's thread is held for each block.
+    pub most: usize,
+    /// How long after its start the ledger signs nothing, so that gateways can show it what it may have forgotten.
+    pub listen: Duration,
+}
+
+impl Pace {
+    /// For books that are in two places, where one old copy is noticed without anybody's help.
+    pub const REDUNDANT: Self = Self { interval: Duration::from_secs(1), most: 20_000, listen: Duration::ZERO };
+    /// For a single copy. A gateway finds a restored link within five seconds.
+    pub const ALONE: Self = Self { listen: Duration::from_secs(6), ..Self::REDUNDANT };
+}
+
+/// Whether the ledger is signing, and if not, why.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum State {
+    /// It has only just started.
+    Listening,
+    /// It anchors whatever wins.
+    Signing,
+    /// Its books hold checkpoints that do not count here yet.
+    Restoring,
+    /// It has been shown checkpoints that its books lack.
+    Behind,
+    /// Its books do not answer.
+    Unavailable,
+    /// Two different checkpoints have this number. Only people can put that right.
+    Schism(u64),
+}
+
+/// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the outcome of each errand to
+/// [`Settlement::release`]. After a crash, start a new one.
+pub struct Settlement {
+    key: SecretKey,
+    pace: Pace,
+    state: State,
+    listen_until: Duration,
+    due: Duration,
+    /// The books' tip as last seen, unless an errand has failed since.
+    tip: Option<Tip>,
+    /// The last checkpoint that counted here when the books were last read.
+    counted_at_read: u64,
+    away: Option<Away>,
+    /// Unanchored blocks that are in the books with their past, so that a long lost branch is written only once.
+    kept: BTreeSet<Ref>,
+    heights: Heights,
+}
+
+/// An errand that has not come back.
+#[derive(Default)]
+struct Away {
+    keeps: BTreeSet<Ref>,
+    has_backlog: bool,
+}
+
+impl Settlement {
+    /// Starts knowing nothing of the books. `now` is from any clock that never runs backwards.
+    pub fn new(key: SecretKey, pace: Pace, now: Duration) -> Self {
+        Self {
+            key,
+            pace,
+            state: State::Listening,
+            listen_until: now + pace.listen,
+            due: now,
+            tip: None,
+            counted_at_read: 0,
+            away: None,
+            kept: BTreeSet::new(),
+            heights: Heights::default(),
+        }
+    }
+
+    /// Whether it is signing, and if not, why.
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    /// When [`Settlement::prepare`] next has something to do.
+    pub fn due(&self) -> Duration {
+        self.due
+    }
+
+    /// The next errand, if one is due and none is away. The lattice must be settled.
+    pub fn prepare<S: Shelf>(&mut self, lattice: &Lattice<S>, now: Duration) -> Option<Errand> {
+        if self.away.is_some() || now < self.due {
+            return None;
+        }
+        self.due = now + self.pace.interval;
+        let Some(tip) = self.tip else { return Some(self.read(lattice)) };
+        self.state = self.judge(lattice, tip, now);
+        match self.state {
+            State::Schism(_) => None,
+            State::Signing => self.sign(lattice, tip).or_else(|| Some(self.read(lattice))),
+            // A second process on these books may have written it since, so adopt only what a read did not find.
+            State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip),
+            _ => Some(self.read(lattice)),
+        }
+    }
+
+    /// Takes an errand's outcome, and puts the checkpoints that are now safe into the lattice. An error is only
+    /// for the log: the next errand finds out what the books really hold.
+    pub fn release<S: Shelf>(&mut self, lattice: &mut Lattice<S>, outcome: Outcome) -> Result<(), BooksError> {
+        let away = self.away.take().expect("an outcome follows an errand");
+        let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
+        let hurry = match outcome.0 {
+            Ok(Done::Committed(entry)) => {
+                let tip = *self.tip.insert(entry.tip(lattice.network()));
+                // If a rival turned up during the commit, ours stays in the books and nobody ever sees two.
+                if !tip.is_contradicted_by(lattice) {
+                    lattice.insert_checkpoint(entry.checkpoint());
+                    lattice.settle();
+                }
+                self.kept.extend(away.keeps);
+                away.has_backlog
+            }
+            Ok(Done::Read(tip, entries)) => {
+                if known.is_none_or(|known| tip.number < known.number) {
+                    self.kept.clear();
+                }
+                self.tip = Some(tip);
+                restore(lattice, &entries);
+                let is_news = known != Some(tip) && self.state != State::Unavailable;
+                is_news || lattice.last_checkpoint().0 > counted || tip.number < self.counted_at_read
+            }
+            Err(BooksError::Overtaken) => true,
+            Err(error) => {
+                self.state = State::Unavailable;
+                return Err(error);
+            }
+        };
+        if hurry {
+            self.due = Duration::ZERO;
+        }
+        Ok(())
+    }
+
+    fn judge<S: Shelf>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
+        let counted = lattice.last_checkpoint().0;
+        if let Some(number) = lattice.schism().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
+            State::Schism(number)
+        } else if tip.number > counted {
+            State::Restoring
+        } else if tip.number < counted || lattice.pending_checkpoints().next().is_some() {
+            State::Behind
+        } else if now < self.listen_until {
+            State::Listening
+        } else {
+            State::Signing
+        }
+    }
+
+    fn read<S: Shelf>(&mut self, lattice: &Lattice<S>) -> Errand {
+        self.counted_at_read = lattice.last_checkpoint().0;
+        self.away = Some(Away::default());
+        Errand(Task::Read { after: self.counted_at_read, most: self.pace.most })
+    }
+
+    fn sign<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip) -> Option<Errand> {
+        assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
+        let proposal = lattice.propose(self.pace.most);
+        if proposal.blocks.is_empty() {
+            return None;
+        }
+        let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
+        let gathered = gather(lattice, checkpoint, &proposal.blocks, |account| lattice.anchored(account), &self.kept);
+        Some(self.commit(lattice, gathered, proposal.blocks.len() >= self.pace.most))
+    }
+
+    /// Writes down a checkpoint that counts here and that the books have lost.
+    fn adopt<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip) -> Option<Errand> {
+        if !self.heights.seek(lattice, tip.number, self.pace.most) {
+            self.due = Duration::ZERO;
+            return None;
+        }
+        let (checkpoint, anchored) = self.heights.next(lattice);
+        let gathered = gather(lattice, checkpoint, &anchored, |account| self.heights.of(account), &self.kept);
+        Some(self.commit(lattice, gathered, true))
+    }
+
+    fn commit<S: Shelf>(
+        &mut self,
+        lattice: &Lattice<S>,
+        (content, keeps): (Content, BTreeSet<Ref>),
+        has_backlog: bool,
+    ) -> Errand {
+        self.away = Some(Away { keeps, has_backlog });
+        Errand(Task::Commit(Box::new(content.sign(lattice.network(), &self.key))))
+    }
+}

@@ -1,0 +1,113 @@
+//! What the databases refuse, and how a mirror makes up for a bad disk.
+
+mod rig;
+
+use std::fs;
+use std::path::Path;
+
+use kestrel_lattice::fixture::Fixture;
+use kestrel_ledger::*;
+use rig::*;
+
+fn settle(economy: &mut Economy, books: &mut dyn Books) -> Process {
+    let mut process = Process::new(&economy.fixture);
+    economy.grow(10);
+    economy.show(&mut process.lattice);
+    process.finish(books);
+    process
+}
+
+#[test]
+fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
+    let mut economy = Economy::new(1);
+    for place in Place::all(&economy.fixture.network) {
+        let process = settle(&mut economy, &mut *place.connect());
+        let post = |seq: &str, change: &str| {
+            format!(
+                "INSERT INTO postings SELECT (SELECT max(position) + 1 FROM postings), 1, account, {seq},
+                 (SELECT hash FROM checkpoints WHERE number = 1), {change} FROM balances ORDER BY account LIMIT 1"
+            )
+        };
+        let checkpoint = |number: &str, prev: &str| {
+            format!(
+                "INSERT INTO checkpoints SELECT {number}, {prev}, hash, entry FROM checkpoints ORDER BY number DESC LIMIT 1"
+            )
+        };
+        for (sql, complaint) in [
+            (post("height - 1", "0"), "repeat or gap"),
+            (post("height + 1", "0"), "repeat or gap"),
+            (post("height", "-balance - 1"), "overdraft"),
+            (checkpoint("number", "prev"), "out of turn"),
+            (checkpoint("number + 2", "hash"), "out of turn"),
+            (checkpoint("number + 1", "prev"), "out of turn"),
+            ("UPDATE postings SET change = 1".into(), "append only"),
+            ("DELETE FROM postings".into(), "append only"),
+            ("UPDATE checkpoints SET hash = prev".into(), "append only"),
+            ("DELETE FROM checkpoints".into(), "append only"),
+        ] {
+            let error = place.execute(&sql).expect_err(&sql);
+            assert!(error.contains(complaint), "{sql}: {error}");
+        }
+        let mut books = place.connect();
+        let first = books.entry(1).unwrap();
+        assert_eq!(books.append(&first), Err(BooksError::Overtaken));
+        audit(&mut *books, &process.lattice);
+        assert_eq!(place.execute(&post("height", "-balance")), Ok(()));
+        assert_eq!(place.execute(&checkpoint("number + 1", "hash")), Ok(()));
+        let forged = books.tip().unwrap().number;
+        assert!(matches!(books.entry(forged), Err(BooksError::Corrupt(_))));
+    }
+}
+
+#[test]
+fn a_ledger_is_made_once_and_only_on_request() {
+    let (root, network) = (tempfile::tempdir().unwrap(), Fixture::new(1).network);
+    let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
+    assert!(matches!(open(&dir, None, &network), Err(BooksError::Missing(_))));
+    assert!(matches!(open(&dir, Some(&mirror), &network), Err(BooksError::Missing(_))));
+    assert!(!dir.exists() && !mirror.exists());
+    create(&dir, &network).unwrap();
+    assert!(matches!(create(&dir, &network), Err(BooksError::Exists(_))));
+    assert!(matches!(open(&dir, None, &Fixture::new(2).network), Err(BooksError::Foreign(_))));
+    assert!(open(&dir, Some(&dir), &network).is_err());
+}
+
+#[test]
+fn one_old_empty_or_corrupt_copy_is_refilled_from_the_other() {
+    let faults: [fn(&Path, &[u8]); 5] = [
+        |file, old| fs::write(file, old).unwrap(),
+        |file, _| fs::write(file, []).unwrap(),
+        |file, _| fs::write(file, [7; 5000]).unwrap(),
+        |file, _| fs::write(file, &fs::read(file).unwrap()[..9000]).unwrap(),
+        |file, _| fs::remove_dir_all(file.parent().unwrap()).unwrap(),
+    ];
+    for (fault, victim) in faults.iter().flat_map(|fault| [(fault, "main"), (fault, "mirror")]) {
+        let (root, mut economy) = (tempfile::tempdir().unwrap(), Economy::new(2));
+        let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
+        let network = economy.fixture.network.clone();
+        let reopen = || open(&dir, Some(&mirror), &network).unwrap().0;
+        create(&dir, &network).unwrap();
+        settle(&mut economy, &mut *reopen());
+        let file = root.path().join(victim).join("books.sqlite");
+        let old = fs::read(&file).unwrap();
+        let released = settle(&mut economy, &mut *reopen()).checkpoints();
+
+        fault(&file, &old);
+        let process = settle(&mut economy, &mut *reopen());
+        assert!(process.checkpoints().starts_with(&released) && process.lattice.provisional() == 0);
+        for copy in [&dir, &mirror] {
+            audit(&mut Sqlite::in_folder(copy).unwrap(), &process.lattice);
+        }
+    }
+}
+
+#[test]
+fn copies_that_disagree_are_refused() {
+    let (root, network) = (tempfile::tempdir().unwrap(), Fixture::new(1).network);
+    let dirs = ["main", "mirror"].map(|name| root.path().join(name));
+    for (seed, dir) in dirs.iter().enumerate() {
+        create(dir, &network).unwrap();
+        settle(&mut Economy::new(seed as u64), &mut Sqlite::in_folder(dir).unwrap());
+    }
+    assert!(matches!(open(&dirs[0], Some(&dirs[1]), &network), Err(BooksError::Diverged(_))));
+}

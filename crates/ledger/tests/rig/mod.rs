@@ -1,0 +1,185 @@
+//! An unruly economy, and books of every kind to settle it in.
+#![allow(dead_code, clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::fixture::{Fixture, mint, send};
+use kestrel_lattice::*;
+use kestrel_ledger::*;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub const ACCOUNTS: u64 = 6;
+pub const PACE: Pace = Pace { interval: Duration::from_secs(1), most: 5, listen: Duration::ZERO };
+
+/// Makes blocks at random: forks, overspending and bad claims among them.
+pub struct Economy {
+    pub fixture: Fixture,
+    pub rng: ChaCha8Rng,
+    pub blocks: Vec<(BlockId, Block, Option<Signature>)>,
+}
+
+impl Economy {
+    pub fn new(seed: u64) -> Self {
+        let fixture = Fixture::new(1);
+        let mut economy = Self { fixture, rng: ChaCha8Rng::seed_from_u64(seed), blocks: Vec::new() };
+        for account in 0..ACCOUNTS {
+            economy.add(account, economy.fixture.open(account), true);
+        }
+        economy.add(0, Block::after(&economy.blocks[0].0, mint(1000)), true);
+        economy
+    }
+
+    /// Adds runs of blocks, each signed only at its end.
+    pub fn grow(&mut self, runs: usize) {
+        for _ in 0..runs {
+            let account = self.rng.random_range(0..ACCOUNTS);
+            let address = self.fixture.address(account);
+            let own: Vec<BlockId> = self.blocks.iter().map(|b| b.0).filter(|id| id.account == address).collect();
+            let back = if self.rng.random_bool(0.3) { 6 } else { 1 };
+            let mut prev = *own[own.len().saturating_sub(back)..].choose(&mut self.rng).unwrap();
+            for left in (0..self.rng.random_range(1..4)).rev() {
+                let body = self.body(address);
+                prev = self.add(account, Block::after(&prev, body), left == 0);
+            }
+        }
+    }
+
+    fn body(&mut self, address: Address) -> Body {
+        let recent = self.blocks.iter().rev().take(40);
+        let offers: Vec<_> = recent.filter(|b| matches!(b.1.body, Body::Send { to, .. } if to == address)).collect();
+        match offers.choose(&mut self.rng) {
+            Some(offer) if self.rng.random_bool(0.5) => Body::Receive { source: offer.0 },
+            _ => send(self.fixture.address(self.rng.random_range(0..ACCOUNTS)), self.rng.random_range(1..50)),
+        }
+    }
+
+    fn add(&mut self, account: u64, block: Block, signed: bool) -> BlockId {
+        let id = self.fixture.network.id(&block);
+        let signature = signed.then(|| self.fixture.key(account).sign(Domain::Block, &id.hash));
+        match self.blocks.iter_mut().find(|held| held.0 == id) {
+            Some(held) => assert_eq!(held.1, block),
+            None => self.blocks.push((id, block, signature)),
+        }
+        id
+    }
+
+    pub fn show(&self, lattice: &mut Lattice<MemoryShelf>) {
+        for (id, block, signature) in &self.blocks {
+            lattice.insert(id, block, signature.as_ref());
+        }
+        lattice.settle();
+    }
+}
+
+/// One ledger process, apart from its books.
+pub struct Process {
+    pub lattice: Lattice<MemoryShelf>,
+    pub settlement: Settlement,
+    pub now: Duration,
+}
+
+impl Process {
+    pub fn new(fixture: &Fixture) -> Self {
+        Self {
+            lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()),
+            settlement: Settlement::new(fixture.ledger.clone(), PACE, Duration::ZERO),
+            now: Duration::ZERO,
+        }
+    }
+
+    pub fn prepare(&mut self) -> Option<Errand> {
+        self.now += PACE.interval;
+        self.settlement.prepare(&self.lattice, self.now)
+    }
+
+    pub fn step(&mut self, books: &mut dyn Books) -> Result<(), BooksError> {
+        self.prepare().map_or(Ok(()), |errand| self.settlement.release(&mut self.lattice, errand.run(books)))
+    }
+
+    /// Steps until a good many steps have changed nothing.
+    pub fn finish(&mut self, books: &mut dyn Books) {
+        loop {
+            let before = (self.lattice.last_checkpoint(), books.tip().unwrap());
+            (0..20).for_each(|_| self.step(books).unwrap());
+            if before == (self.lattice.last_checkpoint(), books.tip().unwrap()) {
+                return;
+            }
+        }
+    }
+
+    pub fn checkpoints(&self) -> Vec<Checkpoint> {
+        (0..self.lattice.shelf().checkpoints()).map(|index| self.lattice.shelf().checkpoint(index)).collect()
+    }
+}
+
+/// The books post exactly what `lattice` anchors, and suffice to rebuild it.
+pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
+    let mut postings = Vec::new();
+    while let page @ [_, ..] = &books.postings(postings.len() as u64, 50).unwrap()[..] {
+        postings.extend_from_slice(page);
+    }
+    let mut accounts = BTreeMap::<Address, (u32, i64)>::new();
+    for Posting { id, change, .. } in &postings {
+        let at = lattice.find(id).unwrap();
+        assert!(lattice.standing(at).is_final && lattice.change(at) == *change);
+        if let (Some(source), Verdict::Applied) = (lattice.block(at).source_id(), lattice.standing(at).verdict) {
+            assert!(accounts[&source.account].0 > source.seq, "a receive is posted after its send");
+        }
+        let (height, balance) = accounts.entry(id.account).or_default();
+        assert_eq!(*height, id.seq);
+        (*height, *balance) = (*height + 1, *balance + change);
+    }
+    for (_, account) in lattice.accounts_in(0..=u64::MAX) {
+        let posted = accounts.get(&lattice.address(account)).copied().unwrap_or_default();
+        assert_eq!(posted, (lattice.anchored(account), lattice.final_balance(account) as i64));
+    }
+
+    let mut rebuilt = Lattice::new(lattice.network().clone(), MemoryShelf::default());
+    for number in 1..=lattice.last_checkpoint().0 {
+        assert!(catch_up(books, &mut rebuilt, 1).unwrap(), "checkpoint {number} counts on the books alone");
+    }
+    assert_eq!(rebuilt.last_checkpoint(), lattice.last_checkpoint());
+    for at in (0..rebuilt.len()).map(Ref) {
+        assert!(rebuilt.record(at).seq == 0 || rebuilt.record(at).prev.is_some(), "parents come first");
+    }
+    for (_, account) in rebuilt.accounts_in(0..=u64::MAX) {
+        for head in rebuilt.heads(account, rebuilt.len()) {
+            let anchored = rebuilt.winners(account)[..rebuilt.anchored(account) as usize].contains(&head);
+            let provable = |at| rebuilt.signature(at).is_some();
+            assert!(anchored || provable(head), "a head is anchored or signed");
+        }
+    }
+}
+
+/// A place for books, which any number of connections can be made to.
+pub enum Place {
+    Sqlite(tempfile::TempDir),
+}
+
+impl Place {
+    /// New, empty books on each kind of database that is to hand.
+    pub fn all(network: &Network) -> Vec<Self> {
+        let dir = tempfile::tempdir().unwrap();
+        create(dir.path(), network).unwrap();
+        vec![Self::Sqlite(dir)]
+    }
+
+    pub fn connect(&self) -> Box<dyn Books> {
+        match self {
+            Self::Sqlite(dir) => Box::new(Sqlite::in_folder(dir.path()).unwrap()),
+        }
+    }
+
+    /// Runs SQL behind the ledger's back.
+    pub fn execute(&self, sql: &str) -> Result<(), String> {
+        match self {
+            Self::Sqlite(dir) => {
+                let connection = rusqlite::Connection::open(dir.path().join("books.sqlite")).unwrap();
+                connection.execute_batch(sql).map_err(|error| error.to_string())
+            }
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Settlement under crashes, rivals and forgetful books, on every database to hand.
+
+mod rig;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use kestrel_lattice::{Checkpoint, Lattice, Network};
+use kestrel_ledger::*;
+use rand::Rng;
+use rig::*;
+
+/// Books whose every append reports failure, whether or not it `lands`.
+struct Doubtful<'a> {
+    books: &'a mut dyn Books,
+    lands: bool,
+}
+
+impl Books for Doubtful<'_> {
+    fn network(&self) -> &Network {
+        self.books.network()
+    }
+
+    fn tip(&mut self) -> Result<Tip, BooksError> {
+        self.books.tip()
+    }
+
+    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+        self.books.entry(number)
+    }
+
+    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+        if self.lands {
+            self.books.append(entry)?;
+        }
+        Err(BooksError::Failed("the connection broke".into()))
+    }
+
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+        self.books.postings(skip, most)
+    }
+}
+
+fn in_memory(network: &Network) -> Sqlite {
+    Sqlite::create(Path::new(":memory:"), network).expect("there is memory")
+}
+
+/// Two processes share the books. Each may crash between any two steps, lose its log, or not hear of its commit.
+fn two_processes_settle(seed: u64, books: &mut dyn Books) {
+    let mut economy = Economy::new(seed);
+    let fixture = economy.fixture.clone();
+    let mut processes = [(); 2].map(|()| (Process::new(&fixture), None::<Errand>, None::<Outcome>));
+    let mut released = BTreeMap::<u64, Checkpoint>::new();
+    for _ in 0..400 {
+        let (process, errand, outcome) = &mut processes[economy.rng.random_range(0..2)];
+        match economy.rng.random_range(0..40) {
+            0 => (*process, *errand, *outcome) = (Process::new(&fixture), None, None),
+            1 => {
+                let lattice = Lattice::new(fixture.network.clone(), process.lattice.shelf().clone());
+                (*process, *errand, *outcome) = (Process { lattice, ..Process::new(&fixture) }, None, None);
+            }
+            2..8 => {
+                economy.grow(2);
+                economy.show(&mut process.lattice);
+            }
+            8..10 => {
+                released.values().for_each(|checkpoint| _ = process.lattice.insert_checkpoint(checkpoint));
+                process.lattice.settle();
+            }
+            draw => match (errand.take(), outcome.take()) {
+                (Some(errand), _) if draw < 14 => {
+                    *outcome = Some(errand.run(&mut Doubtful { books, lands: draw < 12 }));
+                }
+                (Some(errand), _) => *outcome = Some(errand.run(books)),
+                (_, Some(outcome)) => _ = process.settlement.release(&mut process.lattice, outcome),
+                (None, None) => *errand = process.prepare(),
+            },
+        }
+        let committed = books.tip().expect("the books answer").number;
+        for checkpoint in process.checkpoints() {
+            assert!(checkpoint.number <= committed && !checkpoint.heads.is_empty(), "seed {seed}");
+            assert_eq!(*released.entry(checkpoint.number).or_insert(checkpoint.clone()), checkpoint, "seed {seed}");
+        }
+    }
+    let mut last = Process::new(&fixture);
+    economy.show(&mut last.lattice);
+    last.finish(books);
+    assert!(released.values().zip(last.checkpoints()).all(|(early, late)| *early == late), "seed {seed}");
+    assert!(last.lattice.propose(1).blocks.is_empty() && last.lattice.provisional() == 0, "seed {seed}");
+    audit(books, &last.lattice);
+}
+
+#[test]
+fn each_number_is_released_once_and_everything_settles() {
+    let network = Economy::new(0).fixture.network;
+    (0..100).for_each(|seed| two_processes_settle(seed, &mut in_memory(&network)));
+    for seed in 100..103 {
+        Place::all(&network).iter().for_each(|place| two_processes_settle(seed, &mut *place.connect()));
+    }
+}
+
+/// A process that has settled a growing economy.
+fn settled(economy: &mut Economy, books: &mut dyn Books) -> Process {
+    let mut process = Process::new(&economy.fixture);
+    for _ in 0..4 {
+        economy.grow(15);
+        economy.show(&mut process.lattice);
+        process.finish(books);
+    }
+    process
+}
+
+#[test]
+fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its_books() {
+    for seed in 0..4 {
+        let mut economy = Economy::new(seed);
+        let network = economy.fixture.network.clone();
+        let checkpoints = settled(&mut economy, &mut in_memory(&network)).checkpoints();
+        economy.grow(10);
+        for place in Place::all(&network) {
+            let (mut process, mut books) = (Process::new(&economy.fixture), place.connect());
+            economy.show(&mut process.lattice);
+            process.lattice.insert_checkpoint(&checkpoints[checkpoints.len() - 1]);
+            process.finish(&mut *books);
+            assert_eq!((process.settlement.state(), books.tip()), (State::Behind, Ok(Tip::default())));
+
+            checkpoints.iter().for_each(|checkpoint| _ = process.lattice.insert_checkpoint(checkpoint));
+            process.lattice.settle();
+            process.finish(&mut *books);
+            assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
+            audit(&mut *books, &process.lattice);
+        }
+    }
+}
+
+#[test]
+fn a_ledger_listens_before_it_first_signs() {
+    let economy = Economy::new(0);
+    let (mut process, mut books) = (Process::new(&economy.fixture), in_memory(&economy.fixture.network));
+    process.settlement = Settlement::new(economy.fixture.ledger.clone(), Pace::ALONE, Duration::ZERO);
+    economy.show(&mut process.lattice);
+    while process.now < Pace::ALONE.listen {
+        assert_eq!(books.tip(), Ok(Tip::default()));
+        process.step(&mut books).unwrap();
+    }
+    assert_eq!(process.lattice.provisional(), 0);
+}
+
+#[test]
+fn a_commit_that_meets_a_rival_is_never_released_and_signing_stops() {
+    let economy = Economy::new(0);
+    let Economy { fixture, blocks, .. } = &economy;
+    let rival = Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Default::default(), vec![blocks[0].0]);
+    let (mut process, mut books) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    process.step(&mut books).unwrap();
+    let outcome = process.prepare().unwrap().run(&mut books);
+    process.lattice.insert_checkpoint(&rival);
+    process.lattice.settle();
+    process.settlement.release(&mut process.lattice, outcome).unwrap();
+    process.finish(&mut books);
+    assert_eq!((process.settlement.state(), process.checkpoints()), (State::Schism(1), vec![rival]));
+    assert_eq!(books.tip().unwrap().number, 1);
+}
+
+#[test]
+fn nothing_is_signed_during_a_schism() {
+    let mut economy = Economy::new(0);
+    let mut books = in_memory(&economy.fixture.network);
+    let mut process = settled(&mut economy, &mut books);
+    let (tip, Economy { fixture, blocks, .. }) = (books.tip(), &economy);
+    let rival = Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Default::default(), vec![blocks[0].0]);
+    process.lattice.insert_checkpoint(&rival);
+    economy.grow(10);
+    economy.show(&mut process.lattice);
+    process.finish(&mut books);
+    assert_eq!((process.settlement.state(), books.tip()), (State::Schism(1), tip));
+}
