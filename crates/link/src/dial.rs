@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 /// A link that has just gone is likely to return soon, so at first we knock often.
 const EAGER_FOR: Duration = Duration::from_secs(60);
 const EAGER_GAP: Duration = Duration::from_millis(100);
-const PATIENT_GAP: Duration = Duration::from_secs(1);
+const PATIENT_GAP: Duration = Duration::from_millis(500);
 
 /// An answer that took longer belongs to an earlier time.
 const STALE: Duration = Duration::from_secs(10);

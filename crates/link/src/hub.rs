@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, SocketAddr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
 
@@ -111,7 +111,7 @@ impl Hub {
     /// Takes a datagram from anybody.
     pub fn receive(&mut self, now: Instant, route: Route, datagram: &[u8]) {
         match Knock::decode(datagram) {
-            Some(answer) if answer.is_answer => return self.connect(now, route.remote, answer),
+            Some(answer) if answer.is_answer => return self.answered(now, route.remote, answer),
             Some(knock) => return self.reply(route, knock.answer().encode()),
             None => {}
         }
@@ -180,13 +180,15 @@ impl Hub {
         in_turn(&mut self.links, &mut self.transmit_turn, |link| link.transmit(now, buffer))
     }
 
-    fn connect(&mut self, now: Instant, from: SocketAddr, answer: Knock) {
+    fn answered(&mut self, now: Instant, from: SocketAddr, answer: Knock) {
         let mut dials = self.dials.iter().enumerate();
-        let Some((dial, round_trip)) = dials.find_map(|(at, dial)| Some((at, dial.round_trip(now, from, answer)?)))
-        else {
-            return;
-        };
-        if let Ok((handle, connection)) = self.endpoint.connect(now, self.client.clone(), from, "kestrel") {
+        if let Some((dial, took)) = dials.find_map(|(at, dial)| Some((at, dial.round_trip(now, from, answer)?))) {
+            self.connect(now, dial, from, took);
+        }
+    }
+
+    fn connect(&mut self, now: Instant, dial: usize, to: SocketAddr, round_trip: Duration) {
+        if let Ok((handle, connection)) = self.endpoint.connect(now, self.client.clone(), to, "kestrel") {
             self.dials[dial].stop();
             self.links.insert(handle, Link::new(now, connection, Some(dial), Flight::of_dialler(round_trip)));
         }
@@ -228,6 +230,10 @@ impl Hub {
             self.endpoint.handle_event(handle, EndpointEvent::drained());
             if let Some((dial, end)) = link.dial.zip(link.end) {
                 self.dials[dial].resume(now + end.pause());
+                // A reset is as good as an answer to a knock, and comes a round trip sooner.
+                if end == End::Forgotten && link.is_up() {
+                    self.connect(now, dial, link.connection.remote_address(), link.connection.min_rtt());
+                }
             }
             if link.is_up() {
                 self.ended.push_back(link.id);

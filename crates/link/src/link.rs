@@ -12,7 +12,7 @@ use crate::report::{Report, Reporter};
 use crate::{Event, Gate, Lane, LinkId, Route, Stats, quic, report, tls};
 
 /// The dialler pings after this much silence. It bounds how long an idle link takes to notice a restarted peer.
-const KEEP_ALIVE: Duration = Duration::from_millis(2500);
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
 /// Once an answer is overdue, both ends ping this often: enough tries that heavy loss does not look like death.
 const PING_GAP: Duration = Duration::from_millis(200);
 /// The longest silence, and the longest handshake.
@@ -23,19 +23,21 @@ static NEXT_ID: AtomicU64 = AtomicU64::new(1);
 /// Why a link ended. The number is what the peer is told.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum End {
-    /// One end went silent, restarted or shut down.
+    /// One end went silent or shut down.
     Gone = 0,
     /// One end chose to close it, or a bound was passed.
     Closed = 1,
     /// One end did not accept the other.
     Refused = 2,
+    /// The peer is there, but knows nothing of the link. It has probably restarted.
+    Forgotten = 3,
 }
 
 impl End {
     /// How long to leave it before dialling again, so that two ends that disagree do not spin.
     pub(crate) fn pause(self) -> Duration {
         Duration::from_secs(match self {
-            Self::Gone => 0,
+            Self::Gone | Self::Forgotten => 0,
             Self::Closed => 1,
             Self::Refused => 4,
         })
@@ -43,7 +45,7 @@ impl End {
 
     fn of(error: &ConnectionError) -> Self {
         match error {
-            ConnectionError::Reset => Self::Gone,
+            ConnectionError::Reset => Self::Forgotten,
             ConnectionError::ApplicationClosed(close) => match close.error_code.into_inner() {
                 0 => Self::Gone,
                 1 => Self::Closed,

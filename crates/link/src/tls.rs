@@ -20,9 +20,14 @@ const PROTOCOL: &[u8] = b"kestrel/1";
 
 /// Makes a key for this run, and the settings with which to dial and to listen under it.
 pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServerConfig), Error> {
+    let (client, server) = settings(identity(gate)?)?;
+    Ok((client.try_into().map_err(general)?, server.try_into().map_err(general)?))
+}
+
+fn settings(identity: CertifiedKey) -> Result<(rustls::ClientConfig, rustls::ServerConfig), Error> {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, which would add a datagram each way")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let identity = Arc::new(SingleCertAndKey::from(identity(gate)?));
+    let identity = Arc::new(SingleCertAndKey::from(identity));
 
     let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -41,7 +46,7 @@ pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServe
     server.send_tls13_tickets = 0;
     server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
 
-    Ok((client.try_into().map_err(general)?, server.try_into().map_err(general)?))
+    Ok((client, server))
 }
 
 /// What the gate makes of the peer of a connection whose handshake is done.
@@ -127,5 +132,49 @@ impl ClientCertVerifier for HoldsKey {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         vec![SignatureScheme::ED25519]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{ClientConnection, ServerConnection};
+
+    use super::*;
+
+    struct Anybody;
+
+    impl Gate for Anybody {
+        type Peer = ();
+
+        fn prove(&self, _: &[u8; 32]) -> Vec<u8> {
+            b"proof".to_vec()
+        }
+
+        fn check(&self, _: &[u8; 32], _: &[u8]) -> Option<()> {
+            Some(())
+        }
+    }
+
+    fn shake(client: CertifiedKey, server: CertifiedKey) -> Result<(), Error> {
+        let client = ClientConnection::new(Arc::new(settings(client)?.0), "kestrel".try_into().unwrap())?;
+        let server = ServerConnection::new(Arc::new(settings(server)?.1))?;
+        let mut ends: [rustls::Connection; 2] = [client.into(), server.into()];
+        for from in [0, 1, 0] {
+            let mut flight = Vec::new();
+            ends[from].write_tls(&mut flight).unwrap();
+            ends[1 - from].read_tls(&mut &flight[..]).unwrap();
+            ends[1 - from].process_new_packets()?;
+        }
+        assert!(ends.iter().all(|end| !end.is_handshaking()));
+        Ok(())
+    }
+
+    #[test]
+    fn a_copied_proof_is_useless_without_its_key() {
+        let honest = || identity(&Anybody).unwrap();
+        let thief = || CertifiedKey::new(honest().cert, honest().key);
+        assert_eq!(shake(honest(), honest()), Ok(()));
+        assert_eq!(shake(thief(), honest()), Err(CertificateError::BadSignature.into()));
+        assert_eq!(shake(honest(), thief()), Err(CertificateError::BadSignature.into()));
     }
 }

@@ -150,3 +150,26 @@ fn noise_does_no_harm() {
     assert!(time_to_talk(&mut rig) < 2.0);
     assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
 }
+
+#[test]
+fn handshakes_from_forged_addresses_do_not_keep_a_peer_out() {
+    let mut rig = Rig::new(CLEAN, 0);
+    let (now, listener) = (rig.clock(1), &mut rig.sides[1].hub);
+    let (mut forger, mut datagram, mut flights) = (Side::new(STRANGER).hub, Vec::new(), 0);
+    for victim in 10..500 {
+        let dial = forger.dial(now);
+        forger.resolved(dial, vec![route_to(1).remote]);
+        while forger.transmit(now, &mut datagram).is_some() {
+            listener.receive(now, route_to(victim), &datagram);
+            // The forger hears the answers to its knocks, but nothing that is sent to its victims.
+            while listener.transmit(now, &mut datagram).is_some() {
+                flights += usize::from(datagram.len() > 1000);
+                if datagram.len() < 10 {
+                    forger.receive(now, route_to(1), &datagram);
+                }
+            }
+        }
+    }
+    assert!((1..=64).contains(&flights), "{flights} handshakes were begun");
+    assert!(rig.until(2.0, Rig::is_up).is_some());
+}
