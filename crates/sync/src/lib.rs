@@ -1,1 +1,14 @@
-//! How two devices come to hold the same blocks.
+//! How two devices come to hold the same blocks. No sockets, files, clocks or threads.
+//!
+//! A node takes a block only if it holds the one before it in its account. So each account is a tree that goes back
+//! to its `open`, and its heads say all there is to say about it.
+
+pub mod gossip;
+pub mod ranges;
+mod run;
+
+pub use run::{BadRun, Run};
+
+/// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Peer(pub u64);

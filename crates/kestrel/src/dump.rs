@@ -1,0 +1,63 @@
+//! `kestrel dump`: every block of a stopped node, as CSV.
+
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use kestrel_lattice::{Acct, BlockId, Body, Lattice, Ref, Shelf};
+use kestrel_store::{Folder, Log};
+
+pub fn run(data: &Path) -> Result<()> {
+    let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
+    let (network, log) = Log::inspect(&mut folder).with_context(|| data.display().to_string())?;
+    if log.dropped() > 0 {
+        eprintln!("kestrel: the last {} bytes of the log are torn or corrupt, and are left out", log.dropped());
+    }
+    let lattice = Lattice::new(network, log);
+    let anchors = anchors(&lattice);
+    // An address's checksum is slow to compute, and each is printed many times.
+    let names: Vec<String> = (0..lattice.shelf().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
+    let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());
+    let text =
+        |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
+
+    let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
+    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final")?;
+    for at in (0..lattice.len()).map(Ref) {
+        let (block, standing) = (lattice.block(at), lattice.standing(at));
+        let (kind, to, amount) = match block.body {
+            Body::Open(_) => ("open", String::new(), String::new()),
+            Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
+            Body::Send { to, amount, .. } => ("send", name(to), amount.cents().to_string()),
+            Body::Receive { .. } => ("receive", String::new(), String::new()),
+        };
+        let anchored =
+            Some(anchors[at.0 as usize]).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
+        let (id, prev, source) = (text(Some(lattice.id(at))), text(block.prev_id()), text(block.source_id()));
+        let (account, seq, is_final) = (name(block.account), block.seq, u8::from(standing.is_final));
+        writeln!(
+            out,
+            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{},{is_final}",
+            standing.verdict
+        )?;
+    }
+    Ok(out.flush()?)
+}
+
+/// For each block, the number of the checkpoint that anchored it, or 0.
+fn anchors(lattice: &Lattice<impl Shelf>) -> Vec<u64> {
+    let mut anchors = vec![0; lattice.len() as usize];
+    for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
+    {
+        for head in &checkpoint.heads {
+            let winners = lattice.account(&head.account).map_or(&[][..], |account| lattice.winners(account));
+            for at in winners[..=head.seq as usize].iter().rev() {
+                match &mut anchors[at.0 as usize] {
+                    unanchored @ 0 => *unanchored = checkpoint.number,
+                    _ => break,
+                }
+            }
+        }
+    }
+    anchors
+}

@@ -1,0 +1,163 @@
+//! `kestrel forge`: signs a trace into a test network.
+
+mod trace;
+
+use std::collections::{BTreeSet, HashMap};
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use kestrel_lattice::fixture::Fixture;
+use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Lattice, Network, SecretKey};
+use kestrel_node::files;
+use kestrel_store::{Folder, Log, MappedFile};
+use kestrel_wallet::Identity;
+use rayon::prelude::*;
+use trace::{Row, Trace};
+
+const AGENCY: u64 = 0;
+/// Rows are hashed in order, and then this many are signed on all cores.
+const CHUNK: usize = 1 << 15;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// CSV of time,side,payer,payee,amount,received
+    trace: PathBuf,
+    /// An empty or missing folder for the network, its keys and each side's data
+    dir: PathBuf,
+    /// The accounts to write key files for
+    #[arg(long, value_delimiter = ',', value_name = "N,N,...")]
+    keys: Vec<u64>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let (trace, dir) = (Trace::read(&args.trace)?, &args.dir);
+    let money = money_needed(&trace)?;
+    ensure!(fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()), "{} is not empty", dir.display());
+    fs::create_dir_all(dir.join("keys")).with_context(|| dir.display().to_string())?;
+
+    let fixture = Fixture::new(rand::random());
+    let named = trace.rows().flat_map(|row| [row.payer, row.payee]).chain(args.keys.iter().copied()).chain([AGENCY]);
+    let numbers: Vec<u64> = named.collect::<BTreeSet<_>>().into_iter().collect();
+    let (keys, opens): (Vec<_>, Vec<_>) = numbers.par_iter().map(|n| (fixture.key(*n), fixture.open(*n))).unzip();
+    write_keys(dir, &fixture, &args.keys)?;
+    let mut accounts = String::from("account,address\n");
+    for (number, open) in numbers.iter().zip(&opens) {
+        writeln!(accounts, "{number},{}", open.account)?;
+    }
+    fs::write(dir.join("accounts.csv"), accounts)?;
+
+    let style = ProgressStyle::with_template("signing {wide_bar} {human_pos}/{human_len} payments, {eta} left")?;
+    let forge = Forge {
+        network: &fixture.network,
+        places: numbers.into_iter().zip(0..).collect(),
+        keys,
+        progress: ProgressBar::new(trace.rows().count() as u64).with_style(style),
+    };
+    let mut shared = forge.open(&dir.join("all"), Vec::new())?;
+    for open in opens {
+        shared.heads.push(fixture.network.id(&open));
+        shared.lattice.insert(&fixture.network.id(&open), &open, None);
+    }
+    if let Some(amount) = money {
+        forge.extend(&mut shared, AGENCY, Body::Mint { amount });
+    }
+    let heads = forge.play(shared, &trace.shared)?;
+    trace.sides.par_iter().try_for_each(|(side, rows)| {
+        copy_folder(&dir.join("all"), &dir.join(side))?;
+        forge.play(forge.open(&dir.join(side), heads.clone())?, rows).map(drop)
+    })?;
+    forge.progress.finish_and_clear();
+    Ok(())
+}
+
+struct Forge<'a> {
+    network: &'a Network,
+    /// Each account number's place in `keys` and `heads`.
+    places: HashMap<u64, usize>,
+    keys: Vec<SecretKey>,
+    progress: ProgressBar,
+}
+
+/// One side's history as it is written.
+struct Side {
+    lattice: Lattice<Log<MappedFile>>,
+    heads: Vec<BlockId>,
+    unsigned: Vec<(usize, BlockId, Block)>,
+    _lock: Folder,
+}
+
+impl Forge<'_> {
+    fn open(&self, path: &Path, heads: Vec<BlockId>) -> Result<Side> {
+        let mut folder = Folder::create(path)?;
+        let mut log = Log::open(&mut folder, self.network)?;
+        log.set_caught_up(true);
+        Ok(Side { lattice: Lattice::new(self.network.clone(), log), heads, unsigned: Vec::new(), _lock: folder })
+    }
+
+    fn play(&self, mut side: Side, rows: &[Row]) -> Result<Vec<BlockId>> {
+        self.sign(&mut side)?;
+        for chunk in rows.chunks(CHUNK) {
+            for row in chunk {
+                let to = side.heads[self.places[&row.payee]].account;
+                let source =
+                    self.extend(&mut side, row.payer, Body::Send { to, amount: row.amount, minute: row.minute });
+                if row.received {
+                    self.extend(&mut side, row.payee, Body::Receive { source });
+                }
+            }
+            self.sign(&mut side)?;
+            self.progress.inc(chunk.len() as u64);
+        }
+        side.lattice.shelf_mut().sync()?;
+        Ok(side.heads)
+    }
+
+    fn extend(&self, side: &mut Side, account: u64, body: Body) -> BlockId {
+        let place = self.places[&account];
+        let block = Block::after(&side.heads[place], body);
+        side.heads[place] = self.network.id(&block);
+        side.unsigned.push((place, side.heads[place], block));
+        side.heads[place]
+    }
+
+    fn sign(&self, side: &mut Side) -> Result<()> {
+        let sign = |(place, id, _): &(usize, BlockId, Block)| self.keys[*place].sign(Domain::Block, &id.hash);
+        let signatures: Vec<_> = side.unsigned.par_iter().map(sign).collect();
+        for ((_, id, block), signature) in side.unsigned.drain(..).zip(signatures) {
+            side.lattice.insert(&id, &block, Some(&signature));
+        }
+        Ok(side.lattice.shelf_mut().commit()?)
+    }
+}
+
+/// Enough for the agency's payments in the shared history and on any one side.
+fn money_needed(trace: &Trace) -> Result<Option<Amount>> {
+    let paid = |rows: &Vec<Row>| {
+        rows.iter().filter(|row| row.payer == AGENCY).map(|row| u128::from(row.amount.cents())).sum::<u128>()
+    };
+    let cents: u128 = paid(&trace.shared) + trace.sides.values().map(paid).max().unwrap_or(0u128);
+    ensure!(cents <= u128::from(Amount::MOST), "the agency pays out more than 2^63-1 cents");
+    Ok(Amount::try_from(cents as u64).ok())
+}
+
+fn write_keys(dir: &Path, fixture: &Fixture, accounts: &[u64]) -> Result<()> {
+    files::write_network(&dir.join("network.json"), &fixture.network)?;
+    files::write_identity(&dir.join("keys/ledger.key"), &Identity { key: fixture.ledger.clone(), enrolment: None })?;
+    for &n in accounts {
+        let identity = Identity { key: fixture.key(n), enrolment: Some(fixture.enrolment(n)) };
+        files::write_identity(&dir.join(format!("keys/{n}.key")), &identity)?;
+    }
+    Ok(())
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        fs::copy(entry.path(), to.join(entry.file_name()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! What a node says of itself, and of an account.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use kestrel_lattice::Address;
+use serde::Serialize;
+
+use super::Problem;
+use crate::Handle;
+
+#[derive(Serialize)]
+pub struct Status {
+    address: String,
+    blocks: u32,
+    provisional: u32,
+    waiting: usize,
+    digest: String,
+    checkpoint: u64,
+    peers: usize,
+    caught_up: bool,
+    may_sign: bool,
+    storage_full: bool,
+    /// Bytes of the log that recovery would not believe.
+    dropped_bytes: usize,
+    /// The number that the ledger signed twice, if it has.
+    schism: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct Account {
+    balance: u64,
+    final_balance: u64,
+    forked: bool,
+}
+
+pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
+    let status = handle.with(|device| {
+        let lattice = device.lattice();
+        Status {
+            address: device.identity().address().to_string(),
+            blocks: lattice.len(),
+            provisional: lattice.provisional(),
+            waiting: lattice.waiting().len(),
+            digest: lattice.digest().to_string(),
+            checkpoint: lattice.last_checkpoint().0,
+            peers: device.peers().len(),
+            caught_up: lattice.shelf().is_caught_up(),
+            may_sign: device.may_sign(),
+            storage_full: device.is_storage_full(),
+            dropped_bytes: lattice.shelf().dropped(),
+            schism: lattice.schism(),
+        }
+    });
+    Ok(Json(status.await?))
+}
+
+pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
+    let address: Address = address.parse()?;
+    let account = handle.with(move |device| {
+        let lattice = device.lattice();
+        if !lattice.shelf().is_caught_up() {
+            return Err(Problem::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "this device has not yet caught up with another",
+            ));
+        }
+        let account = lattice.account(&address).filter(|account| !lattice.winners(*account).is_empty());
+        let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
+        Ok(Account {
+            balance: lattice.balance(account),
+            final_balance: lattice.final_balance(account),
+            forked: lattice.is_forked(account),
+        })
+    });
+    account.await?.map(Json)
+}

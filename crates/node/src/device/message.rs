@@ -1,0 +1,54 @@
+//! All that one device can say to another. Any of it may be lost, repeated or overtaken.
+
+use kestrel_link::Lane;
+use kestrel_sync::gossip::{self, Item};
+use kestrel_sync::{Run, ranges};
+use kestrel_wallet::Receipt;
+use serde::{Deserialize, Serialize};
+
+/// One message on a link, in postcard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Be the witness of these blocks of mine.
+    Keep(Run),
+    /// I cannot yet: start from this sequence number.
+    KeepFrom(u32),
+    /// They are on my disk.
+    Receipt(Receipt),
+    /// What do you hold of my account?
+    Recall,
+    /// The answer.
+    Recalled {
+        /// Whether I have caught up since I was last empty. If not, my not knowing of a block means nothing.
+        caught_up: bool,
+        /// Your highest head, if I hold any block of yours.
+        head: Option<Item>,
+        /// That block under your own signature, if I have it.
+        evidence: Option<Run>,
+    },
+    /// The live path.
+    Gossip(gossip::Message),
+    /// Anti-entropy.
+    Ranges(ranges::Message),
+}
+
+impl Message {
+    /// The bytes for the link.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always serialises")
+    }
+
+    /// Reads a peer's bytes.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall | Self::Recalled { .. } => Lane::Urgent,
+            Self::Gossip(gossip::Message::Want(_)) => Lane::Urgent,
+            Self::Gossip(_) | Self::Ranges(_) => Lane::News,
+        }
+    }
+}

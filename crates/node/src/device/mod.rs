@@ -1,0 +1,260 @@
+//! The protocol as a state machine: events and the time go in, actions come out.
+//!
+//! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
+
+mod message;
+mod paying;
+mod recall;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use kestrel_lattice::{Block, BlockId, Checkpoint, Lattice, Network, PublicKey};
+use kestrel_store::{Diary, Disk, Log};
+use kestrel_sync::Peer;
+use kestrel_sync::gossip::{self, Gossip, Item};
+use kestrel_sync::ranges::Ranges;
+use kestrel_wallet::{Identity, Wallet};
+pub use message::Message;
+
+/// What the world is to do for a device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Send this.
+    Send(Peer, Message),
+    /// Hang up: the peer has broken the protocol.
+    Close(Peer),
+    /// Tell whoever waits that this payment is saved.
+    Saved(BlockId),
+}
+
+/// One node's state. Times are measured from its start.
+pub struct Device<D: Disk> {
+    identity: Identity,
+    lattice: Lattice<Log<D::File>>,
+    /// The ledger has none.
+    owner: Option<Owner<D>>,
+    neighbours: BTreeMap<Peer, Neighbour>,
+    gossip: Gossip,
+    ranges: Ranges,
+    actions: Vec<Action>,
+    /// Receipts, which may leave only if the next commit succeeds.
+    promises: Vec<Action>,
+    must_sync: bool,
+    storage_full: bool,
+    alarmed: bool,
+    /// Last, so that the folder stays locked until its files are closed.
+    _disk: D,
+}
+
+struct Owner<D: Disk> {
+    wallet: Wallet,
+    diary: Diary<D::File>,
+    memory: recall::Memory,
+}
+
+struct Neighbour {
+    key: PublicKey,
+    recall: recall::Conversation,
+    witness: witness::Conversation,
+}
+
+impl<D: Disk> Device<D> {
+    /// Recovers a device from its disk. `seed` is secret, and fresh at each start.
+    pub fn open(
+        mut disk: D,
+        network: &Network,
+        identity: Identity,
+        seed: [u8; 32],
+    ) -> Result<Self, kestrel_store::Error> {
+        let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
+        let (mut owner, mut must_sync) = (None, false);
+        if let Some(open) = identity.enrolment.clone().map(Block::open) {
+            let open = lattice.insert(&network.id(&open), &open, None);
+            let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
+            let (diary, notes) = Diary::open(&mut disk, &identity.address())?;
+            // A block that was signed just before a kill may be in the diary, and its past only in the page cache.
+            must_sync = !notes.is_empty();
+            for note in notes {
+                wallet.record(&mut lattice, note);
+            }
+            lattice.settle();
+            owner = Some(Owner { wallet, diary, memory: recall::Memory::default() });
+        }
+        Ok(Self {
+            identity,
+            lattice,
+            owner,
+            neighbours: BTreeMap::new(),
+            gossip: Gossip::default(),
+            ranges: Ranges::new(&seed),
+            actions: Vec::new(),
+            promises: Vec::new(),
+            must_sync,
+            storage_full: false,
+            alarmed: false,
+            _disk: disk,
+        })
+    }
+
+    /// A link has come up to a device that proved it holds `key`.
+    pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        self.neighbours.insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default() });
+        self.gossip.meet(peer);
+        self.ranges.meet(peer);
+    }
+
+    /// A link has gone down.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.neighbours.remove(&peer);
+        self.gossip.part(peer);
+        self.ranges.part(peer);
+    }
+
+    /// Handles a peer's bytes.
+    pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
+        if !self.neighbours.contains_key(&peer) {
+            return;
+        }
+        let handled =
+            Message::decode(bytes).ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
+        self.lattice.settle();
+        if let Err(offence) = handled {
+            tracing::warn!(peer = %self.neighbours[&peer].key.address(), "hanging up on a peer that sent {offence}");
+            self.link_down(peer);
+            self.actions.push(Action::Close(peer));
+        }
+    }
+
+    /// Does what is due, makes it durable, and returns what the world is to do. Call it after each batch of events,
+    /// and ten times a second. After an error the device must not be used again.
+    pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
+        self.keep_up(now);
+        self.recall(now);
+        self.claim();
+        self.seek_witnesses(now);
+        self.watch_for_schism();
+
+        if self.commit() {
+            self.must_sync |= !self.promises.is_empty();
+            self.actions.append(&mut self.promises);
+        }
+        self.promises.clear();
+        if std::mem::take(&mut self.must_sync) {
+            self.sync()?;
+        }
+        let gossip = self.gossip.poll(&self.lattice, now).into_iter();
+        self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    /// Makes durable all that has been written.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.lattice.shelf_mut().sync()?;
+        self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
+    }
+
+    /// Lets the caller insert blocks that it has verified. Peers find them by anti-entropy.
+    pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
+        let inserted = insert(&mut self.lattice);
+        self.lattice.settle();
+        inserted
+    }
+
+    /// Holds an authentic checkpoint, and tells the mesh of it.
+    pub fn release(&mut self, checkpoint: &Checkpoint) {
+        if self.admit(|lattice| lattice.insert_checkpoint(checkpoint)) {
+            self.gossip.announce(Item::checkpoint(&self.lattice, checkpoint), None);
+        }
+    }
+
+    /// All that it holds, settled.
+    pub fn lattice(&self) -> &Lattice<Log<D::File>> {
+        &self.lattice
+    }
+
+    /// Who it is.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The keys at the other ends of its links.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
+        self.neighbours.values().map(|neighbour| &neighbour.key)
+    }
+
+    /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
+    pub fn is_storage_full(&self) -> bool {
+        self.storage_full
+    }
+
+    fn handle(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
+        match message {
+            Message::Keep(_) | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
+                if self.storage_full => {}
+            Message::Keep(run) => self.keep(peer, &run)?,
+            Message::KeepFrom(seq) => self.resend_from(peer, seq),
+            Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
+            Message::Recall => self.answer_recall(peer),
+            Message::Recalled { caught_up, head, evidence } => {
+                self.take_recalled(peer, caught_up, head, evidence.as_ref())
+            }
+            Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
+            Message::Ranges(message) => {
+                if let Some(answer) = self.ranges.receive(&self.lattice, &mut self.gossip, peer, message) {
+                    self.send(peer, Message::Ranges(answer));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_up(&mut self, now: Duration) {
+        let (questions, matched) = self.ranges.poll(&self.lattice, &self.gossip, now);
+        for (peer, question) in questions {
+            self.send(peer, Message::Ranges(question));
+        }
+        if matched.iter().any(|peer| self.neighbours[peer].recall.is_caught_up) {
+            self.lattice.shelf_mut().set_caught_up(true);
+        }
+    }
+
+    fn watch_for_schism(&mut self) {
+        if let Some(number) = self.lattice.schism().filter(|_| !self.alarmed) {
+            self.alarmed = true;
+            tracing::error!(
+                number,
+                "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
+            );
+        }
+    }
+
+    /// Writes the log, and says whether that worked.
+    fn commit(&mut self) -> bool {
+        let failure = self.lattice.shelf_mut().commit().err();
+        if let Some(error) = failure.as_ref().filter(|_| !self.storage_full) {
+            tracing::error!("cannot write the log, so taking no more blocks for now: {error}");
+        }
+        self.storage_full = failure.is_some();
+        !self.storage_full
+    }
+
+    fn send(&mut self, peer: Peer, message: Message) {
+        self.actions.push(Action::Send(peer, message));
+    }
+}
+
+/// What no honest peer sends.
+#[derive(Debug, thiserror::Error)]
+enum Offence {
+    #[error("bytes that are no message")]
+    Garbled,
+    #[error("another account's blocks to witness")]
+    NotItsOwn,
+    #[error("a receipt that it did not sign")]
+    Receipt,
+    #[error(transparent)]
+    Gossip(#[from] gossip::Offence),
+}

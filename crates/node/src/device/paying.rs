@@ -1,0 +1,61 @@
+//! Signing: payments when a client asks, and receives by itself.
+
+use kestrel_lattice::BlockId;
+use kestrel_store::Disk;
+use kestrel_sync::gossip::Item;
+use kestrel_wallet::{Note, Order, Refusal};
+
+use super::Device;
+
+/// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
+const CLAIMS_A_FLUSH: usize = 64;
+
+impl<D: Disk> Device<D> {
+    /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
+    pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
+        let wallet = &self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet;
+        if let Some(id) = wallet.already_paid(order)? {
+            return Ok(id);
+        }
+        if !self.may_sign() {
+            return Err(Refusal::NotReady);
+        }
+        self.sign(wallet.pay(&self.lattice, order)?)
+    }
+
+    /// Whether a witness has this payment, if this wallet remembers making it.
+    pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
+        self.owner.as_ref()?.wallet.is_saved(id)
+    }
+
+    pub(super) fn claim(&mut self) {
+        if let Some(owner) = &mut self.owner {
+            owner.wallet.place(&mut self.lattice);
+            self.lattice.settle();
+        }
+        for _ in 0..CLAIMS_A_FLUSH {
+            let may_sign = self.may_sign();
+            let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| owner.wallet.claim(&self.lattice));
+            if receive.is_none_or(|note| self.sign(note).is_err()) {
+                return;
+            }
+        }
+    }
+
+    /// Writes the block's past and then the block. The next flush syncs both before any byte of it leaves.
+    fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
+        let Note::Signed { block, .. } = &note else { unreachable!("the wallet proposes only blocks") };
+        let id = self.lattice.network().id(block);
+        let past_written = self.commit();
+        let owner = self.owner.as_mut().expect("only a wallet signs");
+        if !past_written || owner.diary.write(&note).is_err() {
+            return Err(Refusal::StorageFull);
+        }
+        self.must_sync = true;
+        owner.wallet.record(&mut self.lattice, note);
+        self.lattice.settle();
+        let at = self.lattice.find(&id).expect("a new block follows a held one");
+        self.gossip.announce(Item::head(&self.lattice, at), None);
+        Ok(id)
+    }
+}

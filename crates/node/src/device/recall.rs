@@ -1,0 +1,102 @@
+//! After every start, a wallet compares its own chain with its peers' before it signs. Its disk may be old or empty,
+//! and signing a sequence number twice would brand an honest person a cheat.
+
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_store::Disk;
+use kestrel_sync::gossip::Item;
+use kestrel_sync::{Peer, Run};
+
+use super::{Device, Message};
+
+/// The first peer to answer may not be the one that knows best, so the others in range get this long to link up,
+const GATHER: Duration = Duration::from_secs(1);
+/// and this long to answer, and to back up what they say. A liar can hold the wallet up no longer.
+const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(8);
+const ASK_AGAIN: Duration = Duration::from_millis(500);
+
+/// What the wallet has learned since it started.
+#[derive(Default)]
+pub(super) struct Memory {
+    /// When a peer that could be expected to know was first seen to hold nothing of ours that we lack.
+    confirmed_at: Option<Duration>,
+    is_settled: bool,
+    /// The highest block of ours that a peer has proved to exist.
+    proven: Option<BlockId>,
+}
+
+/// What one peer has said.
+#[derive(Default)]
+pub(super) struct Conversation {
+    asked_at: Option<Duration>,
+    has_answered: bool,
+    pub is_caught_up: bool,
+    head: Option<Item>,
+}
+
+impl<D: Disk> Device<D> {
+    /// Whether the wallet can sign now without a risk of forking that it could have known of.
+    pub fn may_sign(&self) -> bool {
+        self.owner.as_ref().is_some_and(|owner| {
+            let proven = owner.memory.proven.filter(|id| self.lattice.find(id).is_none());
+            let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);
+            owner.memory.is_settled && owner.wallet.head(&self.lattice).is_some_and(is_latest)
+        })
+    }
+
+    pub(super) fn recall(&mut self, now: Duration) {
+        for (&peer, neighbour) in &mut self.neighbours {
+            let talk = &mut neighbour.recall;
+            if !talk.is_caught_up
+                && talk.asked_at.is_none_or(|at| now >= at + ASK_AGAIN * (1 + u32::from(talk.has_answered)))
+            {
+                talk.asked_at = Some(now);
+                self.actions.push(super::Action::Send(peer, Message::Recall));
+            }
+        }
+
+        let Some(owner) = self.owner.as_mut().filter(|owner| !owner.memory.is_settled) else { return };
+        let talks = || self.neighbours.values().map(|neighbour| &neighbour.recall);
+        let agrees =
+            |talk: &Conversation| talk.has_answered && talk.head.is_none_or(|head| head.is_held(&self.lattice));
+        if self.lattice.shelf().is_caught_up() && talks().any(|talk| talk.is_caught_up && agrees(talk)) {
+            owner.memory.confirmed_at.get_or_insert(now);
+        }
+        let unanimous = now >= GATHER && talks().all(agrees);
+        owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
+    }
+
+    pub(super) fn answer_recall(&mut self, peer: Peer) {
+        let lattice = &self.lattice;
+        let head = lattice.account(&self.neighbours[&peer].key.address()).and_then(|account| {
+            let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
+            last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
+        });
+        let answer = Message::Recalled {
+            caught_up: lattice.shelf().is_caught_up(),
+            head: head.map(|at| Item::head(lattice, at)),
+            evidence: head.and_then(|at| Run::towards(lattice, at, u32::MAX)).filter(|run| run.seq > 0),
+        };
+        self.send(peer, answer);
+    }
+
+    pub(super) fn take_recalled(&mut self, peer: Peer, caught_up: bool, head: Option<Item>, evidence: Option<&Run>) {
+        let Some(neighbour) = self.neighbours.get_mut(&peer).filter(|neighbour| !neighbour.recall.is_caught_up) else {
+            return;
+        };
+        neighbour.recall = Conversation { has_answered: true, is_caught_up: caught_up, head, ..neighbour.recall };
+        neighbour
+            .witness
+            .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
+        if caught_up && !self.lattice.shelf().is_caught_up() {
+            // Matching what it held before it had caught up itself would prove nothing, so start again.
+            self.ranges.meet(peer);
+        }
+        self.gossip.offer(&self.lattice, peer, head);
+        if let Some(owner) = &mut self.owner {
+            let proven = evidence.and_then(|run| run.signed_by(&self.lattice, &self.identity.key.public()));
+            owner.memory.proven = owner.memory.proven.max(proven);
+        }
+    }
+}

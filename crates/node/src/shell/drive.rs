@@ -1,0 +1,153 @@
+//! The device's thread: take a batch of events, flush once, then act.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use kestrel_lattice::{BlockId, PublicKey};
+use kestrel_link::{Event, Events, LinkId, Links};
+use kestrel_store::Folder;
+use kestrel_sync::Peer;
+use tokio::sync::{Notify, broadcast, mpsc, oneshot};
+
+use crate::{Action, Device};
+
+const TICK: Duration = Duration::from_millis(100);
+/// A batch ends after this long, so that a busy link cannot keep a client waiting.
+const BATCH: Duration = Duration::from_millis(10);
+const QUEUE: usize = 256;
+
+/// Work for the device's thread. What it returns is run after the next flush.
+type Call = Box<dyn FnOnce(&mut Device<Folder>) -> Reply + Send>;
+type Reply = Box<dyn FnOnce()>;
+
+/// The node is shutting down.
+#[derive(Debug, thiserror::Error)]
+#[error("the node is shutting down")]
+pub struct Stopped;
+
+/// A way to reach a running device.
+#[derive(Clone)]
+pub struct Handle {
+    calls: mpsc::Sender<Call>,
+    saved: broadcast::Sender<BlockId>,
+    stop: Arc<Notify>,
+}
+
+impl Handle {
+    /// Runs `work` on the device's thread. Answers only once whatever it signed is durable.
+    pub async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Device<Folder>) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (call, answer) = call(work);
+        self.calls.send(call).await.map_err(|_| Stopped)?;
+        answer.await.map_err(|_| Stopped)
+    }
+
+    /// [`Handle::with`], for a thread that is not async.
+    pub fn blocking_with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Device<Folder>) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let (call, answer) = call(work);
+        self.calls.blocking_send(call).map_err(|_| Stopped)?;
+        answer.blocking_recv().map_err(|_| Stopped)
+    }
+
+    /// Hears of each payment that is saved from now on.
+    pub fn saved(&self) -> broadcast::Receiver<BlockId> {
+        self.saved.subscribe()
+    }
+
+    /// Asks the node to stop cleanly.
+    pub fn stop(&self) {
+        self.stop.notify_one();
+    }
+
+    /// Waits until the device's thread has ended.
+    pub async fn stopped(&self) {
+        self.calls.closed().await;
+    }
+}
+
+fn call<T: Send + 'static>(
+    work: impl FnOnce(&mut Device<Folder>) -> T + Send + 'static,
+) -> (Call, oneshot::Receiver<T>) {
+    let (reply, answer) = oneshot::channel();
+    let call: Call = Box::new(move |device| {
+        let value = work(device);
+        Box::new(move || _ = reply.send(value))
+    });
+    (call, answer)
+}
+
+pub fn spawn(
+    device: Device<Folder>,
+    links: Links,
+    events: Events<PublicKey>,
+) -> io::Result<(Handle, JoinHandle<io::Result<()>>)> {
+    let (calls, incoming) = mpsc::channel(QUEUE);
+    let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
+    let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
+    let driver = Driver { device, links, events, calls: incoming, saved, stop, started: Instant::now() };
+    let thread = std::thread::Builder::new()
+        .name("device".into())
+        .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
+    Ok((handle, thread))
+}
+
+struct Driver {
+    device: Device<Folder>,
+    links: Links,
+    events: Events<PublicKey>,
+    calls: mpsc::Receiver<Call>,
+    saved: broadcast::Sender<BlockId>,
+    stop: Arc<Notify>,
+    started: Instant,
+}
+
+impl Driver {
+    async fn run(mut self) -> io::Result<()> {
+        loop {
+            let mut replies = Vec::new();
+            tokio::select! {
+                biased;
+                () = self.stop.notified() => return self.device.sync(),
+                Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
+                Some(event) = self.events.recv() => self.hear(event),
+                () = tokio::time::sleep(TICK) => {}
+            }
+            let began = Instant::now();
+            while began.elapsed() < BATCH {
+                let (call, event) = (self.calls.try_recv().ok(), self.events.try_recv().ok());
+                if call.is_none() && event.is_none() {
+                    break;
+                }
+                replies.extend(call.map(|call| call(&mut self.device)));
+                event.into_iter().for_each(|event| self.hear(event));
+            }
+            for action in self.device.flush(self.started.elapsed())? {
+                self.act(action);
+            }
+            replies.into_iter().for_each(|reply| reply());
+        }
+    }
+
+    fn hear(&mut self, event: Event<PublicKey>) {
+        match event {
+            Event::Up { link, peer, .. } => self.device.link_up(Peer(link.0), peer),
+            Event::Message { link, bytes } => self.device.receive(Peer(link.0), &bytes, self.started.elapsed()),
+            Event::Down { link } => self.device.link_down(Peer(link.0)),
+        }
+    }
+
+    fn act(&self, action: Action) {
+        match action {
+            Action::Send(peer, message) => self.links.send(LinkId(peer.0), message.lane(), message.encode()),
+            Action::Close(peer) => self.links.close(LinkId(peer.0)),
+            Action::Saved(id) => _ = self.saved.send(id),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Runs a device as a process. The device has a thread to itself; links and HTTP share another.
+
+mod drive;
+mod gate;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread::JoinHandle;
+
+pub use drive::{Handle, Stopped};
+use kestrel_link::Links;
+use kestrel_store::Folder;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::files::{self, BadFile};
+use crate::{Device, api};
+
+/// How to run a node.
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// The network's file.
+    pub network: PathBuf,
+    /// This device's key file.
+    pub key: PathBuf,
+    /// Its data folder, which is created if it is missing.
+    pub data: PathBuf,
+    /// The UDP address for links.
+    pub listen: SocketAddr,
+    /// The TCP address for HTTP.
+    pub api: SocketAddr,
+    /// Each `HOST:PORT` to keep a link to.
+    pub dial: Vec<String>,
+}
+
+/// Why a node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// See the message.
+    #[error(transparent)]
+    File(#[from] BadFile),
+    /// See the message.
+    #[error("{}: that key is not enrolled in this network", .0.display())]
+    NotEnrolled(PathBuf),
+    /// See the message.
+    #[error("{}: {}", .0.display(), .1)]
+    Store(PathBuf, kestrel_store::Error),
+    /// See the message.
+    #[error(transparent)]
+    Links(#[from] kestrel_link::Error),
+    /// See the message.
+    #[error("cannot listen on TCP {0}: {1}")]
+    Api(SocketAddr, io::Error),
+    /// See the message.
+    #[error("the system failed: {0}")]
+    System(#[from] io::Error),
+}
+
+/// A node that has recovered its state and opened its sockets.
+pub struct Node {
+    runtime: Runtime,
+    handle: Handle,
+    device: JoinHandle<io::Result<()>>,
+    links: Links,
+    listener: TcpListener,
+    token: String,
+    signals: [Signal; 2],
+}
+
+impl Node {
+    /// Recovers the device and opens the sockets. Nothing is heard or answered before [`Node::run`].
+    pub fn start(config: &Config) -> Result<Self, Error> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let _inside = runtime.enter();
+        let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+
+        let (network, identity) = (files::read_network(&config.network)?, files::read_identity(&config.key)?);
+        if !identity.belongs_to(&network) {
+            return Err(Error::NotEnrolled(config.key.clone()));
+        }
+        let device = Folder::create(&config.data)
+            .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
+            .map_err(|error| Error::Store(config.data.clone(), error))?;
+        let token = files::write_token(&config.data, &identity.key)?;
+        tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
+
+        let listener =
+            runtime.block_on(TcpListener::bind(config.api)).map_err(|error| Error::Api(config.api, error))?;
+        let (links, events) = Links::start(config.listen, gate::Enrolled { network, identity })?;
+        config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
+        let (handle, device) = drive::spawn(device, links.clone(), events)?;
+        Ok(Self { runtime, handle, device, links, listener, token, signals })
+    }
+
+    /// A way to reach the device from other threads.
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk.
+    pub fn run(self) -> Result<(), Error> {
+        let Self { runtime, handle, device, links, listener, token, signals: [mut terminate, mut interrupt] } = self;
+        runtime.block_on(async {
+            tokio::select! {
+                served = api::serve(listener, handle.clone(), token) => served?,
+                () = handle.stopped() => {}
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            handle.stop();
+            links.shutdown().await;
+            io::Result::Ok(())
+        })?;
+        runtime.shutdown_background();
+        Ok(device.join().expect("a panic on the device's thread is a bug")?)
+    }
+}

@@ -1,0 +1,29 @@
+//! All that the store asks of a disk.
+//!
+//! A crash may keep, drop or garble any part of what was written since the last `sync`. At any time a bit may flip.
+
+use std::io;
+
+/// A flat folder of append-only files.
+pub trait Disk {
+    /// An open file.
+    type File: File;
+
+    /// Opens a file, which is created if it is missing. Its name is durable once its content is.
+    fn open(&mut self, name: &str) -> io::Result<Self::File>;
+}
+
+/// An append-only file that is read in place.
+pub trait File {
+    /// All of it.
+    fn bytes(&self) -> &[u8];
+
+    /// Adds to the end. After an error, such as a full disk, nothing was added, even if the power then fails.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts it short, durably.
+    fn truncate(&mut self, len: usize) -> io::Result<()>;
+
+    /// Makes all of it durable. After an error nothing is known about what is, so the caller must stop.
+    fn sync(&mut self) -> io::Result<()>;
+}

@@ -1,0 +1,121 @@
+//! The entries of the log, byte by byte.
+//!
+//! An entry is a whole number of 16-byte units. Its first four bytes, little-endian, are a tag (4 bits), its number
+//! of units (20 bits), and a parity byte that makes all its bytes XOR to zero. Parity is checked on every read, so a
+//! bit that flips while the node runs stops it instead of changing a verdict.
+
+use kestrel_lattice::{Acct, Amount, Deed, Hash, Record, Ref};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const UNIT: usize = 16;
+const HEADER: usize = 4;
+const NONE: u32 = u32::MAX;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Tag {
+    /// The format's number and the network's keys. Always first.
+    Start = 1,
+    /// The CRC of all that is before it. Nothing after the last good one is believed.
+    Commit,
+    /// Whether the node has caught up with a peer since it was empty or damaged.
+    CaughtUp,
+    Address,
+    Checkpoint,
+    Open,
+    Mint,
+    Send,
+    Receive,
+    /// These two follow a block's record, when it has them.
+    Signature,
+    Whole,
+}
+
+impl Tag {
+    const ALL: [Self; 11] = {
+        use Tag::*;
+        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Signature, Whole]
+    };
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub tag: Tag,
+    pub bytes: &'a [u8],
+}
+
+impl<'a> Entry<'a> {
+    /// The entry at the start of `bytes`, if there is room for what its header says.
+    #[inline]
+    pub fn at(bytes: &'a [u8]) -> Option<Self> {
+        let header = u32::from_le_bytes(*bytes.first_chunk()?);
+        let tag = *Tag::ALL.get((header as usize & 0xf).checked_sub(1)?)?;
+        let units = header as usize >> 4 & 0xf_ffff;
+        Some(Self { tag, bytes: bytes.get(..units * UNIT).filter(|_| units > 0)? })
+    }
+
+    #[inline]
+    pub fn is_intact(&self) -> bool {
+        parity(self.bytes) == 0
+    }
+
+    pub fn value<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(&self.bytes[HEADER..]).ok()
+    }
+
+    /// The first `N` bytes after the header.
+    pub fn array<const N: usize>(&self) -> Option<[u8; N]> {
+        self.bytes[HEADER..].first_chunk().copied()
+    }
+
+    #[inline]
+    pub fn record(&self) -> Option<Record> {
+        let bytes: &[u8; 64] = self.bytes.try_into().ok()?;
+        let word = |at: usize| u32::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
+        let held = |at: usize| Some(Ref(word(at))).filter(|held| held.0 != NONE);
+        let cents = u64::from_le_bytes(std::array::from_fn(|i| bytes[24 + i]));
+        let deed = match self.tag {
+            Tag::Open => Deed::Open,
+            Tag::Mint => Deed::Mint { amount: Amount::try_from(cents).ok()? },
+            Tag::Send => Deed::Send { to: Acct(word(16)), amount: Amount::try_from(cents).ok()?, minute: word(20) },
+            Tag::Receive => Deed::Receive { source: held(16), offered: cents },
+            _ => return None,
+        };
+        Some(Record { hash: Hash(*bytes.last_chunk()?), account: Acct(word(4)), seq: word(8), prev: held(12), deed })
+    }
+}
+
+pub fn write_record(out: &mut Vec<u8>, record: &Record) {
+    let number = |held: Option<Ref>| held.map_or(NONE, |held| held.0);
+    let (tag, other, minute, cents) = match record.deed {
+        Deed::Open => (Tag::Open, 0, 0, 0),
+        Deed::Mint { amount } => (Tag::Mint, 0, 0, amount.cents()),
+        Deed::Send { to, amount, minute } => (Tag::Send, to.0, minute, amount.cents()),
+        Deed::Receive { source, offered } => (Tag::Receive, number(source), 0, offered),
+    };
+    let words = [record.account.0, record.seq, number(record.prev), other, minute].map(u32::to_le_bytes);
+    write(out, tag, &[words.as_flattened(), &cents.to_le_bytes(), &record.hash.0]);
+}
+
+pub fn write_value(out: &mut Vec<u8>, tag: Tag, value: &impl Serialize) {
+    write(out, tag, &[&postcard::to_stdvec(value).expect("plain data always serialises")]);
+}
+
+#[inline]
+pub fn write(out: &mut Vec<u8>, tag: Tag, parts: &[&[u8]]) {
+    let start = out.len();
+    let units = (HEADER + parts.iter().map(|part| part.len()).sum::<usize>()).div_ceil(UNIT);
+    assert!(units < 1 << 20, "an entry is under 16 MiB");
+    out.extend((tag as u32 | (units as u32) << 4).to_le_bytes());
+    parts.iter().for_each(|part| out.extend_from_slice(part));
+    out.resize(start + units * UNIT, 0);
+    out[start + HEADER - 1] = parity(&out[start..]);
+}
+
+#[inline]
+fn parity(bytes: &[u8]) -> u8 {
+    let mut sum = bytes.as_chunks().0.iter().fold(0, |sum, word| sum ^ u64::from_le_bytes(*word));
+    sum ^= sum >> 32;
+    sum ^= sum >> 16;
+    (sum ^ sum >> 8) as u8
+}

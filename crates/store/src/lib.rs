@@ -1,0 +1,37 @@
+//! What is durable, and recovery.
+//!
+//! A data folder has two append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
+//! replace any of it. The [`Diary`] holds what only this wallet knows, twice over.
+
+mod diary;
+mod disk;
+mod entry;
+mod folder;
+mod log;
+mod memory;
+
+pub use diary::Diary;
+pub use disk::{Disk, File};
+pub use folder::{Folder, MappedFile};
+pub use log::Log;
+pub use memory::{MemoryDisk, MemoryFile};
+
+/// Why a store cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// See the message.
+    #[error("the data folder is in use by another process")]
+    InUse,
+    /// See the message.
+    #[error("the data folder belongs to another network")]
+    OtherNetwork,
+    /// See the message.
+    #[error("the data folder holds no log of blocks")]
+    NoLog,
+    /// See the message.
+    #[error("the data folder was written in format {0}, which this version cannot read")]
+    OtherFormat(u32),
+    /// See the message.
+    #[error("the disk failed: {0}")]
+    Disk(#[from] std::io::Error),
+}

@@ -1,0 +1,284 @@
+//! The log of blocks: the lattice's shelf, on a disk.
+//!
+//! Entries count in groups, each closed by a commit. Recovery keeps the groups before the first bad one, so what is
+//! left is always a state that the node was once in: no block without its past, no run without its signature.
+
+use std::io;
+
+use kestrel_lattice::{Acct, Address, Block, Checkpoint, Network, PublicKey, Record, Ref, Shelf, Signature};
+
+use crate::entry::{self, Entry, Tag, UNIT};
+use crate::{Disk, Error, File};
+
+const NAME: &str = "blocks.log";
+const FORMAT: u32 = 1;
+const COMMIT_MARK: [u8; 8] = *b"kestrel\n";
+/// A large group goes to the file in pieces of this size, so that it needs no heap.
+const SPILL: usize = 1 << 20;
+const ROT: &str = "the log of blocks was corrupted while in use; start again, and it is repaired from peers";
+
+/// See the module's notes. Reads panic if the file changes underneath.
+pub struct Log<F> {
+    file: F,
+    /// How much of the file is ours. A log that is only being read may have rubbish after it.
+    written: usize,
+    /// What comes after that, and is not in the file yet.
+    tail: Vec<u8>,
+    /// Where the last commit ends, and its CRC.
+    committed: (usize, u32),
+    synced: usize,
+    index: Index,
+    dropped: usize,
+}
+
+/// Where each entry starts, in units.
+#[derive(Default)]
+struct Index {
+    addresses: Vec<u32>,
+    blocks: Vec<u32>,
+    checkpoints: Vec<u32>,
+    caught_up: bool,
+}
+
+impl<F: File> Log<F> {
+    /// Opens or starts the log of `network`, and cuts off whatever a crash or the disk has spoiled.
+    pub fn open(disk: &mut impl Disk<File = F>, network: &Network) -> Result<Self, Error> {
+        let mut log = Self::recover(disk.open(NAME)?);
+        if log.written == 0 {
+            entry::write_value(&mut log.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
+            log.close_group();
+        } else if log.network()? != *network {
+            return Err(Error::OtherNetwork);
+        }
+        // A write torn by a crash is the end of the file. With a commit after the fault, the disk may have lost
+        // what it had promised to keep.
+        let rest = &log.file.bytes()[log.written..];
+        if rest.as_chunks::<UNIT>().0.iter().any(|unit| unit.ends_with(&COMMIT_MARK)) {
+            tracing::error!(
+                at = log.written,
+                dropped = log.dropped,
+                "the log of blocks is corrupt; repairing it from peers"
+            );
+            log.set_caught_up(false);
+        }
+        if log.dropped > 0 {
+            log.file.truncate(log.written)?;
+        }
+        Ok(log)
+    }
+
+    /// Opens a log in order to read it, and changes nothing.
+    pub fn inspect(disk: &mut impl Disk<File = F>) -> Result<(Network, Self), Error> {
+        let log = Self::recover(disk.open(NAME)?);
+        Ok((log.network()?, log))
+    }
+
+    /// Writes all that was pushed, as one group. If that fails it stays in memory, for the next try.
+    pub fn commit(&mut self) -> io::Result<()> {
+        if self.written + self.tail.len() > self.committed.0 {
+            self.close_group();
+        }
+        self.write_tail()
+    }
+
+    /// Makes all that was written durable. After an error the caller must stop.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.synced < self.written {
+            self.file.sync()?;
+            self.synced = self.written;
+        }
+        Ok(())
+    }
+
+    /// Whether the node has once had all that a peer had, since it was empty or damaged.
+    pub fn is_caught_up(&self) -> bool {
+        self.index.caught_up
+    }
+
+    /// Changes that, as of the next commit.
+    pub fn set_caught_up(&mut self, caught_up: bool) {
+        if self.index.caught_up != caught_up {
+            self.index.caught_up = caught_up;
+            entry::write_value(&mut self.tail, Tag::CaughtUp, &caught_up);
+        }
+    }
+
+    /// How many bytes recovery would not believe.
+    pub fn dropped(&self) -> usize {
+        self.dropped
+    }
+
+    fn recover(file: F) -> Self {
+        let (bytes, mut index) = (file.bytes(), Index::default());
+        let (mut at, mut committed, mut caught_up) = (0, (0, 0), false);
+        while let Some(entry) = Entry::at(&bytes[at..]) {
+            match entry.tag {
+                Tag::Commit
+                    if entry.is_intact()
+                        && entry.array() == Some(commit(crc(committed.1, &bytes[committed.0..at]))) =>
+                {
+                    committed = (at + entry.bytes.len(), u32::from_le_bytes(entry.array().expect("just compared")));
+                    index.caught_up = caught_up;
+                }
+                Tag::Commit => break,
+                Tag::CaughtUp => caught_up = entry.value() == Some(true),
+                Tag::Address => index.addresses.push(units(at)),
+                Tag::Checkpoint => index.checkpoints.push(units(at)),
+                Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => index.blocks.push(units(at)),
+                Tag::Start | Tag::Signature | Tag::Whole => {}
+            }
+            at += entry.bytes.len();
+        }
+        for list in [&mut index.addresses, &mut index.blocks, &mut index.checkpoints] {
+            list.truncate(list.partition_point(|start| *start < units(committed.0)));
+        }
+        let dropped = bytes.len() - committed.0;
+        // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
+        Self { file, written: committed.0, tail: Vec::new(), committed, synced: 0, index, dropped }
+    }
+
+    fn network(&self) -> Result<Network, Error> {
+        let start = Entry::at(self.bytes_from(0)).filter(|entry| entry.tag == Tag::Start).ok_or(Error::NoLog)?;
+        match start.value::<(u32, PublicKey, PublicKey)>() {
+            Some((FORMAT, agency, ledger)) => Ok(Network::new(agency, ledger)),
+            _ => Err(Error::OtherFormat(start.value().unwrap_or(0))),
+        }
+    }
+
+    fn close_group(&mut self) {
+        let (from, before) = self.committed;
+        let in_file = &self.file.bytes()[from.min(self.written)..self.written];
+        let sum = crc(crc(before, in_file), &self.tail[from.saturating_sub(self.written)..]);
+        entry::write(&mut self.tail, Tag::Commit, &[&commit(sum)]);
+        self.committed = (self.written + self.tail.len(), sum);
+    }
+
+    fn write_tail(&mut self) -> io::Result<()> {
+        if !self.tail.is_empty() {
+            self.file.append(&self.tail)?;
+            self.written += self.tail.len();
+            self.tail.clear();
+            self.tail.shrink_to(2 * SPILL);
+        }
+        Ok(())
+    }
+
+    /// Where the next entry will start.
+    fn next_entry(&mut self) -> u32 {
+        // A full disk is not tried again for every block: the tail soon outgrows this range, and `commit` reports it.
+        if (SPILL..SPILL + 1024).contains(&self.tail.len()) {
+            _ = self.write_tail();
+        }
+        units(self.written + self.tail.len())
+    }
+
+    #[inline]
+    fn bytes_from(&self, at: usize) -> &[u8] {
+        match at.checked_sub(self.written) {
+            Some(in_tail) => &self.tail[in_tail..],
+            None => &self.file.bytes()[at..self.written],
+        }
+    }
+
+    #[inline]
+    fn entry(&self, start: u32) -> Entry<'_> {
+        Entry::at(self.bytes_from(start as usize * UNIT)).filter(Entry::is_intact).expect(ROT)
+    }
+
+    /// The entry with this tag, among those that follow a block's record.
+    fn attachment(&self, block: Ref, tag: Tag) -> Option<Entry<'_>> {
+        let mut start = self.index.blocks[block.0 as usize];
+        let mut entry = self.entry(start);
+        loop {
+            start += units(entry.bytes.len());
+            if self.bytes_from(start as usize * UNIT).is_empty() {
+                return None;
+            }
+            entry = self.entry(start);
+            if entry.tag == tag || !matches!(entry.tag, Tag::Signature | Tag::Whole) {
+                return (entry.tag == tag).then_some(entry);
+            }
+        }
+    }
+}
+
+impl<F: File> Shelf for Log<F> {
+    fn push_address(&mut self, address: &Address) {
+        let start = self.next_entry();
+        self.index.addresses.push(start);
+        entry::write(&mut self.tail, Tag::Address, &[&address.0]);
+    }
+
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>) {
+        let start = self.next_entry();
+        self.index.blocks.push(start);
+        entry::write_record(&mut self.tail, record);
+        if let Some(signature) = signature {
+            entry::write_value(&mut self.tail, Tag::Signature, signature);
+        }
+        if let Some(whole) = whole {
+            entry::write_value(&mut self.tail, Tag::Whole, whole);
+        }
+    }
+
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let start = self.next_entry();
+        self.index.checkpoints.push(start);
+        entry::write_value(&mut self.tail, Tag::Checkpoint, checkpoint);
+        if self.tail.len() >= SPILL {
+            _ = self.write_tail();
+        }
+    }
+
+    fn addresses(&self) -> u32 {
+        self.index.addresses.len() as u32
+    }
+
+    fn blocks(&self) -> u32 {
+        self.index.blocks.len() as u32
+    }
+
+    fn checkpoints(&self) -> u32 {
+        self.index.checkpoints.len() as u32
+    }
+
+    fn address(&self, account: Acct) -> Address {
+        Address(self.entry(self.index.addresses[account.0 as usize]).array().expect(ROT))
+    }
+
+    #[inline]
+    fn record(&self, at: Ref) -> Record {
+        self.entry(self.index.blocks[at.0 as usize]).record().expect(ROT)
+    }
+
+    fn whole(&self, at: Ref) -> Option<Block> {
+        self.attachment(at, Tag::Whole).map(|entry| entry.value().expect(ROT))
+    }
+
+    fn signature(&self, at: Ref) -> Option<Signature> {
+        self.attachment(at, Tag::Signature).map(|entry| entry.value().expect(ROT))
+    }
+
+    fn checkpoint(&self, index: u32) -> Checkpoint {
+        self.entry(self.index.checkpoints[index as usize]).value().expect(ROT)
+    }
+
+    fn blocks_before(&self, checkpoint: u32) -> u32 {
+        self.index.blocks.partition_point(|start| *start < self.index.checkpoints[checkpoint as usize]) as u32
+    }
+}
+
+fn units(bytes: usize) -> u32 {
+    u32::try_from(bytes / UNIT).expect("a log is under 64 GiB")
+}
+
+/// Each CRC goes on from the last, so that a stale group left by a crash cannot pass for a new one.
+fn crc(before: u32, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(before);
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+fn commit(crc: u32) -> [u8; 12] {
+    std::array::from_fn(|i| if i < 4 { crc.to_le_bytes()[i] } else { COMMIT_MARK[i - 4] })
+}

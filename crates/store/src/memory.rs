@@ -1,0 +1,93 @@
+//! A disk in memory that can lose power, fill up and rot, for tests and the seeded simulation.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+
+use crate::{Disk, File};
+
+/// Clones are handles on one disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Rc<RefCell<Platter>>);
+
+#[derive(Clone, Default)]
+struct Platter {
+    files: BTreeMap<String, Content>,
+    room: Option<usize>,
+}
+
+#[derive(Clone, Default)]
+struct Content {
+    bytes: Vec<u8>,
+    synced: usize,
+}
+
+impl MemoryDisk {
+    /// Another disk with the same content, as a backup is.
+    pub fn copy(&self) -> Self {
+        Self(Rc::new(RefCell::new(self.0.borrow().clone())))
+    }
+
+    /// Lets only so many more bytes be written, or any number.
+    pub fn set_room(&self, room: Option<usize>) {
+        self.0.borrow_mut().room = room;
+    }
+
+    /// Hands `change` each file's name, its bytes, and how many of them were synced. What it leaves is durable.
+    /// Files that are open do not see the change.
+    pub fn tamper(&self, mut change: impl FnMut(&str, &mut Vec<u8>, usize)) {
+        for (name, content) in &mut self.0.borrow_mut().files {
+            change(name, &mut content.bytes, content.synced);
+            content.synced = content.bytes.len();
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    type File = MemoryFile;
+
+    fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
+        let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
+        Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })
+    }
+}
+
+/// An open file on a [`MemoryDisk`].
+pub struct MemoryFile {
+    disk: MemoryDisk,
+    name: String,
+    cache: Vec<u8>,
+}
+
+impl MemoryFile {
+    fn on_disk(&self, change: impl FnOnce(&mut Content)) {
+        self.disk.0.borrow_mut().files.get_mut(&self.name).map(change);
+    }
+}
+
+impl File for MemoryFile {
+    fn bytes(&self) -> &[u8] {
+        &self.cache
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if let Some(room) = &mut self.disk.0.borrow_mut().room {
+            *room = room.checked_sub(bytes.len()).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        self.cache.extend(bytes);
+        self.on_disk(|content| content.bytes.extend(bytes));
+        Ok(())
+    }
+
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.cache.truncate(len);
+        self.on_disk(|content| content.bytes.truncate(len));
+        self.sync()
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.on_disk(|content| content.synced = content.bytes.len());
+        Ok(())
+    }
+}

@@ -1,0 +1,109 @@
+//! A crash at any byte, a flip of any bit, and a full disk.
+#![allow(clippy::unwrap_used)]
+
+use kestrel_lattice::fixture::{Fixture, mint, send};
+use kestrel_lattice::{Block, Body, Checkpoint, Domain, Hash, Lattice, Ref};
+use kestrel_store::{Diary, Disk, Error, Folder, Log, MemoryDisk};
+
+fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
+    Lattice::new(fixture.network.clone(), Log::open(disk, &fixture.network).unwrap())
+}
+
+/// Every kind of entry, a commit after each. Returns the digest at each commit.
+fn fill(disk: &mut impl Disk, fixture: &Fixture) -> Vec<Hash> {
+    let (mut lattice, id) = (open(disk, fixture), |block: &Block| fixture.network.id(block));
+    let minted = Block::after(&id(&fixture.open(0)), mint(9));
+    let sent = Block::after(&id(&minted), send(fixture.address(1), 4));
+    let received = Block::after(&id(&fixture.open(1)), Body::Receive { source: id(&sent) });
+    let mut digests = vec![lattice.digest()];
+    lattice.shelf_mut().set_caught_up(true);
+    for block in [&fixture.open(0), &fixture.open(1), &received, &minted, &sent] {
+        let signature = fixture.key(0).sign(Domain::Block, &id(block).hash);
+        let at = lattice.insert(&id(block), block, Some(&signature));
+        if block == &sent {
+            let heads = vec![id(&minted)];
+            lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
+        }
+        lattice.settle();
+        lattice.shelf_mut().commit().unwrap();
+        assert_eq!((&lattice.block(at), lattice.signature(at)), (block, Some(signature)));
+        digests.push(lattice.digest());
+    }
+    digests
+}
+
+fn size(disk: &MemoryDisk) -> usize {
+    let mut size = 0;
+    disk.tamper(|_, bytes, _| size += bytes.len());
+    size
+}
+
+#[test]
+fn a_crash_at_any_byte_leaves_a_committed_state_that_can_be_added_to() {
+    let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+    let digests = fill(&mut disk, &fixture);
+    let mut reached = 0;
+    for len in 0..=size(&disk) {
+        let mut torn = disk.copy();
+        torn.tamper(|_, bytes, _| bytes.truncate(len));
+        let recovered = open(&mut torn, &fixture).digest();
+        reached += digests[reached..].iter().position(|digest| *digest == recovered).unwrap();
+        fill(&mut torn, &fixture);
+        assert_eq!(Some(&open(&mut torn, &fixture).digest()), digests.last());
+    }
+    assert_eq!(reached, digests.len() - 1);
+}
+
+#[test]
+fn any_flipped_bit_is_noticed() {
+    let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+    let digests = fill(&mut disk, &fixture);
+    for bit in 0..size(&disk) * 8 {
+        let mut rotten = disk.copy();
+        rotten.tamper(|_, bytes, _| bytes[bit / 8] ^= 1 << (bit % 8));
+        let lattice = open(&mut rotten, &fixture);
+        assert!(digests[..digests.len() - 1].contains(&lattice.digest()) && lattice.shelf().dropped() > 0);
+        assert!(!lattice.shelf().is_caught_up() || bit / 8 >= size(&disk) - 8, "only the last mark looks like a tear");
+    }
+}
+
+#[test]
+fn a_full_disk_keeps_blocks_in_memory_until_there_is_room() {
+    let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+    let mut lattice = open(&mut disk, &fixture);
+    disk.set_room(Some(0));
+    for block in [fixture.open(0), fixture.open(1)] {
+        lattice.insert(&fixture.network.id(&block), &block, None);
+        assert!(lattice.shelf_mut().commit().is_err());
+    }
+    assert_eq!(lattice.block(Ref(1)), fixture.open(1));
+    disk.set_room(None);
+    lattice.shelf_mut().commit().unwrap();
+    assert_eq!(open(&mut disk, &fixture).len(), 2);
+}
+
+#[test]
+fn a_diary_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    let (mut diary, _) = Diary::open::<u64>(&mut disk, &owner).unwrap();
+    [1u64, 300, 70_000].iter().for_each(|note| diary.write(note).unwrap());
+    for bit in 0..size(&disk) * 8 {
+        let mut rotten = disk.copy();
+        rotten.tamper(|_, bytes, _| {
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            bytes.extend_from_within(..bit % 9);
+        });
+        Diary::open::<u64>(&mut rotten, &owner).unwrap().0.write(&5u64).unwrap();
+        assert_eq!(Diary::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300, 70_000, 5]);
+    }
+}
+
+#[test]
+fn a_real_folder_serves_one_process_and_one_network() {
+    let (fixture, scratch) = (Fixture::new(1), tempfile::tempdir().unwrap());
+    let mut folder = Folder::create(&scratch.path().join("data")).unwrap();
+    let digests = fill(&mut folder, &fixture);
+    assert!(matches!(Folder::lock(&scratch.path().join("data")), Err(Error::InUse)));
+    assert!(matches!(Log::open(&mut folder, &Fixture::new(2).network), Err(Error::OtherNetwork)));
+    assert_eq!(Some(&open(&mut folder, &fixture).digest()), digests.last());
+}

@@ -1,0 +1,70 @@
+//! Who a device is, and how it proves that on a link.
+
+use kestrel_lattice::{Address, Domain, Enrolment, Network, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+/// A secret key, and its voucher. The ledger needs none: the network names its key.
+#[derive(Clone)]
+pub struct Identity {
+    /// The key.
+    pub key: SecretKey,
+    /// The voucher for it.
+    pub enrolment: Option<Enrolment>,
+}
+
+impl Identity {
+    /// Its account.
+    pub fn address(&self) -> Address {
+        self.key.public().address()
+    }
+
+    /// Whether other devices of this network would accept it.
+    pub fn belongs_to(&self, network: &Network) -> bool {
+        self.credential(network, &[]).check(network, &[]) == Some(self.key.public())
+    }
+
+    /// Says that `link_key` speaks for this identity.
+    pub fn credential(&self, network: &Network, link_key: &[u8]) -> Credential {
+        Credential {
+            enrolment: self.enrolment.clone(),
+            signature: self.key.sign(Domain::Handshake, &network.subject(link_key)),
+        }
+    }
+}
+
+/// Proof of an enrolled key. It stands alone, so a node that holds no block can check it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Credential {
+    enrolment: Option<Enrolment>,
+    signature: Signature,
+}
+
+impl Credential {
+    /// The enrolled key, or the ledger's, that vouches for `link_key`.
+    pub fn check(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
+        let key = match &self.enrolment {
+            Some(enrolment) => network.enrols(enrolment).then_some(enrolment.key)?,
+            None => *network.ledger(),
+        };
+        key.signed(Domain::Handshake, &network.subject(link_key), &self.signature).then_some(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_credential_needs_a_voucher_of_this_network_and_serves_one_link_key() {
+        let (ours, theirs) = (Fixture::new(1), Fixture::new(2));
+        let identity = |key, enrolment| Identity { key, enrolment };
+        let resident = identity(ours.key(1), Some(ours.enrolment(1)));
+        assert!(resident.belongs_to(&ours.network) && identity(ours.ledger.clone(), None).belongs_to(&ours.network));
+        assert!(!resident.belongs_to(&theirs.network));
+        assert!(!identity(ours.key(1), None).belongs_to(&ours.network));
+        assert!(!identity(ours.key(2), Some(ours.enrolment(1))).belongs_to(&ours.network));
+        assert_eq!(resident.credential(&ours.network, b"mine").check(&ours.network, b"yours"), None);
+    }
+}

@@ -1,0 +1,221 @@
+//! One account's signing: paying, claiming, and knowing which payments are saved.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use kestrel_lattice::{
+    Acct, Address, Amount, Block, BlockId, Body, Deed, Domain, Hash, Lattice, PublicKey, Ref, SecretKey, Shelf,
+    Signature, Verdict,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Receipt;
+
+/// A client's wish to pay.
+#[derive(Debug, Clone, Copy)]
+pub struct Order {
+    /// The hash of its idempotency key.
+    pub request: Hash,
+    /// The payee.
+    pub to: Address,
+    /// How much.
+    pub amount: Amount,
+    /// This device's clock, in minutes since 1970.
+    pub minute: u32,
+}
+
+/// Why nothing was signed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// See the message.
+    #[error("this wallet has not yet caught up with another device, so it may not sign")]
+    NotReady,
+    /// See the message.
+    #[error("this device's storage is full; nothing was paid")]
+    StorageFull,
+    /// See the message.
+    #[error("this idempotency key was used for a different payment")]
+    KeyReused,
+    /// See the message.
+    #[error("no enrolled account with that address is known here")]
+    UnknownPayee,
+    /// See the message.
+    #[error("too little money: the balance is {balance} cents")]
+    TooLittle {
+        /// What there is.
+        balance: u64,
+    },
+}
+
+/// Something that the wallet must never forget.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// It signed a block.
+    Signed {
+        /// The block.
+        block: Block,
+        /// Its signature.
+        signature: Signature,
+        /// For a payment, the [`Order::request`].
+        request: Option<Hash>,
+    },
+    /// A witness has a payment.
+    Saved {
+        /// Who.
+        witness: PublicKey,
+        /// Their word.
+        receipt: Receipt,
+    },
+}
+
+/// See the crate's notes.
+pub struct Wallet {
+    key: SecretKey,
+    account: Acct,
+    orders: BTreeMap<Hash, (BlockId, Address, Amount)>,
+    saved: BTreeSet<BlockId>,
+    unsaved: BTreeSet<BlockId>,
+    /// Own blocks whose predecessor the log has lost, until a peer gives it back.
+    unplaced: BTreeMap<BlockId, (Block, Signature)>,
+    /// Every block below this has been looked at for money to claim.
+    scanned: u32,
+    /// Sends to this account that are, or may yet become, claimable.
+    incoming: Vec<Ref>,
+    /// Those of them worth a look, as of that many revisions of the lattice.
+    due: VecDeque<Ref>,
+    revisions: u64,
+}
+
+impl Wallet {
+    /// The wallet of `key`, whose account must be open in the lattice.
+    pub fn new(key: SecretKey, account: Acct) -> Self {
+        Self {
+            key,
+            account,
+            orders: BTreeMap::new(),
+            saved: BTreeSet::new(),
+            unsaved: BTreeSet::new(),
+            unplaced: BTreeMap::new(),
+            scanned: 0,
+            incoming: Vec::new(),
+            due: VecDeque::new(),
+            revisions: 0,
+        }
+    }
+
+    /// Its account.
+    pub fn account(&self) -> Acct {
+        self.account
+    }
+
+    /// The block that was signed for this order before, if one was.
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        match self.orders.get(&order.request) {
+            Some((_, to, amount)) if (*to, *amount) != (order.to, order.amount) => Err(Refusal::KeyReused),
+            paid => Ok(paid.map(|(id, ..)| *id)),
+        }
+    }
+
+    /// Proposes the send for an order that is not paid already.
+    pub fn pay(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+        assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
+        let head = self.head(lattice).ok_or(Refusal::NotReady)?;
+        if lattice.account(&order.to).is_none_or(|payee| lattice.winners(payee).is_empty()) {
+            return Err(Refusal::UnknownPayee);
+        }
+        let balance = lattice.balance(self.account);
+        if order.amount.cents() > balance {
+            return Err(Refusal::TooLittle { balance });
+        }
+        let body = Body::Send { to: order.to, amount: order.amount, minute: order.minute };
+        Ok(self.sign(lattice, Block::after(&head, body), Some(order.request)))
+    }
+
+    /// Proposes a receive for the next send that this account can claim.
+    pub fn claim(&mut self, lattice: &Lattice<impl Shelf>) -> Option<Note> {
+        self.scan(lattice);
+        while !lattice.is_claimable(*self.due.front()?) {
+            self.due.pop_front();
+        }
+        let body = Body::Receive { source: lattice.id(*self.due.front()?) };
+        Some(self.sign(lattice, Block::after(&self.head(lattice)?, body), None))
+    }
+
+    /// Takes in a note that is on the disk. Returns the payments that it saves.
+    pub fn record(&mut self, lattice: &mut Lattice<impl Shelf>, note: Note) -> Vec<BlockId> {
+        match note {
+            Note::Signed { block, signature, request } => {
+                let id = lattice.network().id(&block);
+                if let (Some(request), Body::Send { to, amount, .. }) = (request, &block.body) {
+                    self.orders.insert(request, (id, *to, *amount));
+                    self.unsaved.insert(id);
+                }
+                self.unplaced.insert(id, (block, signature));
+                self.place(lattice);
+                Vec::new()
+            }
+            Note::Saved { receipt, .. } => {
+                // A receipt covers what is before its block too. Among winners, that is all with a lower number.
+                let wins = |id: &BlockId| {
+                    lattice.find(id).is_some_and(|at| lattice.winners(self.account).get(id.seq as usize) == Some(&at))
+                };
+                let covered = |id: &BlockId| *id == receipt.id || wins(id) && wins(&receipt.id);
+                let saved: Vec<BlockId> = self.unsaved.extract_if(..=receipt.id, covered).collect();
+                self.saved.extend(&saved);
+                saved
+            }
+        }
+    }
+
+    /// Puts back into the lattice the own blocks whose predecessor is there.
+    pub fn place(&mut self, lattice: &mut Lattice<impl Shelf>) {
+        self.unplaced.retain(|id, (block, signature)| {
+            let rooted = block.prev_id().is_some_and(|prev| lattice.find(&prev).is_some());
+            if rooted {
+                lattice.insert(id, block, Some(signature));
+            }
+            !rooted
+        });
+    }
+
+    /// Whether a witness has this payment, if the wallet remembers making it.
+    pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
+        (self.saved.contains(id) || self.unsaved.contains(id)).then(|| self.saved.contains(id))
+    }
+
+    /// The payments that no witness has yet, oldest first.
+    pub fn unsaved(&self) -> &BTreeSet<BlockId> {
+        &self.unsaved
+    }
+
+    /// The block to sign after, unless this account is known to have a later one: signing then would be a fork.
+    pub fn head(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
+        let head = lattice.id(*lattice.winners(self.account).last()?);
+        let mut later = lattice.others(self.account).rev().take_while(|at| lattice.record(*at).seq > head.seq);
+        let follows_head =
+            |at: Ref| lattice.standing(at).verdict == Verdict::Waiting && lattice.block(at).prev == head.hash;
+        (self.unplaced.is_empty() && !later.any(follows_head)).then_some(head)
+    }
+
+    fn sign(&self, lattice: &Lattice<impl Shelf>, block: Block, request: Option<Hash>) -> Note {
+        Note::Signed { signature: self.key.sign(Domain::Block, &lattice.network().id(&block).hash), block, request }
+    }
+
+    fn scan(&mut self, lattice: &Lattice<impl Shelf>) {
+        if self.revisions != lattice.revisions() {
+            self.revisions = lattice.revisions();
+            let done = |send: Ref| match lattice.standing(send) {
+                standing if standing.verdict != Verdict::Applied => standing.is_final,
+                _ => !lattice.is_claimable(send) && lattice.claims(send).all(|claim| lattice.standing(claim).is_final),
+            };
+            self.incoming.retain(|send| !done(*send));
+            self.due = self.incoming.iter().copied().collect();
+        }
+        for at in (self.scanned..lattice.len()).map(Ref) {
+            if matches!(lattice.record(at).deed, Deed::Send { to, .. } if to == self.account) {
+                self.incoming.push(at);
+                self.due.push_back(at);
+            }
+        }
+        self.scanned = lattice.len();
+    }
+}
