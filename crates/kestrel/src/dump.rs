@@ -4,17 +4,42 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, BlockId, Body, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockId, Body, Lattice, MemoryShelf, Ref, Shelf};
+use kestrel_ledger::{Books, BooksError, Pace, Sqlite};
 use kestrel_store::{Folder, Log};
 
 pub fn run(data: &Path) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
-    let (network, log) = Log::inspect(&mut folder).with_context(|| data.display().to_string())?;
-    if log.dropped() > 0 {
-        eprintln!("kestrel: the last {} bytes of the log are torn or corrupt, and are left out", log.dropped());
+    let logged = Log::inspect(&mut folder).map(|(network, log)| {
+        if log.dropped() > 0 {
+            eprintln!("kestrel: the last {} bytes of the log are torn or corrupt, and are left out", log.dropped());
+        }
+        Lattice::new(network, log)
+    });
+    let mut books = match Sqlite::in_folder(data) {
+        Err(BooksError::Missing(_)) => return print(&logged.with_context(|| data.display().to_string())?),
+        books => books?,
+    };
+    // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
+    let mut whole = Lattice::new(books.network().clone(), MemoryShelf::default());
+    match logged {
+        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged),
+        Ok(logged) => copy(&logged, &mut whole),
+        Err(kestrel_store::Error::NoLog) => {}
+        Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
-    let lattice = Lattice::new(network, log);
-    let anchors = anchors(&lattice);
+    while kestrel_ledger::catch_up(&mut books, &mut whole, Pace::ALONE.most)? {}
+    print(&whole)
+}
+
+fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
+    (0..from.len()).map(Ref).for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
+    (0..from.shelf().checkpoints()).for_each(|index| _ = to.insert_checkpoint(&from.shelf().checkpoint(index)));
+    to.settle();
+}
+
+fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
+    let anchors = anchors(lattice);
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.shelf().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
     let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());

@@ -2,6 +2,7 @@
 
 mod dump;
 mod forge;
+mod ledger;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -31,6 +32,23 @@ enum Command {
         /// Keep an uplink to this ledger; may be repeated
         #[arg(long, value_name = "HOST:PORT")]
         ledger: Vec<String>,
+    },
+    /// Run the settlement ledger
+    Ledger(ledger::Args),
+    /// Make a network's ledger. Do this once only: a second would sign every checkpoint's number again
+    CreateLedger {
+        /// The network's public keys
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
+        /// The folder to keep its books in
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Print a stopped ledger's postings as CSV, in the order applied
+    Postings {
+        /// The ledger's data folder, or its mirror
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
     },
     /// Start a whole mesh of processes, load it, and check the promises
     Sim(kestrel_sim::Args),
@@ -84,6 +102,9 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Node { device, peer, ledger } => Ok(Node::start(&device.config([peer, ledger].concat()))?.run()?),
+        Command::Ledger(args) => ledger::run(args),
+        Command::CreateLedger { network, data } => ledger::create(&network, &data),
+        Command::Postings { data } => ledger::postings(&data),
         Command::Sim(args) => kestrel_sim::run(args),
         Command::Forge(args) => forge::run(&args),
         Command::Dump { data } => dump::run(&data),

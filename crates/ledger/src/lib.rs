@@ -7,15 +7,17 @@
 //! 2. [`Errand::run`] commits that to the [`Books`], which take one entry for each number.
 //! 3. [`Settlement::release`] puts it in the lattice, from where it is gossiped.
 //!
-//! Only the second step does IO.
+//! Only the second step does IO. [`run`] drives all three on a real node.
 
 mod books;
 mod entry;
 mod errand;
 mod gather;
+mod keeper;
 mod settlement;
 
 pub use books::{Books, BooksError, Mirrored, Posting, Sqlite, Tip, create, open};
 pub use entry::Entry;
 pub use errand::{Errand, Outcome, catch_up};
+pub use keeper::run;
 pub use settlement::{Pace, Settlement, State};

@@ -45,6 +45,20 @@ pub enum State {
     Schism(u64),
 }
 
+impl State {
+    /// Its name in the log and over HTTP.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Listening => "listening",
+            Self::Signing => "signing",
+            Self::Restoring => "restoring",
+            Self::Behind => "behind",
+            Self::Unavailable => "unavailable",
+            Self::Schism(_) => "schism",
+        }
+    }
+}
+
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the outcome of each errand to
 /// [`Settlement::release`]. After a crash, start a new one.
 pub struct Settlement {

@@ -43,6 +43,7 @@ pub fn run(args: &Args) -> Result<()> {
     let numbers: Vec<u64> = named.collect::<BTreeSet<_>>().into_iter().collect();
     let (keys, opens): (Vec<_>, Vec<_>) = numbers.par_iter().map(|n| (fixture.key(*n), fixture.open(*n))).unzip();
     write_keys(dir, &fixture, &args.keys)?;
+    kestrel_ledger::create(&dir.join("ledger"), &fixture.network)?;
     let mut accounts = String::from("account,address\n");
     for (number, open) in numbers.iter().zip(&opens) {
         writeln!(accounts, "{number},{}", open.account)?;

@@ -22,7 +22,13 @@ pub fn create(dir: &Path, network: &Network) -> Result<(), BooksError> {
 ///
 /// With a mirror, one copy that is missing, unreadable or old is rebuilt from the other.
 pub fn open(dir: &Path, mirror: Option<&Path>, network: &Network) -> Result<(Box<dyn Books + Send>, Pace), BooksError> {
-    let Some(mirror_dir) = mirror else { return Ok((Box::new(open_copy(dir, network)?), Pace::ALONE)) };
+    let Some(mirror_dir) = mirror else {
+        let books = open_copy(dir, network)?;
+        tracing::warn!(
+            "the books have no mirror (--mirror DIR): if this disk goes back in time, only a gateway can tell"
+        );
+        return Ok((Box::new(books), Pace::ALONE));
+    };
     if dir.canonicalize().is_ok_and(|dir| mirror_dir.canonicalize().is_ok_and(|mirror| mirror == dir)) {
         return Err(BooksError::Failed("the mirror must be another folder, on another disk".into()));
     }

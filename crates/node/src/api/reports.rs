@@ -25,6 +25,8 @@ pub struct Status {
     dropped_bytes: usize,
     /// The number that the ledger signed twice, if it has.
     schism: Option<u64>,
+    /// On a ledger, `signing` or the reason why not.
+    settlement: Option<&'static str>,
 }
 
 #[derive(Serialize)]
@@ -50,6 +52,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.shelf().dropped(),
             schism: lattice.schism(),
+            settlement: device.settlement(),
         }
     });
     Ok(Json(status.await?))

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, Checkpoint, Lattice, Network, PublicKey};
+use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::Peer;
 use kestrel_sync::gossip::{self, Gossip, Item};
@@ -45,6 +45,7 @@ pub struct Device<D: Disk> {
     must_sync: bool,
     storage_full: bool,
     alarmed: bool,
+    settlement: Option<&'static str>,
     /// Last, so that the folder stays locked until its files are closed.
     _disk: D,
 }
@@ -95,6 +96,7 @@ impl<D: Disk> Device<D> {
             must_sync,
             storage_full: false,
             alarmed: false,
+            settlement: None,
             _disk: disk,
         })
     }
@@ -163,11 +165,22 @@ impl<D: Disk> Device<D> {
         inserted
     }
 
-    /// Holds an authentic checkpoint, and tells the mesh of it.
-    pub fn release(&mut self, checkpoint: &Checkpoint) {
-        if self.admit(|lattice| lattice.insert_checkpoint(checkpoint)) {
-            self.gossip.announce(Item::checkpoint(&self.lattice, checkpoint), None);
+    /// Tells the mesh of the checkpoints that count after this number, which the caller has admitted.
+    pub fn announce_checkpoints_after(&mut self, number: u64) {
+        let numbers = number + 1..=self.lattice.last_checkpoint().0;
+        for checkpoint in numbers.flat_map(|number| self.lattice.checkpoints_numbered(number)) {
+            self.gossip.announce(Item::checkpoint(&self.lattice, &checkpoint), None);
         }
+    }
+
+    /// On a ledger, what its settlement is doing.
+    pub fn settlement(&self) -> Option<&'static str> {
+        self.settlement
+    }
+
+    /// Changes that.
+    pub fn set_settlement(&mut self, state: &'static str) {
+        self.settlement = Some(state);
     }
 
     /// All that it holds, settled.

@@ -1,0 +1,92 @@
+//! Runs a ledger as a process: an ordinary node, and a thread that carries errands between it and the books.
+
+use std::time::{Duration, Instant};
+
+use kestrel_lattice::SecretKey;
+use kestrel_node::{Config, Handle, Node, Stopped};
+
+use crate::{Books, Pace, Settlement, State};
+
+/// Serves until SIGTERM, Ctrl-C or a failure of the disk. `key` is the ledger's, as is the one that `config` names.
+pub fn run(
+    config: &Config,
+    key: SecretKey,
+    books: Box<dyn Books + Send>,
+    pace: Pace,
+) -> Result<(), kestrel_node::Error> {
+    let node = Node::start(config)?;
+    let mut keeper = Keeper { handle: node.handle(), books, key, started: Instant::now(), complaint: None };
+    if keeper.restore(pace).is_err() {
+        return node.run();
+    }
+    // Nobody waits for this thread: it may be waiting for a database, and a crash at any step is harmless.
+    std::thread::Builder::new().name("books".into()).spawn(move || keeper.settle(pace))?;
+    node.run()
+}
+
+struct Keeper {
+    handle: Handle,
+    books: Box<dyn Books + Send>,
+    key: SecretKey,
+    started: Instant,
+    /// The last error logged, so that a long outage takes one line.
+    complaint: Option<String>,
+}
+
+impl Keeper {
+    /// Gives the device all that the books have, before it answers any client.
+    fn restore(&mut self, pace: Pace) -> Result<(), Stopped> {
+        let never_signs = Pace { listen: Duration::MAX, ..pace };
+        let (mut settlement, mut advanced) = (Settlement::new(self.key.clone(), never_signs, Duration::ZERO), true);
+        while advanced {
+            (settlement, advanced) = self.step(settlement)?;
+        }
+        Ok(())
+    }
+
+    fn settle(mut self, pace: Pace) -> Result<(), Stopped> {
+        let mut settlement = Settlement::new(self.key.clone(), pace, self.started.elapsed());
+        loop {
+            let before = settlement.state();
+            (settlement, _) = self.step(settlement)?;
+            match settlement.state() {
+                state if state == before => {}
+                State::Schism(number) => {
+                    tracing::error!(number, "ALARM: two checkpoints have one number; signing no more")
+                }
+                State::Behind => {
+                    tracing::warn!("shown checkpoints that the books lack; signing none until they have them")
+                }
+                state => tracing::info!("settlement is {}", state.name()),
+            }
+            std::thread::sleep(settlement.due().saturating_sub(self.started.elapsed()));
+        }
+    }
+
+    /// Runs one errand, if one is due, and tells whether more checkpoints count than before.
+    fn step(&mut self, mut settlement: Settlement) -> Result<(Settlement, bool), Stopped> {
+        let now = self.started.elapsed();
+        let (mut settlement, errand) = self.handle.blocking_with(move |device| {
+            let errand = settlement.prepare(device.lattice(), now);
+            device.set_settlement(settlement.state().name());
+            if settlement.state() == State::Signing {
+                device.admit(|lattice| lattice.shelf_mut().set_caught_up(true));
+            }
+            (settlement, errand)
+        })?;
+        let Some(errand) = errand else { return Ok((settlement, false)) };
+        let outcome = errand.run(&mut *self.books);
+        let (settlement, released, advanced) = self.handle.blocking_with(move |device| {
+            let before = device.lattice().last_checkpoint().0;
+            let released = device.admit(|lattice| settlement.release(lattice, outcome));
+            device.announce_checkpoints_after(before);
+            (settlement, released, device.lattice().last_checkpoint().0 > before)
+        })?;
+        let complaint = released.err().map(|error| error.to_string());
+        if let Some(news) = complaint.as_ref().filter(|_| complaint != self.complaint) {
+            tracing::error!("{news}");
+        }
+        self.complaint = complaint;
+        Ok((settlement, advanced))
+    }
+}
