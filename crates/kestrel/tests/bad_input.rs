@@ -149,7 +149,9 @@ fn a_node_will_not_start_with_what_is_not_its_own() {
 fn a_malformed_trace_names_its_line_and_forges_nothing() {
     let scratch = tempfile::tempdir().unwrap();
     let dir = scratch.path();
-    for bad in ["1,a,1,2,0,1", "1,a,1,2,9223372036854775808,1", "1,a,x,2,5,1", "1,a,1,2,5", "1,all,1,2,5,1", "1,../a,1,2,5,1"] {
+    for bad in
+        ["1,a,1,2,0,1", "1,a,1,2,9223372036854775808,1", "1,a,x,2,5,1", "1,a,1,2,5", "1,all,1,2,5,1", "1,../a,1,2,5,1"]
+    {
         std::fs::write(dir.join("trace.csv"), format!("{HEADER}0,a,0,1,5,1\n{bad}\n")).unwrap();
         assert!(complaint(dir, "forge trace.csv out").contains("line 3"), "{bad}");
         assert!(!dir.join("out").exists());

@@ -7,7 +7,8 @@ use kestrel_sync::{BadRun, Run};
 
 /// An account's open and three more blocks, under the signature of account `signer`.
 fn run(fixture: &Fixture, account: u64, signer: u64, body: &Body) -> Run {
-    let (mut lattice, mut block) = (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(account));
+    let (mut lattice, mut block) =
+        (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(account));
     for _ in 0..4 {
         let id = fixture.network.id(&block);
         lattice.insert(&id, &block, Some(&fixture.key(signer).sign(Domain::Block, &id.hash)));
