@@ -366,6 +366,9 @@ impl Mesh {
                 self.record(node, Event::Trouble { what: format!("SIGTERM did not stop it cleanly ({status})") });
             }
         }
+        if self.relays.wires.iter().any(|wire| wire.saw_oversize.load(SeqCst)) {
+            self.history.record("", Event::Trouble { what: "a datagram did not fit a 1,500-byte MTU".into() });
+        }
         self.export()?;
         self.history.finish()
     }

@@ -14,7 +14,7 @@ use mio::{Events, Interest, Poll, Token};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::shape::{Lane, Profile};
+use crate::shape::{LARGEST_PAYLOAD, Lane, Profile};
 
 const LINKS_A_THREAD: usize = 250;
 /// How soon an idle thread notices that the mesh is gone.
@@ -26,6 +26,8 @@ pub(crate) struct Wire {
     pub address: SocketAddr,
     pub open: [AtomicBool; 2],
     pub bytes: [AtomicU64; 2],
+    /// Whether a node ever sent more than the contract's MTU.
+    pub saw_oversize: AtomicBool,
 }
 
 /// All the links of a mesh. Their threads end when this is dropped.
@@ -44,7 +46,7 @@ impl Relays {
                 let mut socket = UdpSocket::bind((host, 0).into()).context("opening a socket for a link")?;
                 poll.registry().register(&mut socket, Token(relays.len()), Interest::READABLE)?;
                 let (open, bytes) = ([true, true].map(AtomicBool::new), Default::default());
-                let wire = Arc::new(Wire { address: socket.local_addr()?, open, bytes });
+                let wire = Arc::new(Wire { address: socket.local_addr()?, open, bytes, saw_oversize: false.into() });
                 wires.push(wire.clone());
                 relays.push(Relay { socket, wire, profile, towards: [Some(target), None], lanes: Default::default() });
             }
@@ -89,6 +91,9 @@ fn carry(mut poll: Poll, mut relays: Vec<Relay>, mut rng: ChaCha8Rng, alive: Wea
                     Err(_) => break,
                 };
                 let direction = usize::from(Some(sender) == relay.towards[0]);
+                if size > LARGEST_PAYLOAD {
+                    relay.wire.saw_oversize.store(true, SeqCst);
+                }
                 if direction == 0 {
                     relay.towards[1] = Some(sender);
                 }

@@ -7,7 +7,8 @@ use crate::scenario::amount;
 
 /// IPv4 and UDP headers take up the air too.
 const HEADER_BYTES: usize = 28;
-const MTU: usize = 1500;
+/// What fits a 1,500-byte MTU.
+pub(crate) const LARGEST_PAYLOAD: usize = 1500 - HEADER_BYTES;
 /// A packet that would wait longer than this for the air is dropped.
 const QUEUE_SECONDS: f64 = 1.0;
 
@@ -57,7 +58,7 @@ pub(crate) struct Lane {
 impl Lane {
     pub fn carry(&mut self, profile: &Profile, now: f64, payload: usize, rng: &mut impl Rng) -> Fate {
         let bytes = payload + HEADER_BYTES;
-        if bytes > MTU || self.busy_until - now > QUEUE_SECONDS {
+        if payload > LARGEST_PAYLOAD || self.busy_until - now > QUEUE_SECONDS {
             return Fate { bytes: 0, arrives: None };
         }
         self.busy_until = self.busy_until.max(now) + bytes as f64 / f64::from(profile.rate.get());

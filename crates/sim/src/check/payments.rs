@@ -42,7 +42,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
     }
     nothing_else_is_signed(record, &keys, findings);
     senders_remember(record, &keys, findings);
-    honest_wallets_do_not_fork(record, findings);
+    honest_wallets_do_not_fork(record, &keys, findings);
 }
 
 impl<'a> Key<'a> {
@@ -195,12 +195,17 @@ fn senders_remember(record: &Record, keys: &[Key], findings: &mut Findings) {
     }
 }
 
-fn honest_wallets_do_not_fork(record: &Record, findings: &mut Findings) {
+fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Findings) {
     for (node, life) in record.nodes.iter().filter(|(_, life)| life.role != Role::Cheat) {
         if !record.forked.contains(&life.address) {
             continue;
         }
-        let is_excused = life.disks_lost.iter().any(|&lost| missed_a_neighbour(life, lost));
+        let is_excused = (1..).zip(&life.disks_lost).any(|(disk, &lost)| {
+            let tries = keys.iter().filter(|key| key.node == node && key.disk == disk).flat_map(|key| &key.tries);
+            let signed =
+                tries.filter(|(_, pay)| pay.call.told.is_some()).map(|(t, _)| *t).fold(f64::INFINITY, f64::min);
+            missed_a_neighbour(life, lost, signed)
+        });
         findings.excused_forks += usize::from(is_excused);
         findings.require(is_excused, Promise::NoFork, || {
             let own = record.ledger.values().filter(|block| block.account == life.address);
@@ -216,8 +221,8 @@ fn honest_wallets_do_not_fork(record: &Record, findings: &mut Findings) {
     }
 }
 
-/// Whether, on its return from a lost disk, a node met only some of its neighbours: perhaps none that knew better.
-fn missed_a_neighbour(life: &Life, lost: f64) -> bool {
+/// Whether, between losing a disk and signing again, a node met only some of its neighbours: perhaps none that knew better.
+fn missed_a_neighbour(life: &Life, lost: f64, signed: f64) -> bool {
     let back = life.reach.iter().find(|(t, reach)| *t >= lost && *reach > Reach::Alone).map_or(lost, |(t, _)| *t);
-    life.reaches(back, back + CATCH_UP_SECONDS).any(|reach| reach == Reach::Some)
+    signed >= back && life.reaches(back, signed.min(back + CATCH_UP_SECONDS)).any(|reach| reach == Reach::Some)
 }

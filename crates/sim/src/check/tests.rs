@@ -233,6 +233,10 @@ fn an_honest_fork_is_excused_only_by_a_lost_disk_and_a_missing_neighbour() {
         Promise::NoFork,
         &[("c1 forked", &[honest]), ("c1 forked", &[honest, wiped]), ("c1 forked", &[honest, missing])],
     );
+    let signed_first = ("history", "'t':6,'node':'c2'", "'t':6,'node':'c1'");
+    let missing_later = ("history", "", "{'t':7,'node':'c1','event':'reach','reach':'some'}");
+    let back = ("history", "", "{'t':2,'node':'c1','event':'reach','reach':'all'}");
+    breaks(Promise::NoFork, &[("c1 forked", &[honest, wiped, back, signed_first, missing_later])]);
     let findings = judge(&[honest, wiped, missing]);
     assert_eq!((findings.breaches, findings.excused_forks), (vec![], 1));
 }
