@@ -1,5 +1,6 @@
 //! Small models that learn as they code. Keep one for each context, and use them in the same order at both ends.
 
+use crate::Error;
 use crate::range::{CERTAIN, Coder};
 
 /// A flag whose odds are learnt: quickly at first, and then from about the last thousand.
@@ -96,9 +97,71 @@ impl Number {
     }
 }
 
+/// A [`Number`] for each context, made when first needed, so that small bodies pay for no tables.
+#[derive(Default)]
+pub(crate) struct Numbers(Vec<Option<Box<Number>>>);
+
+impl Numbers {
+    /// Codes a number that a reader refuses unless it is at most `most`.
+    pub fn code(&mut self, coder: &mut impl Coder, context: usize, value: usize, most: usize) -> Result<usize, Error> {
+        let value = self.of(context).code(coder, value as u64);
+        coder.check()?;
+        usize::try_from(value).ok().filter(|&value| value <= most).ok_or(Error::Corrupt)
+    }
+
+    pub fn of(&mut self, context: usize) -> &mut Number {
+        if context >= self.0.len() {
+            self.0.resize(context + 1, None);
+        }
+        self.0[context].get_or_insert_default()
+    }
+}
+
+/// Rising numbers, as gaps measured against the last few gaps.
+#[derive(Default)]
+pub(crate) struct Rising {
+    gaps: Numbers,
+    next: u64,
+    usual: u64,
+}
+
+impl Rising {
+    /// Codes a number above the last, and at most `most`.
+    pub fn code(&mut self, coder: &mut impl Coder, value: u64, most: u64) -> Result<u64, Error> {
+        let gap = value.wrapping_sub(self.next);
+        let length = u64::BITS - self.usual.leading_zeros();
+        let raw = length.saturating_sub(5);
+        let high = self.gaps.of(length.min(5) as usize).code(coder, gap >> raw);
+        let gap = u128::from(high) << raw | u128::from(coder.below(1 << raw, gap & ((1 << raw) - 1)));
+        coder.check()?;
+        let value = u64::try_from(gap + u128::from(self.next)).ok().filter(|&value| value <= most);
+        let (value, gap) = (value.ok_or(Error::Corrupt)?, gap as u64);
+        self.usual = if self.next == 0 { gap / 4 } else { self.usual - self.usual.div_ceil(8) + gap.div_ceil(8) };
+        self.next = value + 1;
+        Ok(value)
+    }
+
+    /// Starts again from zero, and keeps what was learnt.
+    pub fn restart(&mut self) {
+        (self.next, self.usual) = (0, 0);
+    }
+}
+
+/// How many bits `number` has: a context that grows by one as the number doubles.
+#[inline]
+pub(crate) fn octave(number: usize) -> usize {
+    (usize::BITS - number.leading_zeros()) as usize
+}
+
+/// A finer [`octave`]: it steps at 1, 2, 3, 4, 6, 8, 12, 16 and so on.
+#[inline]
+pub(crate) fn half_octave(number: usize) -> usize {
+    if number < 4 { number } else { 2 * octave(number) - 2 + (number >> (octave(number) - 2) & 1) }
+}
+
 /// Codes `value` modulo the length of `nodes`, a power of two, each bit in the context of those above it.
 #[inline]
-pub(crate) fn tree(coder: &mut impl Coder, nodes: &mut [Bit], value: u32) -> u32 {
+fn tree(coder: &mut impl Coder, nodes: &mut [Bit], value: u32) -> u32 {
     let mut node = 1;
     for shift in (0..nodes.len().ilog2()).rev() {
         node = node << 1 | usize::from(nodes[node].code(coder, value >> shift & 1 == 1));

@@ -14,6 +14,8 @@ use crate::Error;
 pub const CERTAIN: u32 = 1 << 16;
 
 const PRECISION: usize = 28;
+/// The coder wastes a little of its range at high precision, and flags are too many to afford that.
+const FLAG_PRECISION: usize = 16;
 /// The largest total that [`Coder::share`] takes. Each unit then has at least 16 of the coder's own.
 pub(crate) const MOST_TOTAL: u32 = 1 << 24;
 /// A stream's last zeros are left off, up to this many, and the reader puts them back.
@@ -60,6 +62,12 @@ pub trait Coder {
     }
 }
 
+/// What a writer is to write. A reader has nothing there to look at, and gets a blank.
+#[inline]
+pub(crate) fn known<C: Coder, T: Default>(_: &C, look: impl FnOnce() -> T) -> T {
+    if C::READS { T::default() } else { look() }
+}
+
 /// Writes a range-coded stream.
 #[derive(Default)]
 pub struct Writer(RangeEncoder<u32, u64>);
@@ -91,8 +99,8 @@ impl Writer {
     }
 
     #[inline]
-    fn put(&mut self, start: u32, size: u32) {
-        self.0.encode_symbol((), Known(start, size)).expect("a share is never empty");
+    fn put<const BITS: usize>(&mut self, start: u32, size: u32) {
+        self.0.encode_symbol((), Known::<BITS>(start, size)).expect("a share is never empty");
     }
 }
 
@@ -103,14 +111,14 @@ impl Coder for Writer {
     fn share<T>(&mut self, total: u32, find: impl FnOnce(u32) -> (T, u32, u32)) -> T {
         let (value, start, size) = find(0);
         let (start, size) = Scale::of(total).stretch(start, size);
-        self.put(start, size);
+        self.put::<PRECISION>(start, size);
         value
     }
 
     #[inline]
     fn flag(&mut self, chance: u32, value: bool) -> bool {
         let (start, size) = halves(chance, value);
-        self.put(start, size);
+        self.put::<FLAG_PRECISION>(start, size);
         value
     }
 
@@ -134,9 +142,9 @@ impl<'a> Reader<'a> {
 
     /// Asks `find` exactly once, even if the stream is broken.
     #[inline]
-    fn take<T>(&mut self, find: impl FnOnce(u32) -> (T, u32, u32)) -> T {
+    fn take<const BITS: usize, T>(&mut self, find: impl FnOnce(u32) -> (T, u32, u32)) -> T {
         let (mut find, mut found) = (Some(find), None);
-        let model = Sought(std::cell::Cell::new(Some(|point| {
+        let model = Sought::<BITS, _>(std::cell::Cell::new(Some(|point| {
             let (value, start, size) = find.take().expect("asked once")(point);
             found = Some(value);
             (start, size)
@@ -152,7 +160,7 @@ impl Coder for Reader<'_> {
     #[inline]
     fn share<T>(&mut self, total: u32, find: impl FnOnce(u32) -> (T, u32, u32)) -> T {
         let scale = Scale::of(total);
-        self.take(|point| {
+        self.take::<PRECISION, _>(|point| {
             let (value, start, size) = find(scale.shrink(point));
             let (start, size) = scale.stretch(start, size);
             (value, start, size)
@@ -161,8 +169,8 @@ impl Coder for Reader<'_> {
 
     #[inline]
     fn flag(&mut self, chance: u32, _: bool) -> bool {
-        self.take(|point| {
-            let value = point < halves(chance, true).1;
+        self.take::<FLAG_PRECISION, _>(|point| {
+            let value = point >= halves(chance, true).0;
             let (start, size) = halves(chance, value);
             (value, start, size)
         })
@@ -173,10 +181,11 @@ impl Coder for Reader<'_> {
     }
 }
 
+/// False is the lower share, so that a stream of nothing but zeros and noes is empty.
 #[inline]
 fn halves(chance: u32, value: bool) -> (u32, u32) {
-    let split = chance.clamp(1, CERTAIN - 1) << (PRECISION - 16);
-    if value { (0, split) } else { (split, (1 << PRECISION) - split) }
+    let split = CERTAIN - chance.clamp(1, CERTAIN - 1);
+    if value { (split, CERTAIN - split) } else { (0, split) }
 }
 
 /// Maps shares of any total onto the coder's power of two.
@@ -213,14 +222,14 @@ impl Scale {
 }
 
 /// A share already chosen, as `constriction` wants it.
-struct Known(u32, u32);
+struct Known<const BITS: usize>(u32, u32);
 
-impl EntropyModel<PRECISION> for Known {
+impl<const BITS: usize> EntropyModel<BITS> for Known<BITS> {
     type Symbol = ();
     type Probability = u32;
 }
 
-impl EncoderModel<PRECISION> for Known {
+impl<const BITS: usize> EncoderModel<BITS> for Known<BITS> {
     #[inline]
     fn left_cumulative_and_probability(&self, _: impl std::borrow::Borrow<()>) -> Option<(u32, NonZeroU32)> {
         Some((self.0, NonZeroU32::new(self.1)?))
@@ -228,14 +237,14 @@ impl EncoderModel<PRECISION> for Known {
 }
 
 /// A search for a share, as `constriction` wants it.
-struct Sought<F>(std::cell::Cell<Option<F>>);
+struct Sought<const BITS: usize, F>(std::cell::Cell<Option<F>>);
 
-impl<F> EntropyModel<PRECISION> for Sought<F> {
+impl<const BITS: usize, F> EntropyModel<BITS> for Sought<BITS, F> {
     type Symbol = ();
     type Probability = u32;
 }
 
-impl<F: FnOnce(u32) -> (u32, u32)> DecoderModel<PRECISION> for Sought<F> {
+impl<const BITS: usize, F: FnOnce(u32) -> (u32, u32)> DecoderModel<BITS> for Sought<BITS, F> {
     #[inline]
     fn quantile_function(&self, point: u32) -> ((), u32, NonZeroU32) {
         let (start, size) = self.0.take().expect("asked once")(point);

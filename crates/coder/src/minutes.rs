@@ -1,0 +1,148 @@
+//! When each send was signed.
+//!
+//! First comes how many sends each minute has. Then each lane takes its share of those, earliest first. A lane with
+//! few sends left waits long for the next, so its count prices every gap; lifts then learn bursts and rests.
+
+use crate::Error;
+use crate::adaptive::{Bit, Numbers, Rising, half_octave, octave};
+use crate::lift::Guess;
+use crate::queue::Queue;
+use crate::range::{CERTAIN, Coder, known};
+use crate::shape::Shape;
+use crate::tally::Tally;
+
+/// After this many bands, they widen however likely they are, which bounds the work for one send.
+const NARROW_BANDS: usize = 16;
+
+/// A reader gets the minute of each send.
+pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Result<Vec<u32>, Error> {
+    let (minutes, free) = code_calendar(coder, shape.sends.total(), given)?;
+    let mut dealer = Dealer { free, stops: Default::default() };
+    let (mut queue, mut in_order) = (Queue::default(), [Bit::default(); 33]);
+    let (mut read, mut sorted, mut places) =
+        (Vec::with_capacity(if C::READS { shape.sends.total() } else { 0 }), vec![], vec![]);
+    for sends in (0..shape.lanes.total()).map(|lane| shape.sends.of(lane)) {
+        let given = known(coder, || &given[sends.clone()]);
+        sorted.clear();
+        sorted.extend(given.iter().map(|minute| minutes.partition_point(|other| other < minute) as u32));
+        sorted.sort_unstable();
+        sorted.resize(sends.len(), 0);
+        dealer.deal(coder, &mut sorted)?;
+        sorted.iter_mut().for_each(|index| *index = minutes[*index as usize]);
+
+        if sorted.first() == sorted.last() || in_order[octave(sends.len())].code(coder, given.is_sorted()) {
+            read.extend(sorted.iter().filter(|_| C::READS));
+            continue;
+        }
+        queue.refill(sorted.iter().map(|&minute| (minute, 0)));
+        // Equal minutes are taken in order, so count how many of each are gone.
+        places.clear();
+        places.resize(sends.len(), 0);
+        for send in 0..sends.len() {
+            let place = known(coder, || {
+                let first = sorted.partition_point(|&minute| minute < given[send]);
+                places[first] += 1;
+                first + places[first] - 1
+            });
+            let place = queue.take(coder, place)?;
+            read.extend(C::READS.then_some(sorted[place]));
+        }
+    }
+    coder.check().map(|()| read)
+}
+
+/// The minutes in which anything was sent, and how many sends each has.
+fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<(Vec<u32>, Tally), Error> {
+    let mut sorted = given.to_vec();
+    sorted.sort_unstable();
+    let mut runs = sorted.chunk_by(|a, b| a == b);
+    let (mut minutes, mut free, mut rising, mut counts) = <(Vec<u32>, Tally, Rising, Numbers)>::default();
+    // Sixteen times the usual count.
+    let mut usual = 16;
+    while free.total() < sends as u64 {
+        let (minute, count) = runs.next().map_or((0, 1), |run| (run[0], run.len()));
+        minutes.push(rising.code(coder, minute.into(), u32::MAX.into())? as u32);
+        let count = 1 + counts.code(coder, half_octave(usual / 8), count - 1, sends - free.total() as usize - 1)?;
+        usual = usual - usual / 4 + count.min(1 << 24) * 4;
+        free.push(count as u64);
+    }
+    Ok((minutes, free))
+}
+
+struct Dealer {
+    /// For each minute, the sends that no lane has taken yet.
+    free: Tally,
+    /// By how the last gap compared with its odds, the distance so far, and the odds of the band.
+    stops: [[[Guess; 4]; 16]; 4],
+}
+
+impl Dealer {
+    /// Codes a lane's minutes, as rising indexes into the calendar.
+    fn deal(&mut self, coder: &mut impl Coder, lane: &mut [u32]) -> Result<(), Error> {
+        let (mut last, mut pace) = (0, 0);
+        for sent in 0..lane.len() {
+            let left = (lane.len() - sent) as u64;
+            let index = self.code_next(coder, last, left, pace, lane[sent] as usize)?;
+            self.free.set(index, self.free.weight(index) - 1);
+            let (gap, usual) = ((index - last) as u64 * left, (self.free.len() - last) as u64);
+            pace = 1 + usize::from(gap * 16 > usual) + usize::from(gap > usual);
+            (lane[sent], last) = (index as u32, index);
+        }
+        coder.check()
+    }
+
+    /// Asks of one band of minutes after another whether the next send is in it.
+    fn code_next(
+        &mut self,
+        coder: &mut impl Coder,
+        last: usize,
+        left: u64,
+        pace: usize,
+        index: usize,
+    ) -> Result<usize, Error> {
+        let (mut start, mut before) = (last, self.free.before(last));
+        for band in 0.. {
+            let later = self.free.total() - before;
+            if later < left {
+                break;
+            }
+            // Within a band, early and late minutes get the same odds, so a likely band must be narrow.
+            let mut end = self.free.len().min(start + 1 + (start - last) * if band < NARROW_BANDS { 7 } else { 1 });
+            let mut after = self.free.before(end);
+            let most = later / (2 * left - 1);
+            if band < NARROW_BANDS && after - before > most && end > start + 1 {
+                end = self.free.find(before + most).0.max(start + 1);
+                after = self.free.before(end);
+            }
+            let inside = after - before;
+            let stop = inside > 0
+                && (later - inside < left || {
+                    let chance = u64::from(CERTAIN) - chance_of_none(inside, left, later);
+                    let odds = (octave(chance as usize).saturating_sub(9) / 2).min(3);
+                    self.stops[pace][octave(start - last).min(15)][odds].code(
+                        coder,
+                        chance,
+                        CERTAIN.into(),
+                        index < end,
+                    )
+                });
+            if stop {
+                return if end == start + 1 { Ok(start) } else { self.free.draw_within(coder, before..after, index) };
+            }
+            (start, before) = (end, after);
+        }
+        Err(Error::Corrupt)
+    }
+}
+
+/// About the chance that `draws` from `all`, without replacement, miss `marked` of them. Exact if either is one.
+fn chance_of_none(marked: u64, draws: u64, all: u64) -> u64 {
+    let (mut power, share) = (marked.min(draws), marked.max(draws));
+    let all = all - (power - 1) / 2;
+    let (mut base, mut chance) = (((all - share) << 31) / all, 1 << 31);
+    while power > 0 {
+        chance = if power & 1 == 1 { (chance * base) >> 31 } else { chance };
+        (base, power) = ((base * base) >> 31, power >> 1);
+    }
+    chance >> 15
+}

@@ -1,0 +1,115 @@
+//! The five streams, their frame, and which may be coded side by side.
+//!
+//! The bytes are the lengths of all streams but the last (seven bits a byte, least first), the streams, and zeros if
+//! the whole would otherwise be too short for its steps.
+
+use crate::amounts::{self, Amounts};
+use crate::range::{Reader, Writer};
+use crate::shape::{self, Inboxes, Sends, Shape};
+use crate::{Bodies, Error, Step, minutes, order, payees};
+
+/// The names of the streams, in the order of [`stream_sizes`].
+pub const STREAMS: [&str; 5] = ["shape", "minutes", "payees", "amounts", "order"];
+
+/// Every step costs at least a quarter of a bit, so a few bytes cannot ask for much work.
+const MOST_STEPS_A_BYTE: usize = 32;
+/// Fewer steps than this take less time than waiting for another thread might.
+const STEPS_WORTH_THREADS: usize = 20_000;
+
+/// Codes `bodies`, to the same bytes on every processor.
+///
+/// # Panics
+/// If the bodies break what their fields promise.
+pub fn encode(bodies: &Bodies) -> Vec<u8> {
+    let (shape, sends) = Shape::of(bodies);
+    let amount_of = |send: u32| match bodies.steps[sends.steps[send as usize] as usize] {
+        Step::Send { amount, .. } => amount,
+        _ => unreachable!("only sends are listed"),
+    };
+    let ((minutes, payees), (amounts, order)) = both(
+        &shape,
+        || {
+            both(
+                &shape,
+                || write(|writer| minutes::code(writer, &shape, &sends.minutes)),
+                || write(|writer| payees::code(writer, &shape, &sends.payees)),
+            )
+        },
+        || {
+            let inboxes = Inboxes::new(&shape, &sends.payees);
+            let amounts = || Amounts::of(inboxes.letters.iter().map(|letter| amount_of(letter.send)));
+            both(
+                &shape,
+                || write(|writer| amounts::code(writer, &inboxes, &amounts())),
+                || write(|writer| order::code(writer, &shape, &sends, &inboxes, bodies)),
+            )
+        },
+    );
+    let streams = [write(|writer| shape::code(writer, &shape, usize::MAX)), minutes, payees, amounts, order];
+    let mut bytes = Vec::new();
+    for mut len in streams[..STREAMS.len() - 1].iter().map(Vec::len) {
+        while len >= 0x80 {
+            bytes.push(len as u8 | 0x80);
+            len >>= 7;
+        }
+        bytes.push(len as u8);
+    }
+    streams.iter().for_each(|stream| bytes.extend(stream));
+    bytes.resize(bytes.len().max(shape.steps.div_ceil(MOST_STEPS_A_BYTE)), 0);
+    bytes
+}
+
+/// The inverse of [`encode`]. Whatever the bytes, time and memory are bounded by `most_steps` and by their length.
+///
+/// What it returns keeps the promises of its fields, but its receives may form a cycle. Corrupt bytes may also decode
+/// to other bodies: hashes and signatures find that.
+pub fn decode(bytes: &[u8], most_steps: usize) -> Result<Bodies, Error> {
+    let [mut shape, mut minutes, mut payees, mut amounts, mut order] = split(bytes)?.map(Reader::new);
+    let most_steps = most_steps.min(bytes.len().saturating_mul(MOST_STEPS_A_BYTE));
+    let shape = shape::code(&mut shape, &Shape::default(), most_steps)?;
+    let (minutes, payees) =
+        both(&shape, || minutes::code(&mut minutes, &shape, &[]), || payees::code(&mut payees, &shape, &[]));
+    let sends = Sends { steps: Vec::new(), payees: payees?, minutes: minutes? };
+    let inboxes = Inboxes::new(&shape, &sends.payees);
+    let (amounts, order) = both(
+        &shape,
+        || amounts::code(&mut amounts, &inboxes, &Amounts::default()),
+        || order::code(&mut order, &shape, &sends, &inboxes, &Bodies::default()),
+    );
+    let (amounts, (mut bodies, send_steps)) = (amounts?, order?);
+    for (letter, &pick) in inboxes.letters.iter().zip(&amounts.picks) {
+        if let Step::Send { amount, .. } = &mut bodies.steps[send_steps[letter.send as usize] as usize] {
+            *amount = amounts.values[pick as usize];
+        }
+    }
+    Ok(bodies)
+}
+
+/// How many of the coded bytes each of the [`STREAMS`] takes.
+pub fn stream_sizes(bytes: &[u8]) -> Result<[usize; STREAMS.len()], Error> {
+    Ok(split(bytes)?.map(<[u8]>::len))
+}
+
+fn split(mut bytes: &[u8]) -> Result<[&[u8]; STREAMS.len()], Error> {
+    let mut lens = [0; STREAMS.len() - 1];
+    for len in &mut lens {
+        let last = bytes.iter().take(5).position(|byte| byte & 0x80 == 0).ok_or(Error::Corrupt)?;
+        let digits = bytes[..=last].iter().rev().fold(0, |len, byte| len << 7 | u64::from(byte & 0x7f));
+        (*len, bytes) = (usize::try_from(digits).map_err(|_| Error::Corrupt)?, &bytes[last + 1..]);
+    }
+    let mut streams = [bytes; STREAMS.len()];
+    for (index, len) in lens.into_iter().enumerate() {
+        (streams[index], streams[index + 1]) = streams[index].split_at_checked(len).ok_or(Error::Corrupt)?;
+    }
+    Ok(streams)
+}
+
+fn write<T>(code: impl FnOnce(&mut Writer) -> Result<T, Error>) -> Vec<u8> {
+    let mut writer = Writer::new();
+    code(&mut writer).expect("the bodies keep the promises of their fields");
+    writer.finish()
+}
+
+fn both<A: Send, B: Send>(shape: &Shape, a: impl FnOnce() -> A + Send, b: impl FnOnce() -> B + Send) -> (A, B) {
+    if shape.steps < STEPS_WORTH_THREADS { (a(), b()) } else { rayon::join(a, b) }
+}

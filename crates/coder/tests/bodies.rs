@@ -1,0 +1,199 @@
+//! Any bodies come back as they were, likely ones are small, and hostile bytes do no harm.
+
+use kestrel_coder::{Bodies, Error, Lane, Number, Step, Writer, decode, encode, stream_sizes};
+use proptest::prelude::*;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const MOST_AMOUNT: u64 = i64::MAX as u64;
+
+/// Steps as they happen, each in some lane. A receive's source is an index into these.
+#[derive(Default)]
+struct History(Vec<((u32, u32), Step)>);
+
+impl History {
+    fn pay(&mut self, from: u32, to: u32, amount: u64, minute: u32) {
+        let source = self.0.len() as u32;
+        self.0.extend([((from, 0), Step::Send { to, amount, minute }), ((to, 0), Step::Receive { source })]);
+    }
+
+    fn bodies(&self, accounts: u32) -> Bodies {
+        let mut order: Vec<usize> = (0..self.0.len()).collect();
+        order.sort_by_key(|&event| self.0[event].0);
+        let mut places = vec![0; order.len()];
+        (0..).zip(&order).for_each(|(place, &event)| places[event] = place);
+        let lanes = order.chunk_by(|&a, &b| self.0[a].0 == self.0[b].0);
+        let step = |&event: &usize| match self.0[event].1 {
+            Step::Receive { source } => Step::Receive { source: places[source as usize] },
+            step => step,
+        };
+        Bodies {
+            accounts,
+            lanes: lanes.map(|lane| Lane { account: self.0[lane[0]].0.0, len: lane.len() as u32 }).collect(),
+            steps: order.iter().map(step).collect(),
+        }
+    }
+}
+
+/// An economy in which the seed decides how common each oddity is, from never to always.
+fn odd_economy(seed: u64, most_events: u32) -> Bodies {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let [forks, wrong_clocks, ticks, late, unclaimed, extras, wild_amounts, travel] =
+        [(); 8].map(|()| [0.0, 0.0, 0.02, 0.3, 1.0][rng.random_range(0..5)]);
+    let events = rng.random_range(0..=most_events) >> rng.random_range(0..4);
+    let accounts = 1 + (rng.random_range(0..=events) >> rng.random_range(0..8));
+    let (mut history, mut pending, mut now) = (History::default(), Vec::new(), rng.random::<u32>());
+    for _ in 0..events {
+        let [fork, other_fork] = [(); 2].map(|()| if rng.random_bool(forks) { rng.random_range(0..4) } else { 0 });
+        let account = rng.random_range(0..accounts);
+        let amount = match rng.random_bool(wild_amounts) {
+            true => {
+                [1, MOST_AMOUNT, rng.random_range(1..=MOST_AMOUNT)][rng.random_range(0..3)] >> rng.random_range(0..3)
+            }
+            false => rng.random_range(1..30) * [1, 5, 100][rng.random_range(0..3)],
+        };
+        let (amount, past) = (amount.max(1), history.0.len() as u32);
+        let step = if rng.random_bool(extras / 2.0) {
+            let source = rng.random_range(0..past.max(1));
+            [Step::Mint { amount }, Step::ReceiveOutside, Step::Receive { source }]
+                [rng.random_range(0..2 + usize::from(past > 0))]
+        } else {
+            now = now.wrapping_add(rng.random_bool(ticks).into());
+            let wrong = [0, u32::MAX, rng.random(), now.wrapping_sub(3)][rng.random_range(0..4)];
+            let near = (account / 40 * 40 + rng.random_range(0..40)).min(accounts - 1);
+            let to = if rng.random_bool(travel) { rng.random_range(0..accounts) } else { near };
+            pending.extend((!rng.random_bool(unclaimed)).then_some((to, past)));
+            Step::Send { to, amount, minute: if rng.random_bool(wrong_clocks) { wrong } else { now } }
+        };
+        history.0.push(((account, fork), step));
+        if rng.random_bool(late / 20.0) {
+            pending.shuffle(&mut rng);
+        }
+        if !rng.random_bool(late * 0.98) {
+            history.0.extend(pending.drain(..).map(|(to, source)| ((to, other_fork), Step::Receive { source })));
+        }
+    }
+    history.bodies(accounts + rng.random_range(0..3) * rng.random_range(0..1000))
+}
+
+/// How many bytes the bodies take, once they are seen to come back.
+fn round_trip(bodies: &Bodies) -> usize {
+    let bytes = encode(bodies);
+    assert!(decode(&bytes, bodies.steps.len()).as_ref() == Ok(bodies), "other bodies came back");
+    bytes.len()
+}
+
+/// Whatever decodes must be fit to use.
+fn decode_hostile(bytes: &[u8], most_steps: usize) {
+    let Ok(bodies) = decode(bytes, most_steps) else { return };
+    assert!(bodies.steps.len() <= most_steps.min(32 * bytes.len()));
+    assert!(bodies.lanes.is_sorted_by_key(|lane| lane.account));
+    assert!(bodies.lanes.iter().all(|lane| lane.len > 0 && lane.account < bodies.accounts));
+    assert_eq!(bodies.lanes.iter().map(|lane| lane.len as usize).sum::<usize>(), bodies.steps.len());
+    assert!(bodies.steps.iter().all(|step| match *step {
+        Step::Send { to, amount, .. } => to < bodies.accounts && (1..=MOST_AMOUNT).contains(&amount),
+        Step::Mint { amount } => (1..=MOST_AMOUNT).contains(&amount),
+        Step::Receive { source } => (source as usize) < bodies.steps.len(),
+        Step::ReceiveOutside => true,
+    }));
+}
+
+proptest! {
+    #[test]
+    fn small_bodies_come_back(seed: u64) {
+        (0..10).for_each(|nth| _ = round_trip(&odd_economy(seed ^ nth, 40)));
+    }
+
+    #[test]
+    fn larger_bodies_come_back(seed: u64) {
+        round_trip(&odd_economy(seed, 15_000));
+    }
+
+    #[test]
+    fn damaged_bytes_do_no_harm(seed: u64, events in prop::sample::select(&[10, 100, 3000][..])) {
+        let bytes = encode(&odd_economy(seed, events));
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..40 {
+            let (mut bytes, at) = (bytes.clone(), rng.random_range(0..bytes.len()));
+            match rng.random_range(0..4) {
+                0 => bytes.truncate(at),
+                1 => bytes[at..].iter_mut().take(12).for_each(|byte| *byte = [0, 255][at % 2]),
+                _ => bytes[at] ^= 1 << rng.random_range(0..8),
+            }
+            decode_hostile(&bytes, 10_000);
+        }
+    }
+
+    /// With long streams of noise, a reader gets far before it runs off the end.
+    #[test]
+    fn noise_after_true_streams_does_no_harm(seed: u64, spoilt in 0..5usize) {
+        let bytes = encode(&odd_economy(seed, 200));
+        let sizes = stream_sizes(&bytes).unwrap();
+        let mut rest = &bytes[bytes.len() - sizes.iter().sum::<usize>()..];
+        let mut streams = sizes.map(|size| rest.split_off(..size).unwrap().to_vec());
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        for _ in 0..20 {
+            streams[spoilt] = (0..2000).map(|_| rng.random()).collect();
+            let lens = streams[..4].iter().flat_map(|stream| [stream.len() as u8 | 0x80, (stream.len() >> 7) as u8]);
+            decode_hostile(&lens.chain(streams.concat()).collect::<Vec<_>>(), usize::MAX);
+        }
+    }
+}
+
+#[test]
+fn a_few_bytes_cannot_claim_many_steps() {
+    let mut writer = Writer::new();
+    Number::default().code(&mut writer, 1_000_000);
+    let shape = writer.finish();
+    assert_eq!(
+        decode(&[&[shape.len() as u8, 0, 0, 0], &shape[..], &[0; 1000]].concat(), usize::MAX),
+        Err(Error::TooLarge)
+    );
+}
+
+#[test]
+fn steps_that_say_nothing_still_cost_a_quarter_of_a_bit() {
+    let mut history = History::default();
+    (0..160_000).for_each(|_| history.pay(0, 1, 5, 7));
+    let bodies = history.bodies(2);
+    assert_eq!(round_trip(&bodies), 10_000);
+    assert_eq!(decode(&encode(&bodies), 319_999), Err(Error::TooLarge));
+}
+
+#[test]
+fn a_few_payments_take_a_few_bytes_each() {
+    assert!(round_trip(&Bodies::default()) <= 6);
+    let mut history = History::default();
+    history.pay(0, 1, 250, 30_000_000);
+    assert!(round_trip(&history.bodies(2)) <= 24);
+    (1..10).for_each(|nth| history.pay(2 * nth, 2 * nth + 1, 35 * u64::from(nth), 30_000_000 + nth));
+    assert!(round_trip(&history.bodies(20)) <= 70);
+}
+
+/// A hundred villages of 64, or the same payments with no villages.
+fn villagers(apart: bool) -> Bodies {
+    let (mut history, mut rng) = (History::default(), ChaCha8Rng::seed_from_u64(1));
+    for nth in 0..60_000 {
+        let (from, to) = (rng.random_range(0..6400), rng.random_range(0..6400));
+        history.pay(from, if apart { to / 100 * 100 + from % 100 } else { to }, 10, nth / 100);
+    }
+    history.bodies(6400)
+}
+
+#[test]
+fn villages_are_found() {
+    let saved = round_trip(&villagers(false)) - round_trip(&villagers(true));
+    assert!(saved * 8 > 60_000 * 5, "only {saved} bytes saved");
+}
+
+/// Two phones must pack the same blocks to the same bytes, so a change to any model is a change of format.
+#[test]
+fn the_format_is_unchanged() {
+    let mut hasher = blake3::Hasher::new();
+    (0..30)
+        .map(|seed| odd_economy(seed, 5000))
+        .chain([villagers(true)])
+        .for_each(|bodies| _ = hasher.update(&encode(&bodies)));
+    assert_eq!(&hasher.finalize().to_hex()[..16], "afcc1633d237be19");
+}
