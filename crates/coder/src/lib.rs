@@ -19,6 +19,7 @@
 
 mod adaptive;
 mod amounts;
+mod clocks;
 mod communities;
 mod habits;
 mod lift;

@@ -38,9 +38,9 @@ pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Res
         // Equal minutes are taken in order, so count how many of each are gone.
         places.clear();
         places.resize(sends.len(), 0);
-        for send in 0..sends.len() {
+        for minute in (0..sends.len()).map(|send| given.get(send).copied().unwrap_or(0)) {
             let place = known(coder, || {
-                let first = sorted.partition_point(|&minute| minute < given[send]);
+                let first = sorted.partition_point(|&other| other < minute);
                 places[first] += 1;
                 first + places[first] - 1
             });

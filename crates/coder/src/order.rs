@@ -199,7 +199,7 @@ impl Weaver<'_> {
         models.turns.clear();
         models.turns.extend((0..).zip(claims).filter(|_| !C::READS).map(|(place, claim)| (claim.step, place)));
         models.turns.sort_unstable();
-        let (mut last, mut clocks) = (Last::None, Clocks::default());
+        let (mut last, mut race) = (Last::None, Race::default());
         for left in (1..=len).rev() {
             let given = if C::READS { Step::ReceiveOutside } else { self.given.steps[self.next] };
             let turn = self.models.turns.get(claims.len() - receives).filter(|turn| turn.0 as usize == self.next);
@@ -212,7 +212,7 @@ impl Weaver<'_> {
                 (Last::Extra, self.code_extra(coder, inbox, given)?)
             } else if sends.is_empty()
                 || receives > 0
-                    && clocks.code(
+                    && race.code(
                         coder,
                         &mut self.models,
                         &self.sends.minutes[sends.clone()],
@@ -226,8 +226,9 @@ impl Weaver<'_> {
                 (Last::Receive, Step::Receive { source: inbox.letters[claim.letter as usize].send })
             } else {
                 let to = self.shape.members[self.sends.payees[sends.start] as usize];
-                let minute = self.sends.minutes[sends.start];
-                (sends.start, clocks.tied_sends) = (sends.start + 1, clocks.tied_sends.saturating_sub(1));
+                let skew = self.shape.skews.get(lane).copied().unwrap_or(0);
+                let minute = self.sends.minutes[sends.start].wrapping_add_signed(skew);
+                (sends.start, race.tied_sends) = (sends.start + 1, race.tied_sends.saturating_sub(1));
                 self.read.send_steps.extend(C::READS.then_some(self.next as u32));
                 (Last::Send, Step::Send { to, amount: 0, minute })
             };
@@ -266,14 +267,14 @@ impl Weaver<'_> {
 
 /// Compares a lane's next send with the letter whose turn it is.
 #[derive(Default)]
-struct Clocks {
+struct Race {
     /// How many sends from the next on share its minute, or zero if not counted yet.
     tied_sends: usize,
     /// Rises when the later of the two comes first, and fades.
     misled: u32,
 }
 
-impl Clocks {
+impl Race {
     /// Codes whether the receive comes first. `sends` holds the minutes of those left.
     fn code(
         &mut self,

@@ -1,13 +1,13 @@
-//! Which accounts take part, their lanes, and how many sends each lane has.
+//! Which accounts take part, their lanes, how many sends each lane has, and how wrong its clock is.
 //!
 //! The other streams number only the accounts that have a lane or are paid (*members*), and number the sends apart
 //! from the other steps. So nothing that a reader builds is larger than the count of steps allows.
 
 use std::ops::Range;
 
-use crate::adaptive::{Numbers, Rising};
-use crate::range::{Coder, known};
-use crate::{Bodies, Error, Step};
+use crate::adaptive::{Bit, Number, Numbers, Rising, octave};
+use crate::range::{CERTAIN, Coder, known};
+use crate::{Bodies, Error, Step, clocks};
 
 #[derive(Default)]
 pub(crate) struct Shape {
@@ -19,6 +19,8 @@ pub(crate) struct Shape {
     pub lanes: Spans,
     /// Each lane's sends.
     pub sends: Spans,
+    /// How fast each lane's clock is, or nothing if none is. The other streams see the minutes with this taken off.
+    pub skews: Vec<i32>,
 }
 
 /// The sends of some bodies, a column for each field.
@@ -61,6 +63,13 @@ impl Shape {
             shape.lanes.push(later.iter().take_while(|lane| lane.account == account).count());
         }
         sends.payees.iter_mut().for_each(|payee| *payee = member_of[*payee as usize]);
+
+        shape.skews = clocks::find(bodies, &shape, &sends);
+        for (lane, &skew) in shape.skews.iter().enumerate() {
+            sends.minutes[shape.sends.of(lane)]
+                .iter_mut()
+                .for_each(|minute| *minute = minute.wrapping_sub(skew as u32));
+        }
         (shape, sends)
     }
 
@@ -93,7 +102,20 @@ pub(crate) fn code(coder: &mut impl Coder, given: &Shape, most_steps: usize) -> 
             shape.sends.push(sent);
         }
     }
-    Ok(shape)
+    if coder.flag(CERTAIN / 16, !given.skews.is_empty()) {
+        shape.skews = code_skews(coder, &shape.sends, &given.skews);
+    }
+    coder.check().map(|()| shape)
+}
+
+fn code_skews(coder: &mut impl Coder, sends: &Spans, given: &[i32]) -> Vec<i32> {
+    let (mut wrong, mut skews) = ([Bit::default(); 33], Number::default());
+    let code = |lane: usize| {
+        let skew = known(coder, || given[lane]);
+        let wrong = wrong[octave(sends.of(lane).len())].code(coder, skew != 0);
+        if wrong { skews.code_signed(coder, skew.into()) as i32 } else { 0 }
+    };
+    (0..sends.len()).map(code).collect()
 }
 
 /// The sends to each member, in the order of the steps.

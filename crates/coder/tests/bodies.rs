@@ -43,6 +43,7 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
         [(); 8].map(|()| [0.0, 0.0, 0.02, 0.3, 1.0][rng.random_range(0..5)]);
     let events = rng.random_range(0..=most_events) >> rng.random_range(0..4);
     let accounts = 1 + (rng.random_range(0..=events) >> rng.random_range(0..8));
+    let skew = [0, 0, 7, rng.random()][rng.random_range(0..4)];
     let (mut history, mut pending, mut now) = (History::default(), Vec::new(), rng.random::<u32>());
     for _ in 0..events {
         let [fork, other_fork] = [(); 2].map(|()| if rng.random_bool(forks) { rng.random_range(0..4) } else { 0 });
@@ -64,7 +65,8 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
             let near = (account / 40 * 40 + rng.random_range(0..40)).min(accounts - 1);
             let to = if rng.random_bool(travel) { rng.random_range(0..accounts) } else { near };
             pending.extend((!rng.random_bool(unclaimed)).then_some((to, past)));
-            Step::Send { to, amount, minute: if rng.random_bool(wrong_clocks) { wrong } else { now } }
+            let clock = now.wrapping_add(account.wrapping_mul(skew));
+            Step::Send { to, amount, minute: if rng.random_bool(wrong_clocks) { wrong } else { clock } }
         };
         history.0.push(((account, fork), step));
         if rng.random_bool(late / 20.0) {
@@ -187,6 +189,22 @@ fn villages_are_found() {
     assert!(saved * 8 > 60_000 * 5, "only {saved} bytes saved");
 }
 
+#[test]
+fn clocks_that_are_days_apart_are_set() {
+    let order_bytes = |skew: u32| {
+        let (mut history, mut rng) = (History::default(), ChaCha8Rng::seed_from_u64(1));
+        for nth in 0..20_000 {
+            let from = rng.random_range(10..500);
+            history.pay(from, rng.random_range(0..10), 10, nth / 4 + from * from % 97 * skew);
+        }
+        let bodies = history.bodies(500);
+        round_trip(&bodies);
+        stream_sizes(&encode(&bodies)).unwrap()[4]
+    };
+    let (right, wrong) = (order_bytes(0), order_bytes(100));
+    assert!(wrong < right + 20_000 / 4, "{wrong} bytes against {right}");
+}
+
 /// Two phones must pack the same blocks to the same bytes, so a change to any model is a change of format.
 #[test]
 fn the_format_is_unchanged() {
@@ -195,5 +213,5 @@ fn the_format_is_unchanged() {
         .map(|seed| odd_economy(seed, 5000))
         .chain([villagers(true)])
         .for_each(|bodies| _ = hasher.update(&encode(&bodies)));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "afcc1633d237be19");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "a19b29f6d1ddafc3");
 }
