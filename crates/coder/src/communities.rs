@@ -5,9 +5,9 @@
 
 use crate::shape::{Shape, Spans};
 
-/// A link counts for a community only beyond this many times what chance would give. At one, as in plain modularity,
-/// villages that trade a little would merge.
-const RESOLUTION: i128 = 3;
+/// A link counts for a community only beyond this many times what chance would give. The first keeps small villages
+/// from merging. The second is plain modularity, which finds a few large ones. Whichever saves more is kept.
+const RESOLUTIONS: [i128; 2] = [6, 1];
 const MOST_LEVELS: usize = 6;
 const MOST_SWEEPS: usize = 4;
 
@@ -24,19 +24,27 @@ pub(crate) fn find(shape: &Shape, payees: &[u32]) -> Vec<u32> {
     }
     let (spans, payees) = distinct_payees(shape, payees);
     let pairs = (0..members).flat_map(|payer| payees[spans.of(payer)].iter().map(move |&payee| (payer as u32, payee)));
-    let base = Graph::new(members, pairs.clone());
+    let graph = Graph::new(members, pairs.clone());
     let mut homes: Vec<u32> = (0..members as u32).collect();
     let mut count = members;
-    for _ in 0..MOST_LEVELS {
-        let before = count;
-        count = base.merge(&mut homes, count);
-        if count == before {
-            break;
+    let (mut best, mut most_saved) = (Vec::new(), 0);
+    for resolution in RESOLUTIONS {
+        for _ in 0..MOST_LEVELS {
+            let before = count;
+            count = graph.merge(&mut homes, count, resolution);
+            if count > before - before / 4 || count == before {
+                break;
+            }
+        }
+        let mut polished = homes.clone();
+        graph.polish(&mut polished, count, resolution);
+        let kept = keep_largest(&mut polished, count, most(members));
+        let saved = bits_saved(&polished, kept, pairs.clone());
+        if saved > most_saved {
+            (best, most_saved) = (polished, saved);
         }
     }
-    base.polish(&mut homes, count);
-    let count = keep_largest(&mut homes, count, most(members));
-    if bits_saved(&homes, count, pairs) > 0 { homes } else { Vec::new() }
+    best
 }
 
 fn distinct_payees(shape: &Shape, payees: &[u32]) -> (Spans, Vec<u32>) {
@@ -63,20 +71,20 @@ impl Graph {
     }
 
     /// Moves whole communities into one another, and returns how many are left.
-    fn merge(&self, homes: &mut [u32], count: usize) -> usize {
+    fn merge(&self, homes: &mut [u32], count: usize, resolution: i128) -> usize {
         let mut merged: Vec<u32> = (0..count as u32).collect();
-        self.settle(homes, &mut merged, count);
+        self.settle(homes, &mut merged, count, resolution);
         homes.iter_mut().for_each(|home| *home = merged[*home as usize]);
         keep_largest(homes, count, count)
     }
 
     /// Moves single members, some of whom were carried to the wrong place by an early merge.
-    fn polish(&self, homes: &mut [u32], count: usize) {
-        self.settle(&(0..homes.len() as u32).collect::<Vec<_>>(), homes, count);
+    fn polish(&self, homes: &mut [u32], count: usize, resolution: i128) {
+        self.settle(&(0..homes.len() as u32).collect::<Vec<_>>(), homes, count, resolution);
     }
 
     /// Moves each *party* of members as one, to the community where its links most exceed chance.
-    fn settle(&self, party_of: &[u32], homes: &mut [u32], count: usize) {
+    fn settle(&self, party_of: &[u32], homes: &mut [u32], count: usize, resolution: i128) {
         let (parties, members) = Spans::gather(homes.len(), party_of.iter().copied().zip(0u32..));
         let members_of = |party: usize| members[parties.of(party)].iter().map(|&member| member as usize);
         let degree = |party: usize| members_of(party).map(|member| self.spans.of(member).len() as u64).sum::<u64>();
@@ -100,7 +108,7 @@ impl Graph {
                 volumes[*home as usize] -= degree;
                 let score = |other: u32| {
                     let by_chance = i128::from(degree) * i128::from(volumes[other as usize]);
-                    i128::from(links[other as usize]) * self.neighbours.len() as i128 - RESOLUTION * by_chance
+                    i128::from(links[other as usize]) * self.neighbours.len() as i128 - resolution * by_chance
                 };
                 let best = linked.iter().copied().chain([*home]).max_by_key(|&other| score(other)).unwrap_or(*home);
                 moved += if best == *home { 0 } else { degree };

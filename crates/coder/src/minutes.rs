@@ -72,34 +72,25 @@ fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<
 struct Dealer {
     /// For each minute, the sends that no lane has taken yet.
     free: Tally,
-    /// By how the last gap compared with its odds, the distance so far, and the odds of the band.
-    stops: [[[Guess; 4]; 16]; 4],
+    /// By the distance so far, and the odds of the band.
+    stops: [[Guess; 4]; 16],
 }
 
 impl Dealer {
     /// Codes a lane's minutes, as rising indexes into the calendar.
     fn deal(&mut self, coder: &mut impl Coder, lane: &mut [u32]) -> Result<(), Error> {
-        let (mut last, mut pace) = (0, 0);
+        let mut last = 0;
         for sent in 0..lane.len() {
             let left = (lane.len() - sent) as u64;
-            let index = self.code_next(coder, last, left, pace, lane[sent] as usize)?;
+            let index = self.code_next(coder, last, left, lane[sent] as usize)?;
             self.free.set(index, self.free.weight(index) - 1);
-            let (gap, usual) = ((index - last) as u64 * left, (self.free.len() - last) as u64);
-            pace = 1 + usize::from(gap * 16 > usual) + usize::from(gap > usual);
             (lane[sent], last) = (index as u32, index);
         }
         coder.check()
     }
 
     /// Asks of one band of minutes after another whether the next send is in it.
-    fn code_next(
-        &mut self,
-        coder: &mut impl Coder,
-        last: usize,
-        left: u64,
-        pace: usize,
-        index: usize,
-    ) -> Result<usize, Error> {
+    fn code_next(&mut self, coder: &mut impl Coder, last: usize, left: u64, index: usize) -> Result<usize, Error> {
         let (mut start, mut before) = (last, self.free.before(last));
         for band in 0.. {
             let later = self.free.total() - before;
@@ -119,12 +110,7 @@ impl Dealer {
                 && (later - inside < left || {
                     let chance = u64::from(CERTAIN) - chance_of_none(inside, left, later);
                     let odds = (octave(chance as usize).saturating_sub(9) / 2).min(3);
-                    self.stops[pace][octave(start - last).min(15)][odds].code(
-                        coder,
-                        chance,
-                        CERTAIN.into(),
-                        index < end,
-                    )
+                    self.stops[octave(start - last).min(15)][odds].code(coder, chance, CERTAIN.into(), index < end)
                 });
             if stop {
                 return if end == start + 1 { Ok(start) } else { self.free.draw_within(coder, before..after, index) };

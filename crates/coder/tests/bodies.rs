@@ -173,20 +173,23 @@ fn a_few_payments_take_a_few_bytes_each() {
     assert!(round_trip(&history.bodies(20)) <= 70);
 }
 
-/// A hundred villages of 64, or the same payments with no villages.
-fn villagers(apart: bool) -> Bodies {
+/// 6,400 people, who pay anyone in their own village.
+fn villagers(villages: u32) -> Bodies {
     let (mut history, mut rng) = (History::default(), ChaCha8Rng::seed_from_u64(1));
     for nth in 0..60_000 {
         let (from, to) = (rng.random_range(0..6400), rng.random_range(0..6400));
-        history.pay(from, if apart { to / 100 * 100 + from % 100 } else { to }, 10, nth / 100);
+        history.pay(from, to / villages * villages + from % villages, 10, nth / 100);
     }
     history.bodies(6400)
 }
 
 #[test]
 fn villages_are_found() {
-    let saved = round_trip(&villagers(false)) - round_trip(&villagers(true));
-    assert!(saved * 8 > 60_000 * 5, "only {saved} bytes saved");
+    let one = round_trip(&villagers(1));
+    for villages in [2, 4, 16, 128] {
+        let saved = one - round_trip(&villagers(villages));
+        assert!(saved * 8 > 50_000 * villages.ilog2() as usize, "{villages} villages saved only {saved} bytes");
+    }
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn the_format_is_unchanged() {
     let mut hasher = blake3::Hasher::new();
     (0..30)
         .map(|seed| odd_economy(seed, 5000))
-        .chain([villagers(true)])
+        .chain([villagers(16)])
         .for_each(|bodies| _ = hasher.update(&encode(&bodies)));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "a19b29f6d1ddafc3");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "b68cc5046eb31fb1");
 }
