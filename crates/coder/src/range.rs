@@ -78,11 +78,6 @@ impl Writer {
         Self::default()
     }
 
-    /// About how many bytes are written so far.
-    pub fn bytes(&self) -> usize {
-        4 * self.0.bulk().len()
-    }
-
     /// The stream. It does not mark its own end: a [`Reader`] must be given exactly these bytes.
     pub fn finish(self) -> Vec<u8> {
         let slack = ((self.0.state().range().get() >> 32) as u32).saturating_sub(1);
