@@ -44,7 +44,7 @@ pub enum Body {
 }
 
 /// A key, and the word of the agency or a registrar that it may hold an account.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     /// The account's key.
     pub key: PublicKey,
@@ -55,7 +55,7 @@ pub struct Enrolment {
 }
 
 /// The agency's word that a kiosk may enrol people.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
     /// The registrar's key.
     pub key: PublicKey,

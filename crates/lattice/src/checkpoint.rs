@@ -34,10 +34,13 @@ impl Checkpoint {
         Hash(hasher.finalize().into())
     }
 
+    /// Whether it has a number, and at most one head for an account, in order.
+    pub fn is_well_formed(&self) -> bool {
+        self.number > 0 && self.heads.is_sorted_by(|a, b| a.account < b.account)
+    }
+
     /// Whether it is well formed, and this network's ledger signed it.
     pub fn is_authentic(&self, network: &Network) -> bool {
-        self.number > 0
-            && self.heads.is_sorted_by(|a, b| a.account < b.account)
-            && network.ledger().signed(Domain::Checkpoint, &self.hash(network), &self.signature)
+        self.is_well_formed() && network.ledger().signed(Domain::Checkpoint, &self.hash(network), &self.signature)
     }
 }

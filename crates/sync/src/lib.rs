@@ -3,10 +3,13 @@
 //! A node takes a block only if it holds the one before it in its account. So each account is a tree that goes back
 //! to its `open`, and its heads say all there is to say about it.
 
+pub mod bundle;
 pub mod gossip;
+mod lack;
 pub mod ranges;
 mod run;
 
+pub use lack::Lack;
 pub use run::{BadRun, Run};
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.

@@ -57,6 +57,15 @@ impl<S: Shelf> Lattice<S> {
         counted.into_iter().chain(pending.map(|(_, index)| index)).map(|index| self.shelf.checkpoint(*index))
     }
 
+    /// Where on the shelf the checkpoints after `number` are, those that count first, each kind in order.
+    pub fn checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
+        let Checkpoints { counted, pending, schism, .. } = &self.checkpoints;
+        // Only both sides of a schism show it to a device that has counted one of them.
+        let number = schism.map_or(number, |schism| number.min(schism.saturating_sub(1)));
+        let counted = counted.iter().skip(usize::try_from(number).unwrap_or(usize::MAX));
+        counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
+    }
+
     /// The numbers and hashes of the checkpoints that are held and do not count, in order.
     pub fn pending_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, Hash)> {
         self.checkpoints.pending.keys().copied()

@@ -71,7 +71,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are included.
-    pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl Iterator<Item = (u64, Acct)> {
+    pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = (u64, Acct)> {
         self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()
     }
 

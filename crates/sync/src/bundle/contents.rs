@@ -1,0 +1,103 @@
+//! What a bundle says, in its own numbers: accounts by their place in its roster, blocks by their place in its bodies.
+
+use kestrel_coder::Bodies;
+use kestrel_lattice::{Hash, Signature};
+
+use super::roster::Roster;
+
+/// In a table of indices: none.
+pub(super) const NONE: u32 = u32::MAX;
+
+#[derive(Debug, Default)]
+pub(super) struct Contents {
+    pub roster: Roster,
+    pub bodies: Bodies,
+    /// For each lane, the block that it follows.
+    pub bases: Vec<Pointer>,
+    /// For each `ReceiveOutside`, in order, the block that it claims.
+    pub sources: Vec<Pointer>,
+    pub checkpoints: Vec<Stub>,
+    /// For each step, the checkpoint that names it or else the next step of its lane that is named, or [`NONE`].
+    /// This gives checkpoints most of their heads. Empty if there are no checkpoints.
+    pub anchors: Vec<u32>,
+    /// One for each lane whose last step is not anchored.
+    pub signatures: Vec<Signature>,
+}
+
+/// A checkpoint without the heads that [`Contents::anchors`] gives it.
+#[derive(Debug, Default)]
+pub(super) struct Stub {
+    /// Its number and the hash before it, unless it follows the one before it in the bundle.
+    pub start: Option<(u64, Hash)>,
+    /// In order of account, for those that are not steps.
+    pub other_heads: Vec<Pointer>,
+    pub signature: Signature,
+}
+
+/// Names a block.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum Pointer {
+    /// One of the bundle's own.
+    Step(u32),
+    /// The first that arrived at that place. Only one `open` is possible, so it may be in the roster.
+    First(Place),
+    /// The one at that place whose hash starts so.
+    Tagged(Place, Box<Tag>),
+    /// One that the reader may not hold.
+    Whole(Place, Box<Hash>),
+}
+
+/// So long that a cheat cannot find two blocks of its own that share one, and spoil every bundle with them.
+pub(super) type Tag = [u8; 16];
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub account: u32,
+    pub seq: u32,
+}
+
+impl Default for Pointer {
+    fn default() -> Self {
+        Self::Step(0)
+    }
+}
+
+impl Pointer {
+    pub fn place(&self) -> Option<Place> {
+        match self {
+            Self::Step(_) => None,
+            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(*place),
+        }
+    }
+
+    pub fn place_mut(&mut self) -> Option<&mut Place> {
+        match self {
+            Self::Step(_) => None,
+            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(place),
+        }
+    }
+}
+
+impl Contents {
+    /// Everything that takes memory to unpack.
+    pub fn items(&self) -> usize {
+        let heads: usize = self.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
+        self.roster.len() + self.bodies.steps.len() + self.bases.len() + self.sources.len() + heads
+    }
+}
+
+/// Each lane's steps.
+pub(super) fn spans(bodies: &Bodies) -> impl Iterator<Item = std::ops::Range<usize>> {
+    bodies.lanes.iter().scan(0, |end, lane| {
+        *end += lane.len as usize;
+        Some(*end - lane.len as usize..*end)
+    })
+}
+
+/// The last step of each lane that no checkpoint vouches for.
+pub(super) fn unanchored_heads(bodies: &Bodies, anchors: &[u32]) -> impl Iterator<Item = u32> {
+    spans(bodies)
+        .map(|span| span.end - 1)
+        .filter(|last| anchors.get(*last).is_none_or(|by| *by == NONE))
+        .map(|last| last as u32)
+}

@@ -1,0 +1,49 @@
+//! How much of a lack goes into one bundle.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Lattice, Shelf};
+
+use crate::Lack;
+
+impl Lack {
+    /// The older part of this lack, of at most `most` blocks. A later round finds the rest.
+    ///
+    /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
+    /// all that leads to it. Such a moment follows every bundle admitted, so it is empty only if `most` is below that.
+    pub fn cut<S: Shelf>(&self, lattice: &Lattice<S>, most: usize) -> Self {
+        let mut kept = self.blocks.len();
+        if kept > most {
+            let shelf = lattice.shelf();
+            let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
+            checkpoints.sort_unstable();
+            let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
+            let mut named_early = BTreeSet::new();
+            for (count, &at) in self.blocks[..=most].iter().enumerate() {
+                while let Some(index) = checkpoints.next_if(|index| shelf.blocks_before(*index) <= at.0) {
+                    for head in shelf.checkpoint(index).heads.iter().filter_map(|head| lattice.find(head)) {
+                        if !unproved.remove(&head) && head >= at {
+                            named_early.insert(head);
+                        }
+                    }
+                }
+                if unproved.is_empty() {
+                    kept = count;
+                }
+                if let Some(prev) = lattice.record(at).prev {
+                    unproved.remove(&prev);
+                    if !named_early.remove(&at) && lattice.signature(at).is_none() {
+                        unproved.insert(at);
+                    }
+                }
+            }
+        }
+        Self {
+            mark: self.blocks.get(kept).map_or(self.mark, |first_left_out| first_left_out.0),
+            blocks: self.blocks[..kept].to_vec(),
+            forked: self.forked.clone(),
+            strangers: self.strangers.clone(),
+            checkpoint: self.checkpoint,
+        }
+    }
+}

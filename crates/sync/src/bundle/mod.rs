@@ -1,0 +1,60 @@
+//! Many blocks in few bytes. `docs/bundles.md` has the format and the reasons for it.
+//!
+//! A bundle leaves out all that can be recomputed, and names what the peer already holds by short guesses. Hashes and
+//! signatures then confirm every guess at once. Each stage either needs the lattice and is brief, or is heavy and owns
+//! its input, so that it can run on another thread.
+//!
+//! | Stage | Needs the lattice | Gives |
+//! |---|---|---|
+//! | [`Draft::extract`] | yes | what to say |
+//! | [`Draft::encode`] | no | the bytes |
+//! | [`Decoded::decode`] | no | what was said |
+//! | [`Decoded::resolve`] | yes | the accounts and blocks that it seems to name |
+//! | [`Resolved::verify`] | no | hashes, each under a signature |
+//! | [`Verified::admit`] | yes | a larger lattice |
+
+mod admit;
+mod anchors;
+mod contents;
+mod cut;
+mod extract;
+mod format;
+mod graph;
+mod names;
+mod resolve;
+mod roster;
+mod verify;
+
+pub use admit::Admitted;
+pub use extract::Draft;
+pub use resolve::{Decoded, Resolved};
+pub use verify::Verified;
+
+/// The most blocks in one bundle, and the most heads in all its checkpoints.
+pub const MOST_BLOCKS: usize = 1 << 23;
+
+/// Why a bundle was refused. The lattice is then unchanged.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// No honest packer makes these bytes.
+    #[error("the bundle is corrupt or cut short")]
+    Corrupt,
+    /// Nor these.
+    #[error("the bundle holds more than its size allows")]
+    TooLarge,
+    /// It may have been packed for another device.
+    #[error("the bundle builds on blocks that are not held here")]
+    PastMissing,
+    /// It is forged, or it was packed for a device that reads one of its short names otherwise.
+    #[error("the bundle's blocks are not the ones that were signed")]
+    Unproved,
+}
+
+impl From<kestrel_coder::Error> for Error {
+    fn from(error: kestrel_coder::Error) -> Self {
+        match error {
+            kestrel_coder::Error::Corrupt => Self::Corrupt,
+            kestrel_coder::Error::TooLarge => Self::TooLarge,
+        }
+    }
+}

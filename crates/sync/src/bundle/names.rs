@@ -1,0 +1,128 @@
+//! How a packer chooses the shortest name that its peer will read rightly.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Acct, Address, BlockId, Lattice, Record, Ref, Shelf};
+
+use super::contents::{Place, Pointer};
+use super::roster::{Prefix, Roster};
+use crate::Lack;
+
+/// Prefixes get a spare byte where there are so few that it costs little. It helps readers other than the peer.
+const FEW_ACCOUNTS: usize = 64;
+const SPARE_BITS: u32 = 8;
+
+/// The accounts mentioned so far, under provisional numbers.
+pub(super) struct Names<'a, S> {
+    lattice: &'a Lattice<S>,
+    lack: &'a Lack,
+    strangers: Vec<u64>,
+    /// For each of the lattice's accounts, its number plus 1, or 0. Zeroed memory costs little until it is touched.
+    numbers: Vec<u32>,
+    /// The same for addresses that the lattice has no number for.
+    unheard_of: BTreeMap<Address, u32>,
+    entries: Vec<Entry>,
+}
+
+/// Entries sort as the roster does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Entry {
+    /// With the number of bits that tell it from its neighbours.
+    Known(u64, u32),
+    Open(Address, Acct),
+    Spelt(Address),
+}
+
+impl<'a, S: Shelf> Names<'a, S> {
+    pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack) -> Self {
+        let mut strangers = lack.strangers.clone();
+        strangers.sort_unstable();
+        let numbers = vec![0; lattice.shelf().addresses() as usize];
+        Self { lattice, lack, strangers, numbers, unheard_of: BTreeMap::new(), entries: Vec::new() }
+    }
+
+    pub fn account(&mut self, account: Acct) -> u32 {
+        if self.numbers[account.0 as usize] == 0 {
+            self.entries.push(self.choose(account));
+            self.numbers[account.0 as usize] = self.entries.len() as u32;
+        }
+        self.numbers[account.0 as usize] - 1
+    }
+
+    pub fn entry(&self, number: u32) -> &Entry {
+        &self.entries[number as usize]
+    }
+
+    /// Names a block that the peer holds, or an `open` in the roster.
+    pub fn held(&mut self, at: Ref) -> Pointer {
+        let Record { account, seq, hash, .. } = self.lattice.record(at);
+        let place = Place { account: self.account(account), seq };
+        let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.lack.mark);
+        if seq > 0 && (self.lack.forked.contains(&account) || self.lattice.is_forked(account) && has_rival()) {
+            Pointer::Tagged(place, Box::new(std::array::from_fn(|i| hash.0[i])))
+        } else {
+            Pointer::First(place)
+        }
+    }
+
+    /// Names any block.
+    pub fn whole(&mut self, id: &BlockId) -> Pointer {
+        let account = match self.lattice.account(&id.account) {
+            Some(account) => self.account(account),
+            None => *self.unheard_of.entry(id.account).or_insert_with(|| {
+                self.entries.push(Entry::Spelt(id.account));
+                self.entries.len() as u32 - 1
+            }),
+        };
+        Pointer::Whole(Place { account, seq: id.seq }, Box::new(id.hash))
+    }
+
+    /// The roster, and each provisional number's place in it.
+    pub fn finish(self) -> (Roster, Vec<u32>) {
+        let spare = if self.entries.len() <= FEW_ACCOUNTS { SPARE_BITS } else { 0 };
+        let mut order: Vec<(Entry, usize)> = self.entries.into_iter().zip(0..).collect();
+        order.sort_unstable();
+        let (mut roster, mut places) = (Roster::default(), vec![0; order.len()]);
+        for (entry, number) in order {
+            places[number] = roster.len() as u32;
+            match entry {
+                Entry::Known(prefix, len) => {
+                    let len = (len + spare).min(64);
+                    roster.known.push(Prefix { bits: prefix >> (64 - len), len });
+                }
+                Entry::Open(_, account) => {
+                    roster.opens.push(self.lattice.enrolment(account).expect("its open is held"))
+                }
+                Entry::Spelt(address) => roster.spelt.push(address),
+            }
+        }
+        (roster, places)
+    }
+
+    fn choose(&self, account: Acct) -> Entry {
+        let address = self.lattice.address(account);
+        match self.open(account) {
+            None => Entry::Spelt(address),
+            Some(open) if self.lack.blocks.binary_search(&open).is_ok() => Entry::Open(address, account),
+            Some(_) => match self.bits_in_common(account, address.prefix()) {
+                64 => Entry::Spelt(address),
+                common => Entry::Known(address.prefix(), common + 1),
+            },
+        }
+    }
+
+    /// The most leading bits that an account shares with any other that either side has enrolled.
+    fn bits_in_common(&self, account: Acct, prefix: u64) -> u32 {
+        let is_rival = |(_, other): &(u64, Acct)| *other != account && self.open(*other).is_some();
+        let below = self.lattice.accounts_in(0..=prefix).rfind(is_rival);
+        let above = self.lattice.accounts_in(prefix..=u64::MAX).find(is_rival);
+        let next = self.strangers.partition_point(|stranger| *stranger < prefix);
+        let strangers = self.strangers[next.saturating_sub(1)..].iter().take(2).copied();
+        let neighbours = below.into_iter().chain(above).map(|(prefix, _)| prefix).chain(strangers);
+        neighbours.map(|other| (other ^ prefix).leading_zeros()).max().unwrap_or(0)
+    }
+
+    fn open(&self, account: Acct) -> Option<Ref> {
+        self.lattice.winners(account).first().copied().filter(|open| open.0 < self.lack.mark)
+    }
+}

@@ -1,0 +1,60 @@
+//! The format, and what things cost in it.
+
+use kestrel_lattice::Body;
+use kestrel_lattice::fixture::mint;
+use rand::prelude::*;
+
+use crate::world::{World, after_bodies, copy, pack, unpack};
+
+#[test]
+fn the_format_does_not_change_by_accident() {
+    let world = World::new(1, 4);
+    let (mut packer, mut peer) = (world.enrolled(), world.empty());
+    world.opens[..3].iter().for_each(|open| _ = world.hear(&mut peer, open));
+    let rival = world.next(&packer, 0, mint(7));
+    world.extend(&mut packer, 0, mint(900));
+    world.pay(&mut packer, 0, 1, 250);
+    world.anchor(&mut packer, 100);
+    world.hear(&mut packer, &rival);
+    world.pay(&mut packer, 1, 3, 100);
+
+    // The bodies have a snapshot of their own.
+    let bytes = pack(&packer, &peer);
+    let rest = after_bodies(&bytes);
+    assert_eq!(
+        (&bytes[..2], rest.len(), hex::encode(&blake3::hash(rest).as_bytes()[..8])),
+        (&[1, 0][..], 397, "0797a046ea1909f3".into())
+    );
+}
+
+#[test]
+fn one_payment_costs_little_more_than_its_signatures() {
+    let world = World::new(1, 300);
+    let peer = world.enrolled();
+    let mut packer = copy(&peer);
+    world.pay(&mut packer, 17, 230, 1_250);
+    let bytes = pack(&packer, &peer).len();
+    assert!(bytes <= 2 * 64 + 40, "{bytes}");
+}
+
+#[test]
+fn a_checkpoint_a_second_costs_its_signature_and_about_a_byte_a_payment() {
+    let (world, mut rng) = (World::new(1, 200), StdRng::seed_from_u64(1));
+    let mut peer = world.enrolled();
+    let (mut ledger, seconds, payments) = (copy(&peer), 240, 23);
+    for second in 0..seconds {
+        for _ in 0..payments {
+            let (payer, payee) = (rng.random_range(0..200), rng.random_range(0..200));
+            let (to, amount) = (world.opens[payee].account, 100.try_into().unwrap());
+            let source = world.extend(&mut ledger, payer, Body::Send { to, amount, minute: second / 60 });
+            world.extend(&mut ledger, payee, Body::Receive { source });
+        }
+        world.anchor(&mut ledger, usize::MAX);
+    }
+    let bytes = pack(&ledger, &peer);
+    unpack(&bytes, &mut peer).unwrap();
+    assert_eq!((peer.digest(), peer.provisional()), (ledger.digest(), 0));
+
+    let overhead = after_bodies(&bytes).len() as f64 - f64::from(64 * seconds);
+    assert!(overhead <= 1.1 * f64::from(seconds * payments), "{overhead}");
+}

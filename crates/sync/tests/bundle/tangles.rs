@@ -1,0 +1,195 @@
+//! Bundles between devices that hold random parts of a graph with no structure.
+
+use kestrel_lattice::fixture::{mint, send};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Checkpoint, Hash, Ref, Shelf, plain};
+use kestrel_sync::bundle::{Admitted, Draft};
+use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
+use rand::prelude::*;
+
+use crate::world::{Device, World, check, copy, ids, lack, pack, unpack};
+
+/// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears them late and may err.
+pub struct Tangle {
+    world: World,
+    blocks: Vec<Block>,
+    checkpoints: Vec<Checkpoint>,
+}
+
+impl Tangle {
+    pub fn new(rng: &mut StdRng) -> Self {
+        let world = World::new(rng.random(), rng.random_range(1..7));
+        let id = |block: &Block| world.fixture.network.id(block);
+        let (mut blocks, mut checkpoints, mut ledger) = (world.opens.clone(), Vec::new(), world.enrolled());
+        let (forking, anchoring) = (rng.random_range(0.0..0.5), *[0.0, 0.1, 0.3].choose(rng).unwrap());
+        for _ in 0..rng.random_range(1..50) {
+            let account = world.opens.choose(rng).unwrap().account;
+            let own: Vec<&Block> = blocks.iter().filter(|block| block.account == account).collect();
+            let prev = id(if rng.random_bool(forking) { own.choose(rng) } else { own.last() }.unwrap());
+            let cents = rng.random_range(1..=Amount::MOST) >> rng.random_range(0..64) | 1;
+            let any = id(blocks.choose(rng).unwrap());
+            let body = match rng.random_range(0..20) {
+                0..8 if account == world.opens[0].account => mint(cents),
+                8 => Body::Receive { source: BlockId { hash: Hash(rng.random()), seq: rng.random(), ..any } },
+                9 => Body::Receive { source: BlockId { account: Address(rng.random()), ..any } },
+                10 => Body::Send { to: Address(rng.random()), amount: cents.try_into().unwrap(), minute: rng.random() },
+                11 => send(Address(std::array::from_fn(|i| if i < 8 { any.account.0[i] } else { 0 })), cents),
+                12..17 => Body::Receive { source: any },
+                _ => send(any.account, cents),
+            };
+            blocks.push(Block::after(&prev, body));
+            if rng.random_bool(anchoring) {
+                for block in &blocks[..rng.random_range(0..=blocks.len())] {
+                    ledger.insert(&id(block), block, None);
+                }
+                ledger.settle();
+                checkpoints.push(world.anchor(&mut ledger, rng.random_range(1..30)));
+            }
+        }
+        if let Some(Checkpoint { number, heads, .. }) = checkpoints.choose(rng).filter(|_| rng.random_bool(0.1)) {
+            let fixture = &world.fixture;
+            checkpoints.push(Checkpoint::sign(&fixture.network, &fixture.ledger, *number, Hash::MAX, heads.clone()));
+        }
+        Self { world, blocks, checkpoints }
+    }
+
+    /// A device that has heard some of it, live.
+    pub fn device(&self, rng: &mut StdRng) -> Device {
+        let (mut device, share) = (self.world.empty(), rng.random_range(0.7..1.0));
+        for block in self.blocks.iter().filter(|_| rng.random_bool(share)) {
+            if block.prev_id().is_none_or(|prev| device.find(&prev).is_some()) {
+                self.world.hear(&mut device, block);
+            }
+        }
+        self.checkpoints.iter().filter(|_| rng.random_bool(share)).for_each(|one| _ = device.insert_checkpoint(one));
+        device.settle();
+        device
+    }
+
+    /// A device that holds the same, which came in another order.
+    fn twin(&self, device: &Device, rng: &mut StdRng) -> Device {
+        let (mut twin, mut left) =
+            (self.world.empty(), (0..device.len()).map(|at| device.block(Ref(at))).collect::<Vec<_>>());
+        while !left.is_empty() {
+            let next = rng.random_range(0..left.len());
+            if left[next].prev_id().is_none_or(|prev| twin.find(&prev).is_some()) {
+                self.world.hear(&mut twin, &left.swap_remove(next));
+            }
+        }
+        checkpoints(device).iter().rev().for_each(|checkpoint| _ = twin.insert_checkpoint(checkpoint));
+        twin.settle();
+        twin
+    }
+}
+
+fn checkpoints(device: &Device) -> Vec<Checkpoint> {
+    (0..device.shelf().checkpoints()).map(|index| device.shelf().checkpoint(index)).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(250))]
+
+    #[test]
+    fn devices_that_meet_in_any_order_pass_on_all_that_they_hold(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let mut devices: Vec<Device> = (0..3).map(|_| tangle.device(&mut rng)).chain([tangle.world.empty()]).collect();
+        for _ in 0..6 {
+            devices.shuffle(&mut rng);
+            let [packer, peer, ..] = &mut devices[..] else { unreachable!() };
+            let (due, counted) = (&ids(packer) | &ids(peer), peer.last_checkpoint().0);
+            let bytes = pack(packer, peer);
+            unpack(&bytes, peer).unwrap();
+            prop_assert_eq!(ids(peer), due);
+            for checkpoint in checkpoints(packer).iter().filter(|checkpoint| checkpoint.number > counted) {
+                prop_assert!(peer.holds_checkpoint(checkpoint.number, &checkpoint.hash(peer.network())));
+            }
+            prop_assert!(packer.schism().is_none() || peer.schism().is_some());
+            let (said, due) = plain::said_and_due(peer);
+            prop_assert!(peer.schism().is_some() || said == due);
+            prop_assert_eq!(unpack(&bytes, peer), Ok(Admitted::default()));
+        }
+    }
+
+    #[test]
+    fn the_bytes_do_not_depend_on_the_order_of_arrival(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let (packer, peer) = (tangle.device(&mut rng), tangle.device(&mut rng));
+        prop_assert_eq!(pack(&packer, &peer), pack(&tangle.twin(&packer, &mut rng), &peer));
+    }
+
+    #[test]
+    fn a_third_device_takes_the_very_blocks_that_were_packed_or_nothing(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let [packer, peer, mut third] = [(); 3].map(|()| tangle.device(&mut rng));
+        let before = ids(&third);
+        let news = &ids(&packer) - &ids(&peer);
+        let taken = unpack(&pack(&packer, &peer), &mut third).is_ok();
+        prop_assert_eq!(ids(&third), if taken { &before | &news } else { before });
+    }
+
+    #[test]
+    fn blocks_may_arrive_at_both_ends_meanwhile(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let [mut packer, mut peer, late] = [(); 3].map(|()| tangle.device(&mut rng));
+        let (lack, due) = (lack(&packer, &peer), &(&ids(&packer) | &ids(&peer)) | &ids(&late));
+        let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
+        let bytes = Draft::extract(&packer, &lack).encode();
+        hear_late(&mut packer);
+        prop_assert_eq!(&Draft::extract(&packer, &lack).encode(), &bytes);
+        let verified = check(&bytes, &peer).unwrap();
+        hear_late(&mut peer);
+        verified.admit(&mut peer);
+        prop_assert_eq!(peer.len() as usize, due.len());
+        prop_assert_eq!(ids(&peer), due);
+    }
+
+    #[test]
+    fn a_lack_cut_to_size_arrives_in_turns(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let (mut packer, mut most) = (tangle.world.empty(), 1);
+        for _ in 0..4 {
+            let bytes = pack(&tangle.device(&mut rng), &packer);
+            most = most.max(unpack(&bytes, &mut packer).unwrap().blocks as usize);
+        }
+        let mut peer = tangle.world.empty();
+        while peer.len() < packer.len() {
+            let cut = lack(&packer, &peer).cut(&packer, most);
+            prop_assert!((1..=most).contains(&cut.blocks.len()));
+            let admitted = unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).unwrap();
+            prop_assert_eq!(admitted.blocks as usize, cut.blocks.len());
+        }
+    }
+}
+
+#[test]
+fn a_block_that_nothing_proves_is_left_out_and_its_claim_waits() {
+    let world = World::new(1, 2);
+    let mut peer = world.enrolled();
+    let mut packer = copy(&peer);
+    world.extend(&mut packer, 0, mint(9));
+    let unsigned = world.next(&packer, 0, send(world.opens[1].account, 5));
+    let source = packer.network().id(&unsigned);
+    packer.insert(&source, &unsigned, None);
+    world.extend(&mut packer, 1, Body::Receive { source });
+
+    assert_eq!(unpack(&pack(&packer, &peer), &mut peer).unwrap().blocks, 2);
+    assert_eq!((peer.find(&source), peer.waiting().len()), (None, 1));
+}
+
+#[test]
+fn people_enrolled_at_a_kiosk_arrive_with_its_certificate() {
+    let world = World::new(1, 1);
+    let (fixture, mut packer, mut peer) = (&world.fixture, world.empty(), world.empty());
+    for person in 10..30 {
+        let kiosk = fixture.key(1 + person % 2);
+        let certificate = fixture.network.certify(&world.keys[0], kiosk.public());
+        let open = Block::open(fixture.network.enrol(&kiosk, Some(certificate), fixture.key(person).public()));
+        packer.insert(&fixture.network.id(&open), &open, None);
+    }
+    unpack(&pack(&packer, &peer), &mut peer).unwrap();
+    assert!((0..20).map(Ref).all(|at| peer.block(peer.find(&packer.id(at)).unwrap()) == packer.block(at)));
+}

@@ -1,0 +1,112 @@
+//! Devices to pack for, and the shortest way from one to another.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Deed, Domain, Lattice, MemoryShelf, Ref, SecretKey};
+use kestrel_sync::Lack;
+use kestrel_sync::bundle::{Admitted, Decoded, Draft, Error, Verified};
+
+pub type Device = Lattice<MemoryShelf>;
+
+/// A network, and the keys of its accounts.
+pub struct World {
+    pub fixture: Fixture,
+    pub keys: Vec<SecretKey>,
+    pub opens: Vec<Block>,
+}
+
+impl World {
+    pub fn new(seed: u64, accounts: u64) -> Self {
+        let fixture = Fixture::new(seed);
+        let keys: Vec<_> = (0..accounts).map(|n| fixture.key(n)).collect();
+        let opens = keys.iter().map(|key| Block::open(fixture.network.enrol(&keys[0], None, key.public()))).collect();
+        Self { fixture, keys, opens }
+    }
+
+    pub fn empty(&self) -> Device {
+        Lattice::new(self.fixture.network.clone(), MemoryShelf::default())
+    }
+
+    pub fn enrolled(&self) -> Device {
+        let mut device = self.empty();
+        self.opens.iter().for_each(|open| _ = self.hear(&mut device, open));
+        device
+    }
+
+    /// Inserts a block with its owner's signature, as if it had come live.
+    pub fn hear(&self, device: &mut Device, block: &Block) -> BlockId {
+        let id = self.fixture.network.id(block);
+        let owner = self.opens.iter().position(|open| open.account == block.account).unwrap();
+        device.insert(&id, block, Some(&self.keys[owner].sign(Domain::Block, &id.hash)));
+        device.settle();
+        id
+    }
+
+    /// The block that would extend an account's winners.
+    pub fn next(&self, device: &Device, account: usize, body: Body) -> Block {
+        let account = device.account(&self.opens[account].account).unwrap();
+        Block::after(&device.id(*device.winners(account).last().unwrap()), body)
+    }
+
+    pub fn extend(&self, device: &mut Device, account: usize, body: Body) -> BlockId {
+        self.hear(device, &self.next(device, account, body))
+    }
+
+    /// A send and its receive.
+    pub fn pay(&self, device: &mut Device, payer: usize, payee: usize, cents: u64) {
+        let source = self.extend(device, payer, send(self.opens[payee].account, cents));
+        self.extend(device, payee, Body::Receive { source });
+    }
+
+    /// Anchors up to `most` blocks, as the ledger does.
+    pub fn anchor(&self, ledger: &mut Device, most: usize) -> Checkpoint {
+        let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose(most).heads);
+        let checkpoint = Checkpoint::sign(&self.fixture.network, &self.fixture.ledger, number + 1, prev, heads);
+        ledger.insert_checkpoint(&checkpoint);
+        ledger.settle();
+        checkpoint
+    }
+}
+
+pub fn copy(device: &Device) -> Device {
+    Lattice::new(device.network().clone(), device.shelf().clone())
+}
+
+pub fn ids(device: &Device) -> BTreeSet<BlockId> {
+    (0..device.len()).map(|at| device.id(Ref(at))).collect()
+}
+
+/// What a round would find.
+pub fn lack(packer: &Device, peer: &Device) -> Lack {
+    let mut lack = Lack { mark: packer.len(), checkpoint: peer.last_checkpoint().0, ..Lack::default() };
+    lack.blocks = (0..packer.len()).map(Ref).filter(|at| peer.find(&packer.id(*at)).is_none()).collect();
+    for at in (0..peer.len()).map(Ref).filter(|at| packer.find(&peer.id(*at)).is_none()) {
+        let (id, record) = (peer.id(at), peer.record(at));
+        if record.deed == Deed::Open {
+            lack.strangers.push(id.account.prefix());
+        }
+        let rivalled = |account: &_| packer.at_seq(*account, id.seq).next().is_some();
+        lack.forked.extend(packer.account(&id.account).filter(rivalled));
+    }
+    lack
+}
+
+pub fn pack(packer: &Device, peer: &Device) -> Vec<u8> {
+    Draft::extract(packer, &lack(packer, peer)).encode()
+}
+
+pub fn check(bytes: &[u8], device: &Device) -> Result<Verified, Error> {
+    Decoded::decode(bytes)?.resolve(device)?.verify()
+}
+
+pub fn unpack(bytes: &[u8], device: &mut Device) -> Result<Admitted, Error> {
+    Ok(check(bytes, device)?.admit(device))
+}
+
+/// The part of an unpadded bundle that follows its bodies.
+pub fn after_bodies(bytes: &[u8]) -> &[u8] {
+    let digits = 1 + bytes[2..].iter().position(|byte| *byte < 0x80).unwrap();
+    let length = bytes[2..][..digits].iter().rev().fold(0, |length, byte| length << 7 | usize::from(byte & 0x7f));
+    &bytes[2 + digits + length..]
+}
