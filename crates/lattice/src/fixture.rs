@@ -32,7 +32,12 @@ impl Fixture {
 
     /// The agency's voucher for an account.
     pub fn enrolment(&self, account: u64) -> Enrolment {
-        self.network.enrol(&self.agency, None, self.key(account).public())
+        self.vouch(&self.key(account))
+    }
+
+    /// The same for a key at hand, since making one is slow.
+    pub fn vouch(&self, key: &SecretKey) -> Enrolment {
+        self.network.enrol(&self.agency, None, key.public())
     }
 
     /// An account's first block.

@@ -1,4 +1,6 @@
 //! Keys and signatures: Ed25519 under the ZIP-215 rules, which give one answer alone and in any batch.
+//!
+//! A key has a BLS half too, which only signs blocks. See [`crate::Seal`].
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
@@ -7,7 +9,8 @@ use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use serde_big_array::BigArray;
 
-use crate::{Address, Hash};
+use crate::seal::{self, Sealer};
+use crate::{Address, BlockId, Hash, Signed};
 
 /// What a signature is for. Each has its own tag, so that none can pass for another.
 #[derive(Debug, Clone, Copy)]
@@ -57,26 +60,41 @@ impl Default for Signature {
     }
 }
 
-/// The public half of an account's key, or of the ledger's.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublicKey(pub [u8; 32]);
+/// The public half of an account's key, or of the ledger's: 32 bytes for Ed25519, then 96 for BLS.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicKey(#[serde(with = "BigArray")] pub [u8; 128]);
+
+impl Default for PublicKey {
+    fn default() -> Self {
+        Self([0; 128])
+    }
+}
 
 impl PublicKey {
-    /// The account that this key owns.
+    /// The account that this key owns. It covers both halves, so neither can be swapped for another.
     pub fn address(&self) -> Address {
         Address(blake3::derive_key("kestrel 2027 address", &self.0))
     }
 
     /// False for a key of small order, under which anybody can sign.
     pub fn is_sound(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_some_and(|point| !point.is_small_order())
+        CompressedEdwardsY(self.ed25519()).decompress().is_some_and(|point| !point.is_small_order())
+            && seal::is_sound(self.bls())
     }
 
     /// Whether this key signed `subject` for that purpose.
     pub fn signed(&self, domain: Domain, subject: &Hash, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0)
+        VerificationKey::try_from(self.ed25519())
             .and_then(|key| key.verify(&signature.0.into(), &domain.message(subject)))
             .is_ok()
+    }
+
+    fn ed25519(&self) -> [u8; 32] {
+        std::array::from_fn(|i| self.0[i])
+    }
+
+    pub(crate) fn bls(&self) -> &[u8] {
+        &self.0[32..]
     }
 }
 
@@ -85,12 +103,17 @@ impl PublicKey {
 pub struct SecretKey {
     seed: [u8; 32],
     signing: SigningKey,
+    sealer: Sealer,
+    public: PublicKey,
 }
 
 impl SecretKey {
     /// The key that 32 secret bytes stand for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self { seed, signing: SigningKey::from(seed) }
+        let (signing, sealer, mut public) = (SigningKey::from(seed), Sealer::from_seed(&seed), PublicKey::default());
+        public.0[..32].copy_from_slice(VerificationKeyBytes::from(&signing).as_ref());
+        public.0[32..].copy_from_slice(&sealer.public());
+        Self { seed, signing, sealer, public }
     }
 
     /// The bytes to keep.
@@ -100,12 +123,17 @@ impl SecretKey {
 
     /// The public half.
     pub fn public(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.signing).into())
+        self.public
     }
 
     /// Signs `subject` for one purpose. The same input gives the same bytes.
     pub fn sign(&self, domain: Domain, subject: &Hash) -> Signature {
         Signature(self.signing.sign(&domain.message(subject)).into())
+    }
+
+    /// Signs a block both ways. The same input gives the same bytes.
+    pub fn sign_block(&self, id: &BlockId) -> Signed {
+        Signed { signature: self.sign(Domain::Block, &id.hash), share: Some(self.sealer.sign(id)) }
     }
 }
 
@@ -120,8 +148,8 @@ impl Batch {
     /// Adds the claim that `key` signed `subject`.
     pub fn add(&mut self, key: &PublicKey, domain: Domain, subject: &Hash, signature: &Signature) {
         let message = domain.message(subject);
-        self.transcript.update(&key.0).update(&signature.0).update(&message);
-        self.verifier.queue((VerificationKeyBytes::from(key.0), signature.0.into(), &message));
+        self.transcript.update(&key.ed25519()).update(&signature.0).update(&message);
+        self.verifier.queue((VerificationKeyBytes::from(key.ed25519()), signature.0.into(), &message));
     }
 
     /// Whether every claim is true.
@@ -150,7 +178,8 @@ mod tests {
         let honest = SecretKey::from_seed([1; 32]);
         let mut answers = Vec::new();
         for (case, (a, r)) in EIGHT_TORSION.iter().flat_map(|a| EIGHT_TORSION.iter().map(move |r| (a, r))).enumerate() {
-            let (key, subject) = (PublicKey(a.compress().0), Hash([case as u8; 32]));
+            let (mut key, subject) = (honest.public(), Hash([case as u8; 32]));
+            key.0[..32].copy_from_slice(&a.compress().0);
             assert!(!key.is_sound());
             let mut crafted = Signature([0; 64]);
             crafted.0[..32].copy_from_slice(&r.compress().0);

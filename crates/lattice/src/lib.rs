@@ -12,6 +12,7 @@ mod keys;
 mod network;
 pub mod plain;
 mod rule;
+mod seal;
 mod shelf;
 
 pub use block::{Block, Body, Certificate, Enrolment};
@@ -20,4 +21,5 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use rule::{Lattice, Proposal, Standing, Verdict};
+pub use seal::{Proof, Seal, Share, Signed, Warrant};
 pub use shelf::{Acct, Deed, MemoryShelf, Record, Ref, Shelf};

@@ -133,7 +133,7 @@ mod tests {
             network.enrol(&kiosk, None, resident),
             network.enrol(&kiosk, Some(network.certify(&kiosk, kiosk.public())), resident),
             network.enrol(&ours.key(3), Some(certificate), resident),
-            network.enrol(&ours.key(0), None, PublicKey([0; 32])),
+            network.enrol(&ours.key(0), None, PublicKey::default()),
             theirs.enrolment(2),
         ] {
             assert_eq!(admits(bad), Err(Inadmissible::NotEnrolled));

@@ -1,6 +1,6 @@
 //! Where the lattice keeps what never changes, so that only verdicts and chains need memory.
 
-use crate::{Address, Amount, Block, Checkpoint, Hash, Signature};
+use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, Seal};
 
 /// A held block, numbered in order of arrival. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -53,7 +53,7 @@ pub enum Deed {
     },
 }
 
-/// Append-only storage for a lattice. Addresses, blocks and checkpoints are each numbered from 0 as they are pushed.
+/// Append-only storage for a lattice. Addresses, blocks, checkpoints and seals are each numbered from 0.
 ///
 /// Pushing cannot fail: a shelf on a disk holds back what it cannot write yet, and tells its owner.
 pub trait Shelf {
@@ -61,9 +61,11 @@ pub trait Shelf {
     fn push_address(&mut self, address: &Address);
     /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
     /// one that is not held.
-    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>);
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>);
     /// Adds a checkpoint.
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
+    /// Adds a seal, and returns its number.
+    fn push_seal(&mut self, seal: &Seal) -> u32;
 
     /// How many addresses there are.
     fn addresses(&self) -> u32;
@@ -78,8 +80,10 @@ pub trait Shelf {
     fn record(&self, at: Ref) -> Record;
     /// Reads the whole block, if it was pushed with one.
     fn whole(&self, at: Ref) -> Option<Block>;
-    /// Reads a block's own signature, if it was pushed with one.
-    fn signature(&self, at: Ref) -> Option<Signature>;
+    /// Reads a block's proof, if it was pushed with one.
+    fn proof(&self, at: Ref) -> Option<Proof>;
+    /// Reads a seal.
+    fn seal(&self, index: u32) -> Seal;
     /// Reads a checkpoint.
     fn checkpoint(&self, index: u32) -> Checkpoint;
     /// How many blocks had been pushed before that checkpoint was.
@@ -90,8 +94,9 @@ pub trait Shelf {
 #[derive(Debug, Clone, Default)]
 pub struct MemoryShelf {
     addresses: Vec<Address>,
-    blocks: Vec<(Record, Option<Box<Block>>, Option<Signature>)>,
+    blocks: Vec<(Record, Option<Box<Block>>, Option<Proof>)>,
     checkpoints: Vec<(Checkpoint, u32)>,
+    seals: Vec<Seal>,
 }
 
 impl Shelf for MemoryShelf {
@@ -99,12 +104,17 @@ impl Shelf for MemoryShelf {
         self.addresses.push(*address);
     }
 
-    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>) {
-        self.blocks.push((*record, whole.cloned().map(Box::new), signature.copied()));
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>) {
+        self.blocks.push((*record, whole.cloned().map(Box::new), proof.copied()));
     }
 
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint) {
         self.checkpoints.push((checkpoint.clone(), self.blocks()));
+    }
+
+    fn push_seal(&mut self, seal: &Seal) -> u32 {
+        self.seals.push(seal.clone());
+        self.seals.len() as u32 - 1
     }
 
     fn addresses(&self) -> u32 {
@@ -131,8 +141,12 @@ impl Shelf for MemoryShelf {
         self.blocks[at.0 as usize].1.as_deref().cloned()
     }
 
-    fn signature(&self, at: Ref) -> Option<Signature> {
+    fn proof(&self, at: Ref) -> Option<Proof> {
         self.blocks[at.0 as usize].2
+    }
+
+    fn seal(&self, index: u32) -> Seal {
+        self.seals[index as usize].clone()
     }
 
     fn checkpoint(&self, index: u32) -> Checkpoint {

@@ -1,6 +1,6 @@
 //! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
 
-use kestrel_lattice::{Block, Checkpoint, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
+use kestrel_lattice::{Block, Checkpoint, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature, Warrant};
 use serde::{Deserialize, Serialize};
 
 use crate::{BooksError, Posting, Tip};
@@ -20,7 +20,7 @@ pub(crate) struct Content {
     /// The blocks that it anchors, in the order applied, with what each does to its account's balance.
     pub anchored: Vec<(Block, i64)>,
     /// The losers that those claim, their past, and the signed descendants that prove them. Parents come first.
-    pub evidence: Vec<(Block, Option<Signature>)>,
+    pub evidence: Vec<(Block, Option<Warrant>)>,
 }
 
 impl Content {
@@ -62,9 +62,9 @@ impl Entry {
     /// Gives its blocks to a lattice that has those of all earlier entries.
     pub(crate) fn insert_blocks<S: Shelf>(&self, lattice: &mut Lattice<S>) {
         let anchored = self.content.anchored.iter().map(|(block, _)| (block, None));
-        let evidence = self.content.evidence.iter().map(|(block, signature)| (block, signature.as_ref()));
-        for (block, signature) in anchored.chain(evidence) {
-            lattice.insert(&lattice.network().id(block), block, signature);
+        let evidence = self.content.evidence.iter().map(|(block, warrant)| (block, warrant.as_ref()));
+        for (block, warrant) in anchored.chain(evidence) {
+            lattice.insert_warranted(&lattice.network().id(block), block, warrant);
         }
     }
 

@@ -35,7 +35,7 @@ pub fn gather<S: Shelf>(
     let content = Content {
         checkpoint,
         anchored: anchored.iter().map(|at| (lattice.block(*at), lattice.change(*at))).collect(),
-        evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.signature(at))).collect(),
+        evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.warrant(at))).collect(),
     };
     (content, past)
 }
@@ -75,7 +75,7 @@ fn proofs_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<R
 fn signed_descendant<S: Shelf>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {
     let mut queue = vec![of];
     while let Some(at) = queue.pop() {
-        if lattice.signature(at).is_some() {
+        if lattice.proof(at).is_some() {
             return Some(at);
         }
         let record = lattice.record(at);

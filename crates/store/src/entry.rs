@@ -27,14 +27,16 @@ pub enum Tag {
     Send,
     Receive,
     /// These two follow a block's record, when it has them.
-    Signature,
+    Proof,
     Whole,
+    /// Comes before the blocks that it proves.
+    Seal,
 }
 
 impl Tag {
-    const ALL: [Self; 11] = {
+    const ALL: [Self; 12] = {
         use Tag::*;
-        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Signature, Whole]
+        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal]
     };
 }
 

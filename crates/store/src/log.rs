@@ -5,13 +5,13 @@
 
 use std::io;
 
-use kestrel_lattice::{Acct, Address, Block, Checkpoint, Network, PublicKey, Record, Ref, Shelf, Signature};
+use kestrel_lattice::{Acct, Address, Block, Checkpoint, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
 
 use crate::entry::{self, Entry, Tag, UNIT};
 use crate::{Disk, Error, File};
 
 const NAME: &str = "blocks.log";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const COMMIT_MARK: [u8; 8] = *b"kestrel\n";
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
 const SPILL: usize = 1 << 20;
@@ -37,6 +37,7 @@ struct Index {
     addresses: Vec<u32>,
     blocks: Vec<u32>,
     checkpoints: Vec<u32>,
+    seals: Vec<u32>,
     caught_up: bool,
 }
 
@@ -124,12 +125,13 @@ impl<F: File> Log<F> {
                 Tag::CaughtUp => caught_up = entry.value() == Some(true),
                 Tag::Address => index.addresses.push(units(at)),
                 Tag::Checkpoint => index.checkpoints.push(units(at)),
+                Tag::Seal => index.seals.push(units(at)),
                 Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => index.blocks.push(units(at)),
-                Tag::Start | Tag::Signature | Tag::Whole => {}
+                Tag::Start | Tag::Proof | Tag::Whole => {}
             }
             at += entry.bytes.len();
         }
-        for list in [&mut index.addresses, &mut index.blocks, &mut index.checkpoints] {
+        for list in [&mut index.addresses, &mut index.blocks, &mut index.checkpoints, &mut index.seals] {
             list.truncate(list.partition_point(|start| *start < units(committed.0)));
         }
         let dropped = bytes.len() - committed.0;
@@ -195,7 +197,7 @@ impl<F: File> Log<F> {
                 return None;
             }
             entry = self.entry(start);
-            if entry.tag == tag || !matches!(entry.tag, Tag::Signature | Tag::Whole) {
+            if entry.tag == tag || !matches!(entry.tag, Tag::Proof | Tag::Whole) {
                 return (entry.tag == tag).then_some(entry);
             }
         }
@@ -209,12 +211,12 @@ impl<F: File> Shelf for Log<F> {
         entry::write(&mut self.tail, Tag::Address, &[&address.0]);
     }
 
-    fn push_block(&mut self, record: &Record, whole: Option<&Block>, signature: Option<&Signature>) {
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>) {
         let start = self.next_entry();
         self.index.blocks.push(start);
         entry::write_record(&mut self.tail, record);
-        if let Some(signature) = signature {
-            entry::write_value(&mut self.tail, Tag::Signature, signature);
+        if let Some(proof) = proof {
+            entry::write_value(&mut self.tail, Tag::Proof, proof);
         }
         if let Some(whole) = whole {
             entry::write_value(&mut self.tail, Tag::Whole, whole);
@@ -228,6 +230,16 @@ impl<F: File> Shelf for Log<F> {
         if self.tail.len() >= SPILL {
             _ = self.write_tail();
         }
+    }
+
+    fn push_seal(&mut self, seal: &Seal) -> u32 {
+        let start = self.next_entry();
+        self.index.seals.push(start);
+        entry::write_value(&mut self.tail, Tag::Seal, seal);
+        if self.tail.len() >= SPILL {
+            _ = self.write_tail();
+        }
+        self.index.seals.len() as u32 - 1
     }
 
     fn addresses(&self) -> u32 {
@@ -255,8 +267,12 @@ impl<F: File> Shelf for Log<F> {
         self.attachment(at, Tag::Whole).map(|entry| entry.value().expect(ROT))
     }
 
-    fn signature(&self, at: Ref) -> Option<Signature> {
-        self.attachment(at, Tag::Signature).map(|entry| entry.value().expect(ROT))
+    fn proof(&self, at: Ref) -> Option<Proof> {
+        self.attachment(at, Tag::Proof).map(|entry| entry.value().expect(ROT))
+    }
+
+    fn seal(&self, index: u32) -> Seal {
+        self.entry(self.index.seals[index as usize]).value().expect(ROT)
     }
 
     fn checkpoint(&self, index: u32) -> Checkpoint {

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, Body, Checkpoint, Domain, Hash, Lattice, Ref};
+use kestrel_lattice::{Block, Body, Checkpoint, Hash, Lattice, Ref, Seal, Warrant};
 use kestrel_store::{Diary, Disk, Error, Folder, Log, MemoryDisk};
 
 fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
@@ -18,15 +18,17 @@ fn fill(disk: &mut impl Disk, fixture: &Fixture) -> Vec<Hash> {
     let mut digests = vec![lattice.digest()];
     lattice.shelf_mut().set_caught_up(true);
     for block in [&fixture.open(0), &fixture.open(1), &received, &minted, &sent] {
-        let signature = fixture.key(0).sign(Domain::Block, &id(block).hash);
-        let at = lattice.insert(&id(block), block, Some(&signature));
+        let signed = fixture.key(0).sign_block(&id(block));
+        let seal = Seal { heads: vec![id(block)], sum: signed.share.unwrap() };
+        let warrant = if block == &minted { Warrant::Sealed(seal) } else { Warrant::Signed(signed) };
+        let at = lattice.insert_warranted(&id(block), block, Some(&warrant));
         if block == &sent {
             let heads = vec![id(&minted)];
             lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
         }
         lattice.settle();
         lattice.shelf_mut().commit().unwrap();
-        assert_eq!((&lattice.block(at), lattice.signature(at)), (block, Some(signature)));
+        assert_eq!((&lattice.block(at), lattice.warrant(at)), (block, Some(warrant)));
         digests.push(lattice.digest());
     }
     digests

@@ -2,15 +2,16 @@
 //!
 //! `cargo run --release --example bundles -- TRACE.csv a:b b:c ...` has side a pack for b, then b for c, and so on.
 //! Side `all` holds only the shared history. `--settled` has the ledger anchor each side's payments once a second.
+//! `--garble=N` spoils the share of every Nth account.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 
 use kestrel_lattice::fixture::{Fixture, mint};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Domain, Lattice, MemoryShelf, Ref, SecretKey, Shelf};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Lattice, MemoryShelf, Proof, Ref, SecretKey, Shelf};
 use kestrel_sync::Lack;
-use kestrel_sync::bundle::{Decoded, Draft};
+use kestrel_sync::bundle::{Checked, Decoded, Draft};
 use rayon::prelude::*;
 
 type Device = Lattice<MemoryShelf>;
@@ -31,8 +32,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let shared = sides.insert("all".into(), Vec::new()).unwrap_or_default();
     sides.retain(|name, _| args.iter().any(|arg| arg.split(':').any(|side| side == name)));
     let settled = args.iter().any(|arg| arg == "--settled");
-    let mut devices: BTreeMap<String, Device> =
-        sides.into_par_iter().map(|(name, rows)| (name, forge(&fixture, &keys, &shared, &rows, settled))).collect();
+    let garble = args.iter().find_map(|arg| arg.strip_prefix("--garble=")).map_or(Ok(usize::MAX), str::parse)?;
+    let mut devices: BTreeMap<String, Device> = sides
+        .into_par_iter()
+        .map(|(name, rows)| (name, forge(&fixture, &keys, &shared, &rows, settled, garble)))
+        .collect();
 
     for (from, to) in args.iter().filter_map(|arg| arg.split_once(':')) {
         let mut peer = devices.remove(to).ok_or("no such side")?;
@@ -60,9 +64,23 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
     let bytes = timed("encode", || draft.encode());
     let decoded = timed("decode", || Decoded::decode(&bytes))?;
     let resolved = timed("resolve", || decoded.resolve(peer))?;
-    let verified = timed("verify", || resolved.verify())?;
+    let (mut checked, mut pleas, mut mends) = (timed("verify", || resolved.verify())?, Vec::new(), Vec::new());
+    let verified = timed("mend", || {
+        loop {
+            let mut doubted = match checked {
+                Checked::Verified(verified) => return Ok::<_, Box<dyn Error>>(verified),
+                Checked::Doubted(doubted) => doubted,
+            };
+            let mend = doubted.plea().inquire(packer).ok_or("no answer")?.conclude();
+            pleas.push(postcard::to_stdvec(&doubted.plea())?.len());
+            mends.push(postcard::to_stdvec(&mend)?.len());
+            doubted.mend(mend)?;
+            checked = doubted.review();
+        }
+    })?;
     let admitted = timed("admit", || verified.admit(peer));
-    println!(" | {admitted:?} in {} bytes", bytes.len());
+    let [asked, answered] = [&pleas, &mends].map(|sizes| sizes.iter().sum::<usize>());
+    println!(" | {admitted:?} in {} bytes; {} pleas, {asked} + {answered} bytes", bytes.len(), pleas.len());
     Ok(())
 }
 
@@ -79,7 +97,7 @@ fn timed<T>(stage: &str, work: impl FnOnce() -> T) -> T {
 }
 
 /// One side's device. Only its heads are signed, since a bundle carries no other signature.
-fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], settled: bool) -> Device {
+fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], settled: bool, garble: usize) -> Device {
     let network = &fixture.network;
     let mut unsigned = Lattice::new(network.clone(), MemoryShelf::default());
     let opens: Vec<Block> =
@@ -110,12 +128,18 @@ fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], set
     if settled {
         return unsigned;
     }
-    let signatures: Vec<_> =
-        keys.par_iter().zip(&heads).map(|(key, head)| key.sign(Domain::Block, &head.hash)).collect();
+    let sign = |(account, key): (usize, &SecretKey)| {
+        let mut signed = key.sign_block(&heads[account]);
+        if account % garble == garble - 1 {
+            signed.share = keys[0].sign_block(&heads[account]).share;
+        }
+        Proof::Signed(signed)
+    };
+    let proofs: Vec<_> = keys.par_iter().enumerate().map(sign).collect();
     let mut device = Lattice::new(network.clone(), MemoryShelf::default());
     for at in (0..unsigned.shelf().blocks()).map(Ref) {
         let (id, Acct(account)) = (unsigned.id(at), unsigned.record(at).account);
-        device.insert(&id, &unsigned.block(at), (heads[account as usize] == id).then(|| &signatures[account as usize]));
+        device.insert(&id, &unsigned.block(at), (heads[account as usize] == id).then(|| &proofs[account as usize]));
     }
     device.settle();
     device

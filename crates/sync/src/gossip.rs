@@ -282,6 +282,7 @@ impl Gossip {
                     Some(run.seq + run.bodies.len() as u32)
                 }
                 Some((run, Err(BadRun::Unrooted))) => Some(run.earlier_start(lattice)),
+                Some((_, Err(BadRun::Unchecked))) => None,
                 Some((_, Err(offence))) => {
                     outcome = Err(offence);
                     None

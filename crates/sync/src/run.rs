@@ -1,21 +1,27 @@
 //! Consecutive blocks of one account, whole, under one signature.
 
 use kestrel_lattice::{
-    Acct, Address, Batch, Block, BlockId, Body, Domain, Hash, Inadmissible, Lattice, PublicKey, Ref, Shelf, Signature,
+    Acct, Address, Batch, Block, BlockId, Body, Domain, Hash, Inadmissible, Lattice, PublicKey, Ref, Seal, Shelf,
+    Warrant,
 };
 use serde::{Deserialize, Serialize};
 
-/// A run is cut at the last signature within this many blocks,
+/// A run is cut at the last proof within this many blocks,
 const USUAL_LENGTH: usize = 256;
 /// or else at the first within this many.
 const LONGEST: usize = 4096;
+/// A seal takes as long to check as a thousand signatures, so only this many are checked at a time.
+const MOST_SEALS: usize = 4;
 
 /// Why a run was not taken. Nothing of it is then held.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadRun {
-    /// The one case that an honest peer can cause.
+    /// An honest peer can cause this, and the next.
     #[error("the block before it is not held")]
     Unrooted,
+    /// See the message.
+    #[error("its seal names an account that is not known here, or came with too many others")]
+    Unchecked,
     /// See the message.
     #[error("it is empty or too long")]
     Length,
@@ -38,18 +44,18 @@ pub struct Run {
     pub prev: Hash,
     /// What each one says.
     pub bodies: Vec<Body>,
-    /// The last one's signature. A lone `open` has its voucher instead.
-    pub signature: Option<Signature>,
+    /// The last one's proof. A lone `open` has its voucher instead.
+    pub warrant: Option<Warrant>,
 }
 
-/// A run that is sound but for its signature.
-struct Unsigned {
+/// A run that is sound but for its proof.
+struct Unsigned<'a> {
     blocks: Vec<(BlockId, Block)>,
-    claim: Option<(PublicKey, Hash, Signature)>,
+    claim: Option<(PublicKey, Hash, &'a Warrant)>,
 }
 
 impl Run {
-    /// The blocks from sequence number `from` towards `head`, as far as a signature held here can vouch for.
+    /// The blocks from sequence number `from` towards `head`, as far as a proof held here can vouch for.
     pub fn towards(lattice: &Lattice<impl Shelf>, head: Ref, from: u32) -> Option<Self> {
         let record = lattice.record(head);
         let (winners, from) = (lattice.winners(record.account), from.min(record.seq) as usize);
@@ -63,18 +69,15 @@ impl Run {
         let path: Vec<Ref> = trunk.iter().chain(branch.iter().rev()).copied().take(LONGEST).collect();
 
         let usual = path.len().min(USUAL_LENGTH);
-        let signed = (0..usual)
-            .rev()
-            .chain(usual..path.len())
-            .find_map(|last| Some((last, Some(lattice.signature(path[last])?))));
-        let (last, signature) = signed.or((record.seq == 0).then_some((0, None)))?;
+        let proved = (0..usual).rev().chain(usual..path.len()).find(|last| lattice.proof(path[*last]).is_some());
+        let last = proved.or((record.seq == 0).then_some(0))?;
         let Block { account, seq, prev, .. } = lattice.block(path[0]);
         Some(Self {
             account,
             seq,
             prev,
             bodies: path[..=last].iter().map(|at| lattice.block(*at).body).collect(),
-            signature,
+            warrant: lattice.warrant(path[last]),
         })
     }
 
@@ -85,36 +88,51 @@ impl Run {
     ) -> Vec<Result<Ref, BadRun>> {
         let runs: Vec<&Self> = runs.collect();
         let examined: Vec<_> = runs.iter().map(|run| run.examine(lattice)).collect();
-        let claims: Vec<_> = examined.iter().flatten().filter_map(|run| run.claim).collect();
+        let signed = |run: &Unsigned| match run.claim? {
+            (key, hash, Warrant::Signed(signed)) => Some((key, hash, signed.signature)),
+            (.., Warrant::Sealed(_)) => None,
+        };
+        let claims: Vec<_> = examined.iter().flatten().filter_map(signed).collect();
         let all_signed = claims.len() > 1 && {
             let mut batch = Batch::default();
             claims.iter().for_each(|(key, hash, signature)| batch.add(key, Domain::Block, hash, signature));
             batch.holds()
         };
-        let admit = |(run, examined): (&Self, Result<Unsigned, BadRun>)| {
+        let mut seals_left = MOST_SEALS;
+        let admit = |(run, examined): (&'a Self, Result<Unsigned<'a>, BadRun>)| {
             // An earlier run of the same batch may have rooted this one.
             let (unsigned, trusted) = match examined {
                 Err(BadRun::Unrooted) => (run.examine(lattice)?, false),
                 examined => (examined?, all_signed),
             };
-            if !trusted
-                && unsigned.claim.is_some_and(|(key, hash, signature)| !key.signed(Domain::Block, &hash, &signature))
-            {
+            let ((last_id, last), before) = unsigned.blocks.split_last().ok_or(BadRun::Length)?;
+            let is_proved = match unsigned.claim {
+                None => true,
+                Some((key, hash, Warrant::Signed(own))) => trusted || key.signed(Domain::Block, &hash, &own.signature),
+                Some((key, _, Warrant::Sealed(seal))) => {
+                    seals_left = seals_left.checked_sub(1).ok_or(BadRun::Unchecked)?;
+                    seals(lattice, seal, last_id, &key)?
+                }
+            };
+            if !is_proved {
                 return Err(BadRun::Signature);
             }
-            let ((last_id, last), before) = unsigned.blocks.split_last().ok_or(BadRun::Length)?;
             for (id, block) in before {
                 lattice.insert(id, block, None);
             }
-            Ok(lattice.insert(last_id, last, unsigned.claim.map(|(.., signature)| signature).as_ref()))
+            Ok(lattice.insert_warranted(last_id, last, unsigned.claim.map(|(.., warrant)| warrant)))
         };
         runs.into_iter().zip(examined).map(admit).collect()
     }
 
-    /// The id of the last block, if the holder of `key` signed it. Needs no other block.
+    /// The id of the last block, if the holder of `key` signed it. Needs no other block of its account.
     pub fn signed_by(&self, lattice: &Lattice<impl Shelf>, key: &PublicKey) -> Option<BlockId> {
         let (id, _) = self.blocks(lattice).ok()?.pop()?;
-        (id.account == key.address() && key.signed(Domain::Block, &id.hash, &self.signature?)).then_some(id)
+        let is_proved = match self.warrant.as_ref().filter(|_| id.account == key.address())? {
+            Warrant::Signed(own) => key.signed(Domain::Block, &id.hash, &own.signature),
+            Warrant::Sealed(seal) => seals(lattice, seal, &id, key) == Ok(true),
+        };
+        is_proved.then_some(id)
     }
 
     /// Where to ask for this run to start instead, when it is unrooted: where our copy of the account ends, or if
@@ -126,7 +144,7 @@ impl Run {
         }
     }
 
-    fn examine(&self, lattice: &Lattice<impl Shelf>) -> Result<Unsigned, BadRun> {
+    fn examine(&self, lattice: &Lattice<impl Shelf>) -> Result<Unsigned<'_>, BadRun> {
         let blocks = self.blocks(lattice)?;
         let ((_, first), (last, _)) = blocks.first().zip(blocks.last()).ok_or(BadRun::Length)?;
         if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none()) {
@@ -145,7 +163,7 @@ impl Run {
                     .key
             }
         };
-        Ok(Unsigned { claim: Some((key, last.hash, self.signature.ok_or(BadRun::Signature)?)), blocks })
+        Ok(Unsigned { claim: Some((key, last.hash, self.warrant.as_ref().ok_or(BadRun::Signature)?)), blocks })
     }
 
     fn blocks(&self, lattice: &Lattice<impl Shelf>) -> Result<Vec<(BlockId, Block)>, BadRun> {
@@ -162,6 +180,16 @@ impl Run {
         };
         self.bodies.iter().zip(self.seq..).map(link).collect()
     }
+}
+
+/// Whether `seal` proves `head`, whose owner has `key`.
+fn seals(lattice: &Lattice<impl Shelf>, seal: &Seal, head: &BlockId, key: &PublicKey) -> Result<bool, BadRun> {
+    if seal.heads.len() > Seal::MOST_HEADS || !seal.heads.contains(head) {
+        return Ok(false);
+    }
+    let enrolled = |other: &BlockId| Some(lattice.enrolment(lattice.account(&other.account)?)?.key);
+    let keys = seal.heads.iter().map(|other| if other == head { Some(*key) } else { enrolled(other) });
+    Ok(seal.holds(&keys.collect::<Option<Vec<_>>>().ok_or(BadRun::Unchecked)?))
 }
 
 /// The length of an account's longest branch.

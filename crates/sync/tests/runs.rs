@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, Body, Domain, Inadmissible, Lattice, MemoryShelf, Ref};
+use kestrel_lattice::{Block, Body, Inadmissible, Lattice, MemoryShelf, Proof, Ref};
 use kestrel_sync::{BadRun, Run};
 
 /// An account's open and three more blocks, under the signature of account `signer`.
@@ -11,7 +11,7 @@ fn run(fixture: &Fixture, account: u64, signer: u64, body: &Body) -> Run {
         (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(account));
     for _ in 0..4 {
         let id = fixture.network.id(&block);
-        lattice.insert(&id, &block, Some(&fixture.key(signer).sign(Domain::Block, &id.hash)));
+        lattice.insert(&id, &block, Some(&Proof::Signed(fixture.key(signer).sign_block(&id))));
         block = Block::after(&id, body.clone());
     }
     Run::towards(&lattice, Ref(3), 0).unwrap()
@@ -27,7 +27,7 @@ fn a_bad_run_changes_nothing_and_does_not_spoil_its_batch() {
     for (bad, why) in [
         (altered, BadRun::Signature),
         (run(&ours, 2, 3, &pay), BadRun::Signature),
-        (Run { signature: None, ..run(&ours, 2, 2, &pay) }, BadRun::Signature),
+        (Run { warrant: None, ..run(&ours, 2, 2, &pay) }, BadRun::Signature),
         (run(&theirs, 2, 2, &pay), Inadmissible::NotEnrolled.into()),
         (run(&ours, 2, 2, &mint(5)), Inadmissible::NotAgency.into()),
         (Run { seq: 9, bodies: vec![pay.clone()], ..good.clone() }, BadRun::Unrooted),

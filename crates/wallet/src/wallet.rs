@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Deed, Domain, Hash, Lattice, PublicKey, Ref, SecretKey, Shelf,
-    Signature, Verdict,
+    Acct, Address, Amount, Block, BlockId, Body, Deed, Hash, Lattice, Proof, PublicKey, Ref, SecretKey, Shelf, Signed,
+    Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,8 @@ pub enum Note {
     Signed {
         /// The block.
         block: Block,
-        /// Its signature.
-        signature: Signature,
+        /// Its signatures.
+        signature: Signed,
         /// For a payment, the [`Order::request`].
         request: Option<Hash>,
     },
@@ -75,7 +75,7 @@ pub struct Wallet {
     saved: BTreeSet<BlockId>,
     unsaved: BTreeSet<BlockId>,
     /// Own blocks whose predecessor the log has lost, until a peer gives it back.
-    unplaced: BTreeMap<BlockId, (Block, Signature)>,
+    unplaced: BTreeMap<BlockId, (Block, Signed)>,
     /// Every block below this has been looked at for money to claim.
     scanned: u32,
     /// Sends to this account that are, or may yet become, claimable.
@@ -171,7 +171,7 @@ impl Wallet {
         self.unplaced.retain(|id, (block, signature)| {
             let rooted = block.prev_id().is_some_and(|prev| lattice.find(&prev).is_some());
             if rooted {
-                lattice.insert(id, block, Some(signature));
+                lattice.insert(id, block, Some(&Proof::Signed(*signature)));
             }
             !rooted
         });
@@ -197,7 +197,7 @@ impl Wallet {
     }
 
     fn sign(&self, lattice: &Lattice<impl Shelf>, block: Block, request: Option<Hash>) -> Note {
-        Note::Signed { signature: self.key.sign(Domain::Block, &lattice.network().id(&block).hash), block, request }
+        Note::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request }
     }
 
     fn scan(&mut self, lattice: &Lattice<impl Shelf>) {

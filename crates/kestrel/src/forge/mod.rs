@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
-use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Lattice, Network, SecretKey};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Lattice, Network, Proof, SecretKey};
 use kestrel_node::files;
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_wallet::Identity;
@@ -41,7 +41,8 @@ pub fn run(args: &Args) -> Result<()> {
     let fixture = Fixture::new(rand::random());
     let named = trace.rows().flat_map(|row| [row.payer, row.payee]).chain(args.keys.iter().copied()).chain([AGENCY]);
     let numbers: Vec<u64> = named.collect::<BTreeSet<_>>().into_iter().collect();
-    let (keys, opens): (Vec<_>, Vec<_>) = numbers.par_iter().map(|n| (fixture.key(*n), fixture.open(*n))).unzip();
+    let keys: Vec<SecretKey> = numbers.par_iter().map(|n| fixture.key(*n)).collect();
+    let opens: Vec<Block> = keys.par_iter().map(|key| Block::open(fixture.vouch(key))).collect();
     write_keys(dir, &fixture, &args.keys)?;
     kestrel_ledger::create(&dir.join("ledger"), &fixture.network)?;
     let mut accounts = String::from("account,address\n");
@@ -125,7 +126,7 @@ impl Forge<'_> {
     }
 
     fn sign(&self, side: &mut Side) -> Result<()> {
-        let sign = |(place, id, _): &(usize, BlockId, Block)| self.keys[*place].sign(Domain::Block, &id.hash);
+        let sign = |(place, id, _): &(usize, BlockId, Block)| Proof::Signed(self.keys[*place].sign_block(id));
         let signatures: Vec<_> = side.unsigned.par_iter().map(sign).collect();
         for ((_, id, block), signature) in side.unsigned.drain(..).zip(signatures) {
             side.lattice.insert(&id, &block, Some(&signature));

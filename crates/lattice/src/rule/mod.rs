@@ -18,7 +18,7 @@ pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};
 
-use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Record, Ref, Shelf, Signature};
+use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Warrant};
 
 /// A set of blocks and checkpoints, and the rule's verdict on each block.
 ///
@@ -92,7 +92,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
-    pub fn insert(&mut self, id: &BlockId, block: &Block, signature: Option<&Signature>) -> Ref {
+    pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
             return held;
@@ -106,13 +106,13 @@ impl<S: Shelf> Lattice<S> {
         };
         let record = Record { hash: id.hash, account, seq: id.seq, prev, deed };
         let rebuildable = prev.is_some() && !matches!(deed, Deed::Receive { source: None, .. });
-        self.shelf.push_block(&record, (!rebuildable).then_some(block), signature);
+        self.shelf.push_block(&record, (!rebuildable).then_some(block), proof);
         self.arrive(&record)
     }
 
     /// [`Lattice::insert`] without the look-ups, for a caller that knows where the blocks that this one names are
     /// held. A receive's `offered` is filled in here.
-    pub fn insert_after(&mut self, prev: Ref, hash: Hash, deed: Deed, signature: Option<&Signature>) -> Ref {
+    pub fn insert_after(&mut self, prev: Ref, hash: Hash, deed: Deed, proof: Option<&Proof>) -> Ref {
         let Record { account, seq, .. } = self.record(prev);
         if let Some(held) = self.find_in(account, seq + 1, &hash) {
             return held;
@@ -123,8 +123,24 @@ impl<S: Shelf> Lattice<S> {
             other => other,
         };
         let record = Record { hash, account, seq: seq + 1, prev: Some(prev), deed };
-        self.shelf.push_block(&record, None, signature);
+        self.shelf.push_block(&record, None, proof);
         self.arrive(&record)
+    }
+
+    /// Keeps a seal, and returns the proof to insert its heads with.
+    pub fn insert_seal(&mut self, seal: &Seal) -> Proof {
+        Proof::Sealed(self.shelf.push_seal(seal))
+    }
+
+    /// [`Lattice::insert`], with a proof that came from elsewhere.
+    pub fn insert_warranted(&mut self, id: &BlockId, block: &Block, warrant: Option<&Warrant>) -> Ref {
+        self.find(id).unwrap_or_else(|| {
+            let proof = warrant.map(|warrant| match warrant {
+                Warrant::Signed(signed) => Proof::Signed(*signed),
+                Warrant::Sealed(seal) => self.insert_seal(seal),
+            });
+            self.insert(id, block, proof.as_ref())
+        })
     }
 
     /// The number of an address, which is given one if it has none.

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::{Lattice, Standing, Verdict};
-use crate::{Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Record, Ref, Shelf, Signature};
+use crate::{
+    Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Proof, Record, Ref, Shelf, Signed, Warrant,
+};
 
 /// About the whole set.
 impl<S: Shelf> Lattice<S> {
@@ -176,9 +178,22 @@ impl<S: Shelf> Lattice<S> {
         }
     }
 
-    /// A block's own signature. One without is vouched for by a descendant or a checkpoint.
-    pub fn signature(&self, at: Ref) -> Option<Signature> {
-        self.shelf.signature(at)
+    /// A block's own proof. One without is vouched for by a descendant or a checkpoint.
+    pub fn proof(&self, at: Ref) -> Option<Proof> {
+        self.shelf.proof(at)
+    }
+
+    /// A block's own proof, in a form that stands alone.
+    pub fn warrant(&self, at: Ref) -> Option<Warrant> {
+        Some(match self.proof(at)? {
+            Proof::Signed(signed) => Warrant::Signed(signed),
+            Proof::Sealed(index) => Warrant::Sealed(self.shelf.seal(index)),
+        })
+    }
+
+    /// A block's own signatures, if those are its proof.
+    pub fn signed(&self, at: Ref) -> Option<Signed> {
+        if let Proof::Signed(signed) = self.proof(at)? { Some(signed) } else { None }
     }
 
     /// The block before this one in its account, if it is held. `record` is that of `at`.

@@ -18,7 +18,7 @@ pub const PACE: Pace = Pace { interval: Duration::from_secs(1), most: 5, listen:
 pub struct Economy {
     pub fixture: Fixture,
     pub rng: ChaCha8Rng,
-    pub blocks: Vec<(BlockId, Block, Option<Signature>)>,
+    pub blocks: Vec<(BlockId, Block, Option<Proof>)>,
 }
 
 impl Economy {
@@ -58,7 +58,7 @@ impl Economy {
 
     fn add(&mut self, account: u64, block: Block, signed: bool) -> BlockId {
         let id = self.fixture.network.id(&block);
-        let signature = signed.then(|| self.fixture.key(account).sign(Domain::Block, &id.hash));
+        let signature = signed.then(|| Proof::Signed(self.fixture.key(account).sign_block(&id)));
         match self.blocks.iter_mut().find(|held| held.0 == id) {
             Some(held) => assert_eq!(held.1, block),
             None => self.blocks.push((id, block, signature)),
@@ -148,7 +148,7 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
     for (_, account) in rebuilt.accounts_in(0..=u64::MAX) {
         for head in rebuilt.heads(account, rebuilt.len()) {
             let anchored = rebuilt.winners(account)[..rebuilt.anchored(account) as usize].contains(&head);
-            let provable = |at| rebuilt.signature(at).is_some();
+            let provable = |at| rebuilt.proof(at).is_some();
             assert!(anchored || provable(head), "a head is anchored or signed");
         }
     }

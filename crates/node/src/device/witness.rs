@@ -63,6 +63,7 @@ impl<D: Disk> Device<D> {
                 self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
             }
             Err(BadRun::Unrooted) => self.send(peer, Message::KeepFrom(run.earlier_start(&self.lattice))),
+            Err(BadRun::Unchecked) => {}
             Err(bad) => return Err(gossip::Offence::Run(bad).into()),
         }
         Ok(())

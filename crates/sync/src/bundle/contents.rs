@@ -1,12 +1,14 @@
 //! What a bundle says, in its own numbers: accounts by their place in its roster, blocks by their place in its bodies.
 
 use kestrel_coder::Bodies;
-use kestrel_lattice::{Hash, Signature};
+use kestrel_lattice::{Hash, Proof, Share, Signature};
 
 use super::roster::Roster;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
+/// A sealed head takes little memory, but much time to check.
+pub(super) const ITEMS_A_PAIRING: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
@@ -16,21 +18,31 @@ pub(super) struct Contents {
     pub bases: Vec<Pointer>,
     /// For each `ReceiveOutside`, in order, the block that it claims.
     pub sources: Vec<Pointer>,
-    pub checkpoints: Vec<Stub>,
+    pub checkpoints: Vec<CheckpointStub>,
     /// For each step, the checkpoint that names it or else the next step of its lane that is named, or [`NONE`].
     /// This gives checkpoints most of their heads. Empty if there are no checkpoints.
     pub anchors: Vec<u32>,
     /// One for each lane whose last step is not anchored.
-    pub signatures: Vec<Signature>,
+    pub proofs: Vec<Proof>,
+    /// In the order in which `proofs` first names them.
+    pub seals: Vec<SealStub>,
+}
+
+/// A seal without the heads that it is the proof of.
+#[derive(Debug, Clone, Default)]
+pub(super) struct SealStub<P = Pointer> {
+    /// In order of account. A seal has these when it is passed on to a peer that has some of it, or after it was overtaken.
+    pub other_heads: Vec<P>,
+    pub sum: Share,
 }
 
 /// A checkpoint without the heads that [`Contents::anchors`] gives it.
 #[derive(Debug, Default)]
-pub(super) struct Stub {
+pub(super) struct CheckpointStub<P = Pointer> {
     /// Its number and the hash before it, unless it follows the one before it in the bundle.
     pub start: Option<(u64, Hash)>,
-    /// In order of account, for those that are not steps.
-    pub other_heads: Vec<Pointer>,
+    /// In order of account.
+    pub other_heads: Vec<P>,
     pub signature: Signature,
 }
 
@@ -70,6 +82,14 @@ impl Pointer {
         }
     }
 
+    /// Whose block it is, given the [`first_steps`].
+    pub fn account(&self, first_steps: &[u32]) -> u32 {
+        match self {
+            Self::Step(step) => first_steps.partition_point(|first| first <= step) as u32 - 1,
+            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => place.account,
+        }
+    }
+
     pub fn place_mut(&mut self) -> Option<&mut Place> {
         match self {
             Self::Step(_) => None,
@@ -79,10 +99,13 @@ impl Pointer {
 }
 
 impl Contents {
-    /// Everything that takes memory to unpack.
+    /// What it takes to unpack, in units of one block's memory.
     pub fn items(&self) -> usize {
         let heads: usize = self.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
-        self.roster.len() + self.bodies.steps.len() + self.bases.len() + self.sources.len() + heads
+        let other_sealed: usize = self.seals.iter().map(|stub| stub.other_heads.len()).sum();
+        let sealed = other_sealed + self.proofs.iter().filter(|proof| matches!(proof, Proof::Sealed(_))).count();
+        let pointers = self.bases.len() + self.sources.len() + heads + other_sealed;
+        self.roster.len() + self.bodies.steps.len() + pointers + sealed * ITEMS_A_PAIRING
     }
 }
 
@@ -100,4 +123,14 @@ pub(super) fn unanchored_heads(bodies: &Bodies, anchors: &[u32]) -> impl Iterato
         .map(|span| span.end - 1)
         .filter(|last| anchors.get(*last).is_none_or(|by| *by == NONE))
         .map(|last| last as u32)
+}
+
+/// The first step of each account, and then the end of the last.
+pub(super) fn first_steps(bodies: &Bodies) -> Vec<u32> {
+    let mut firsts = vec![0; bodies.accounts as usize + 1];
+    bodies.lanes.iter().for_each(|lane| firsts[lane.account as usize + 1] += lane.len);
+    for account in 1..firsts.len() {
+        firsts[account] += firsts[account - 1];
+    }
+    firsts
 }

@@ -32,7 +32,7 @@ impl Lack {
                 }
                 if let Some(prev) = lattice.record(at).prev {
                     unproved.remove(&prev);
-                    if !named_early.remove(&at) && lattice.signature(at).is_none() {
+                    if !named_early.remove(&at) && lattice.proof(at).is_none() {
                         unproved.insert(at);
                     }
                 }

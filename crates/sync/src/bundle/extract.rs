@@ -1,11 +1,11 @@
 //! From a lattice and a peer's lack to the contents of a bundle.
 
 use kestrel_coder::{Lane, Step};
-use kestrel_lattice::{BlockId, Deed, Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockId, Deed, Lattice, Proof, Ref, Shelf, Signed};
 
-use super::contents::{Contents, NONE, Pointer, Stub, spans};
+use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
 use super::names::Names;
-use super::{MOST_BLOCKS, format};
+use super::{MOST_BLOCKS, format, sealing};
 use crate::Lack;
 
 /// A bundle that is not coded yet.
@@ -45,7 +45,8 @@ impl Draft {
     }
 
     /// The bytes.
-    pub fn encode(self) -> Vec<u8> {
+    pub fn encode(mut self) -> Vec<u8> {
+        sealing::seal(&mut self.0);
         format::encode(self.0)
     }
 }
@@ -81,7 +82,7 @@ impl<S: Shelf> Packer<'_, S> {
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
             last = Some((checkpoint.number.wrapping_add(1), checkpoint.hash(self.lattice.network())));
-            let mut stub = Stub { start, other_heads: Vec::new(), signature: checkpoint.signature };
+            let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature: checkpoint.signature };
             for head in &checkpoint.heads {
                 match self.lattice.find(head).filter(|at| at.0 < mark) {
                     Some(at) => held.push((self.contents.checkpoints.len() as u32, at)),
@@ -109,7 +110,7 @@ impl<S: Shelf> Packer<'_, S> {
                 self.names.account(record.account);
                 continue;
             };
-            proved[index] = proved[index] || lattice.signature(at).is_some();
+            proved[index] = proved[index] || lattice.proof(at).is_some();
             if let Some(parent) = self.index(prev).filter(|_| proved[index] && record.seq > 1) {
                 proved[parent] = true;
                 if heirs[parent] == NONE || record.hash < hash(heirs[parent] as usize) {
@@ -209,12 +210,54 @@ impl<S: Shelf> Packer<'_, S> {
     }
 
     fn copy_proofs(&mut self, lanes: &[Stretch]) {
-        for lane in lanes {
-            if self.contents.anchors.get(self.steps[lane.last] as usize).is_none_or(|anchor| *anchor == NONE) {
-                let signature = self.lattice.signature(self.lack.blocks[lane.last]);
-                self.contents.signatures.push(signature.expect("a lane ends at a block with a proof"));
+        let (lattice, anchors) = (self.lattice, &self.contents.anchors);
+        let heads = lanes.iter().map(|lane| (self.steps[lane.last], self.lack.blocks[lane.last]));
+        let heads: Vec<_> =
+            heads.filter(|(step, _)| anchors.get(*step as usize).is_none_or(|by| *by == NONE)).collect();
+        let mut proofs = vec![None; heads.len()];
+        for (index, &(_, head)) in heads.iter().enumerate() {
+            if proofs[index].is_some() {
+                continue;
+            }
+            match lattice.proof(head).expect("a lane ends at a block with a proof") {
+                Proof::Signed(signed) => {
+                    // Without its share it is never sealed, so the proof of the fork stays small.
+                    let share = signed.share.filter(|_| !self.is_forked(head));
+                    proofs[index] = Some(Proof::Signed(Signed { share, ..signed }));
+                }
+                Proof::Sealed(seal) => self.copy_seal(seal, &heads, &mut proofs),
             }
         }
+        self.contents.proofs =
+            proofs.into_iter().map(|proof| proof.expect("a seal names the heads it proves")).collect();
+    }
+
+    /// Passes a seal on whole, as the proof of those of `heads` that need it.
+    fn copy_seal(&mut self, index: u32, heads: &[(u32, Ref)], proofs: &mut [Option<Proof>]) {
+        let seal = self.lattice.shelf().seal(index);
+        let mut stub = SealStub { other_heads: Vec::new(), sum: seal.sum };
+        for id in &seal.heads {
+            let pointer = match self.lattice.find(id) {
+                Some(at) => self.point_at(at),
+                None => self.names.whole(id),
+            };
+            let head = if let Pointer::Step(step) = pointer {
+                heads.binary_search_by_key(&step, |head| head.0).ok()
+            } else {
+                None
+            };
+            match head.filter(|head| proofs[*head].is_none() && self.lattice.signed(heads[*head].1).is_none()) {
+                Some(head) => proofs[head] = Some(Proof::Sealed(self.contents.seals.len() as u32)),
+                None => stub.other_heads.push(pointer),
+            }
+        }
+        self.contents.seals.push(stub);
+    }
+
+    fn is_forked(&self, head: Ref) -> bool {
+        let account = self.lattice.record(head).account;
+        self.lack.forked.contains(&account)
+            || self.lattice.is_forked(account) && self.lattice.heads(account, self.lack.mark).count() > 1
     }
 
     /// Replaces each account's provisional number by its place in the roster.
@@ -229,10 +272,17 @@ impl<S: Shelf> Packer<'_, S> {
                 renumber(to);
             }
         }
-        let heads = contents.checkpoints.iter_mut().flat_map(|stub| &mut stub.other_heads);
-        let pointers = heads.chain(&mut contents.bases).chain(&mut contents.sources);
-        pointers.filter_map(Pointer::place_mut).for_each(|place| renumber(&mut place.account));
-        contents.checkpoints.iter_mut().for_each(|stub| stub.other_heads.sort_by_key(Pointer::place));
+        let renumber_all = |pointers: &mut Vec<Pointer>| {
+            pointers.iter_mut().filter_map(Pointer::place_mut).for_each(|place| renumber(&mut place.account));
+        };
+        renumber_all(&mut contents.bases);
+        renumber_all(&mut contents.sources);
+        let first_steps = first_steps(&contents.bodies);
+        let sealed = contents.seals.iter_mut().map(|stub| &mut stub.other_heads);
+        for heads in contents.checkpoints.iter_mut().map(|stub| &mut stub.other_heads).chain(sealed) {
+            renumber_all(heads);
+            heads.sort_by_cached_key(|head| head.account(&first_steps));
+        }
         contents
     }
 

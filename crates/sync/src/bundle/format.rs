@@ -1,14 +1,16 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
+use kestrel_lattice::{Proof, Signed};
 
-use super::contents::{Contents, Place, Pointer, Stub, spans, unanchored_heads};
+use super::contents::{CheckpointStub, Contents, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
+use super::pointers::Pointers;
 use super::{Error, MOST_BLOCKS, anchors};
 
 const VERSION: u8 = 1;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
-const MOST_ITEMS: usize = 6 * MOST_BLOCKS;
+const MOST_ITEMS: usize = 16 * MOST_BLOCKS;
 
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
@@ -37,158 +39,79 @@ pub(super) fn decode(bytes: &[u8]) -> Result<Contents, Error> {
 
 /// Everything but the bodies, which both ends know by now.
 fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> Result<(), Error> {
-    let Contents { roster, bodies, bases, sources, checkpoints, anchors, signatures } = contents;
+    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, seals } = contents;
     roster.code(coder, &mut budget)?;
     if roster.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
     }
-    let mut pointers = Pointers::new(roster.len(), bodies.steps.len());
+    let mut pointers = Pointers::new(bodies);
 
     let mut lanes = bodies.lanes.iter().zip(spans(bodies));
-    let (mut model, mut first_of_account) = (PointerModel::default(), (u32::MAX, 0));
     budget.spend(bodies.lanes.len())?;
     each(coder, bases, bodies.lanes.len(), |coder, base| {
         let (lane, span) = lanes.next().expect("a base for each lane");
-        if first_of_account.0 != lane.account {
-            first_of_account = (lane.account, span.start as u32);
-        }
-        pointers.base(coder, &mut model, lane.account, first_of_account.1..span.start as u32, base)
+        pointers.base(coder, lane.account, span.start as u32, base)
     })?;
 
     let outside = bodies.steps.iter().filter(|step| **step == Step::ReceiveOutside).count();
-    let mut model = PointerModel::default();
+    pointers.change_purpose();
     budget.spend(outside)?;
-    each(coder, sources, outside, |coder, source| pointers.anywhere(coder, &mut model, source))?;
+    each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
-    let (mut model, mut starts) = (PointerModel::default(), Bit::default());
-    budget.list(coder, checkpoints, |coder, budget, Stub { start, other_heads, signature }| {
+    let mut starts = Bit::default();
+    pointers.change_purpose();
+    budget.list(coder, checkpoints, |coder, budget, CheckpointStub { start, other_heads, signature }| {
         if starts.code(coder, start.is_some()) {
             let (number, prev) = start.get_or_insert_default();
             *number = Number::default().code(coder, *number);
             bytes(coder, &mut prev.0);
         }
         bytes(coder, &mut signature.0);
-        pointers.ascending(coder, &mut model, budget, other_heads)
+        pointers.heads(coder, budget, other_heads)
     })?;
     if !checkpoints.is_empty() {
         anchors::code(coder, bodies, checkpoints.len() as u32, anchors)?;
     }
 
-    each(coder, signatures, unanchored_heads(bodies, anchors).count(), |coder, signature| {
-        bytes(coder, &mut signature.0);
-        Ok(())
+    let mut model = Proofs::default();
+    each(coder, proofs, unanchored_heads(bodies, anchors).count(), |coder, proof| {
+        model.code(coder, &mut budget, proof)
+    })?;
+    pointers.change_purpose();
+    each(coder, seals, model.seals as usize, |coder, SealStub { other_heads, sum }| {
+        bytes(coder, &mut sum.0);
+        pointers.heads(coder, &mut budget, other_heads)?;
+        budget.spend(other_heads.len() * ITEMS_A_PAIRING)
     })?;
     Ok(coder.check()?)
 }
 
-/// What the pointers of one bundle have in common.
-struct Pointers {
-    /// The sequence number last named in each account. The next is usually near it.
-    last_seq: Vec<u32>,
-    steps: u64,
-}
-
-/// What is learnt about pointers that serve one purpose.
 #[derive(Default)]
-struct PointerModel {
-    is_step: Bit,
-    has_hash: Bit,
-    is_whole: Bit,
-    same_account: Bit,
-    last_account: u32,
-    gaps: Number,
-    /// For an account that has not been named yet, and for one that has.
-    seqs: [Number; 2],
+struct Proofs {
+    is_sealed: Bit,
+    has_share: Bit,
+    /// How many seals have been named. The next head's is one of the last few, or else the next.
+    seals: u32,
+    ages: Number,
 }
 
-impl Pointers {
-    fn new(accounts: usize, steps: usize) -> Self {
-        Self { last_seq: vec![0; accounts], steps: steps as u64 }
-    }
-
-    /// A lane follows a block that the reader holds, or one of the `earlier` steps of its account.
-    fn base(
-        &mut self,
-        coder: &mut impl Coder,
-        model: &mut PointerModel,
-        account: u32,
-        earlier: std::ops::Range<u32>,
-        pointer: &mut Pointer,
-    ) -> Result<(), Error> {
-        let step = if let Pointer::Step(step) = pointer { Some(step.saturating_sub(earlier.start)) } else { None };
-        if !earlier.is_empty() && model.is_step.code(coder, step.is_some()) {
-            *pointer =
-                Pointer::Step(earlier.start + coder.below(earlier.len() as u64, step.unwrap_or(0).into()) as u32);
-            return Ok(());
-        }
-        self.within(coder, model, account.into(), pointer)?;
-        if matches!(pointer, Pointer::Whole(..)) { Err(Error::Corrupt) } else { Ok(()) }
-    }
-
-    /// A block that is not a step, in any account.
-    fn anywhere(
-        &mut self,
-        coder: &mut impl Coder,
-        model: &mut PointerModel,
-        pointer: &mut Pointer,
-    ) -> Result<(), Error> {
-        let account = pointer.place().unwrap_or_default().account;
-        if !model.same_account.code(coder, account == model.last_account) {
-            model.last_account = coder.below(self.last_seq.len().max(1) as u64, account.into()) as u32;
-        }
-        self.within(coder, model, model.last_account.into(), pointer)
-    }
-
-    /// Any blocks, in order of account but for the steps among them.
-    fn ascending(
-        &mut self,
-        coder: &mut impl Coder,
-        model: &mut PointerModel,
-        budget: &mut Budget,
-        pointers: &mut Vec<Pointer>,
-    ) -> Result<(), Error> {
-        let count = budget.count(coder, pointers.len())?;
-        let noise = (self.last_seq.len() / count.max(1)).max(1).ilog2().saturating_sub(2);
-        let mut account = 0u64;
-        each(coder, pointers, count, |coder, pointer| {
-            let step = if let Pointer::Step(step) = pointer { Some(*step) } else { None };
-            if self.steps > 0 && model.is_step.code(coder, step.is_some()) {
-                *pointer = Pointer::Step(coder.below(self.steps, step.unwrap_or(0).into()) as u32);
-                return Ok(());
-            }
-            let gap = u64::from(pointer.place().unwrap_or_default().account).saturating_sub(account);
-            let high = model.gaps.code(coder, gap >> noise).min(u32::MAX.into());
-            account += high << noise | coder.below(1 << noise, gap & ((1 << noise) - 1));
-            self.within(coder, model, account, pointer)
-        })
-    }
-
-    fn within(
-        &mut self,
-        coder: &mut impl Coder,
-        model: &mut PointerModel,
-        account: u64,
-        pointer: &mut Pointer,
-    ) -> Result<(), Error> {
-        let last = usize::try_from(account).ok().and_then(|at| self.last_seq.get_mut(at)).ok_or(Error::Corrupt)?;
-        let distance = pointer.place().unwrap_or_default().seq.wrapping_sub(*last);
-        *last = match *last {
-            0 => model.seqs[0].code(coder, distance.into()) as u32,
-            _ => last.wrapping_add(model.seqs[1].code_signed(coder, (distance as i32).into()) as u32),
+impl Proofs {
+    fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, proof: &mut Proof) -> Result<(), Error> {
+        let (mut signed, seal) = match *proof {
+            Proof::Signed(signed) => (signed, None),
+            Proof::Sealed(seal) => (Signed::default(), Some(seal)),
         };
-        let place = Place { account: account as u32, seq: *last };
-
-        *pointer = if !model.has_hash.code(coder, !matches!(pointer, Pointer::First(_))) {
-            Pointer::First(place)
-        } else if model.is_whole.code(coder, matches!(pointer, Pointer::Whole(..))) {
-            let mut hash = if let Pointer::Whole(_, hash) = pointer { hash.clone() } else { Box::default() };
-            bytes(coder, &mut hash.0);
-            Pointer::Whole(place, hash)
-        } else {
-            let mut tag = if let Pointer::Tagged(_, tag) = pointer { tag.clone() } else { Box::default() };
-            bytes(coder, &mut *tag);
-            Pointer::Tagged(place, tag)
-        };
+        if self.is_sealed.code(coder, seal.is_some()) {
+            let age = self.ages.code(coder, (self.seals - seal.unwrap_or(0)).into());
+            *proof = Proof::Sealed(u64::from(self.seals).checked_sub(age).ok_or(Error::Corrupt)? as u32);
+            self.seals += u32::from(age == 0);
+            return budget.spend(ITEMS_A_PAIRING);
+        }
+        bytes(coder, &mut signed.signature.0);
+        if self.has_share.code(coder, signed.share.is_some()) {
+            bytes(coder, &mut signed.share.get_or_insert_default().0);
+        }
+        *proof = Proof::Signed(signed);
         Ok(())
     }
 }
@@ -209,11 +132,6 @@ impl Budget {
         Ok(())
     }
 
-    fn count(&mut self, coder: &mut impl Coder, given: usize) -> Result<usize, Error> {
-        let count = usize::try_from(self.counts.code(coder, given as u64)).map_err(|_| Error::TooLarge)?;
-        self.spend(count).map(|()| count)
-    }
-
     /// Codes how many items there are, and then each.
     pub fn list<C: Coder, T: Default>(
         &mut self,
@@ -221,7 +139,8 @@ impl Budget {
         items: &mut Vec<T>,
         mut code: impl FnMut(&mut C, &mut Self, &mut T) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let count = self.count(coder, items.len())?;
+        let count = usize::try_from(self.counts.code(coder, items.len() as u64)).map_err(|_| Error::TooLarge)?;
+        self.spend(count)?;
         each(coder, items, count, |coder, item| code(coder, self, item))
     }
 }

@@ -2,11 +2,11 @@
 
 use kestrel_coder::{Bodies, Step};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, Signature,
+    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, Proof, PublicKey, Ref,
 };
 
 use super::Error;
-use super::contents::{NONE, Place, spans};
+use super::contents::{CheckpointStub, NONE, Place, SealStub, spans};
 
 /// [`super::contents::Contents`], with every name resolved.
 #[derive(Debug)]
@@ -18,17 +18,18 @@ pub(super) struct Graph {
     pub outside: Vec<Outside>,
     pub bases: Vec<Target>,
     pub sources: Vec<Target>,
-    pub checkpoints: Vec<Stub>,
+    pub checkpoints: Vec<CheckpointStub<Target>>,
     pub anchors: Vec<u32>,
-    pub signatures: Vec<Signature>,
+    pub proofs: Vec<Proof>,
+    pub seals: Vec<SealStub<Target>>,
 }
 
 #[derive(Debug)]
 pub(super) struct Account {
     pub address: Address,
     pub here: Option<Acct>,
-    /// Filled in where a signature needs it.
-    pub key: Option<PublicKey>,
+    /// Filled in where a proof needs it.
+    pub key: Option<Box<PublicKey>>,
 }
 
 /// A block that is named, and is not a step.
@@ -43,13 +44,6 @@ pub(super) struct Outside {
 pub(super) enum Target {
     Step(u32),
     Outside(u32),
-}
-
-#[derive(Debug)]
-pub(super) struct Stub {
-    pub start: Option<(u64, Hash)>,
-    pub other_heads: Vec<Target>,
-    pub signature: Signature,
 }
 
 /// A graph whose every block has its id.
@@ -128,6 +122,11 @@ impl Hashed {
         };
         let Place { account, seq } = self.place(target);
         BlockId { account: self.graph.accounts[account as usize].address, seq, hash }
+    }
+
+    /// The key of a head's owner.
+    pub fn key(&self, head: Target) -> Option<&PublicKey> {
+        self.graph.accounts[self.place(head).account as usize].key.as_deref()
     }
 
     /// The next block of a lane, once those that it names have their hashes.

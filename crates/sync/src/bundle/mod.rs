@@ -10,7 +10,7 @@
 //! | [`Draft::encode`] | no | the bytes |
 //! | [`Decoded::decode`] | no | what was said |
 //! | [`Decoded::resolve`] | yes | the accounts and blocks that it seems to name |
-//! | [`Resolved::verify`] | no | hashes, each under a signature |
+//! | [`Resolved::verify`] | no | hashes, each under a signature or a seal; or else a [`Doubted`] bundle |
 //! | [`Verified::admit`] | yes | a larger lattice |
 
 mod admit;
@@ -20,15 +20,19 @@ mod cut;
 mod extract;
 mod format;
 mod graph;
+mod mend;
 mod names;
+mod pointers;
 mod resolve;
 mod roster;
+mod sealing;
 mod verify;
 
 pub use admit::Admitted;
 pub use extract::Draft;
+pub use mend::{Doubted, Inquiry, Mend, Plea};
 pub use resolve::{Decoded, Resolved};
-pub use verify::Verified;
+pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle, and the most heads in all its checkpoints.
 pub const MOST_BLOCKS: usize = 1 << 23;

@@ -1,10 +1,10 @@
 //! From the short names in a bundle to the accounts and blocks that they seem to mean here.
 
-use kestrel_lattice::{Acct, Address, Block, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
 
-use super::contents::{Contents, Place, Pointer};
-use super::graph::{Account, Graph, Outside, Stub, Target};
-use super::roster::Prefix;
+use super::contents::{CheckpointStub, Contents, NONE, Place, Pointer, SealStub, first_steps, spans};
+use super::graph::{Account, Graph, Outside, Target};
+use super::roster::{Prefix, Roster};
 use super::{Error, format};
 
 /// What a bundle says. None of it is checked.
@@ -28,35 +28,36 @@ impl Decoded {
 
     /// Looks up what the bundle builds on. The result is good for this lattice only, however much that grows.
     pub fn resolve<S: Shelf>(self, lattice: &Lattice<S>) -> Result<Resolved, Error> {
-        let Contents { roster, bodies, bases, sources, checkpoints, anchors, signatures } = self.0;
-        let known = roster.known.iter().map(|prefix| {
-            let account = first_enrolled(lattice, *prefix).ok_or(Error::PastMissing)?;
-            Ok(Account { address: lattice.address(account), here: Some(account), key: None })
-        });
-        let named = |address: Address| Account { address, here: lattice.account(&address), key: None };
-        let mut accounts = known.collect::<Result<Vec<_>, Error>>()?;
-        accounts.extend(roster.opens.iter().map(|open| Account { key: Some(open.key), ..named(open.key.address()) }));
-        accounts.extend(roster.spelt.into_iter().map(named));
-        for lane in &bodies.lanes {
-            let account = &mut accounts[lane.account as usize];
-            account.key = account.key.or_else(|| Some(lattice.enrolment(account.here?)?.key));
+        let mut accounts = accounts(lattice, &self.0.roster)?;
+        for signer in signers(&self.0) {
+            let Account { key, here, .. } = &mut accounts[signer as usize];
+            if key.is_none() {
+                *key = Some(Box::new(here.and_then(|here| lattice.enrolment(here)).ok_or(Error::PastMissing)?.key));
+            }
         }
 
-        let mut finder = Finder {
-            lattice,
-            accounts: &accounts,
-            opens: &roster.opens,
-            first_open: roster.known.len(),
-            outside: Vec::new(),
-        };
+        let Contents {
+            roster: Roster { known, opens, .. },
+            bodies,
+            bases,
+            sources,
+            checkpoints,
+            anchors,
+            proofs,
+            seals,
+        } = self.0;
+        let mut finder =
+            Finder { lattice, accounts: &accounts, opens: &opens, first_open: known.len(), outside: Vec::new() };
         let (bases, sources) = (finder.all(bases)?, finder.all(sources)?);
-        let checkpoints = checkpoints.into_iter().map(|stub| {
-            Ok(Stub { start: stub.start, other_heads: finder.all(stub.other_heads)?, signature: stub.signature })
-        });
-        let checkpoints = checkpoints.collect::<Result<_, Error>>()?;
-        let outside = finder.outside;
-        let network = lattice.network().clone();
-        let opens = roster.opens;
+        let checkpoints = (checkpoints.into_iter())
+            .map(|CheckpointStub { start, other_heads, signature }| {
+                Ok(CheckpointStub { start, other_heads: finder.all(other_heads)?, signature })
+            })
+            .collect::<Result<_, Error>>()?;
+        let seals = (seals.into_iter())
+            .map(|SealStub { other_heads, sum }| Ok(SealStub { other_heads: finder.all(other_heads)?, sum }))
+            .collect::<Result<_, Error>>()?;
+        let (network, outside) = (lattice.network().clone(), finder.outside);
         Ok(Resolved(Graph {
             network,
             accounts,
@@ -67,23 +68,43 @@ impl Decoded {
             sources,
             checkpoints,
             anchors,
-            signatures,
+            proofs,
+            seals,
         }))
     }
 }
 
+fn accounts<S: Shelf>(lattice: &Lattice<S>, roster: &Roster) -> Result<Vec<Account>, Error> {
+    let mut accounts = Vec::with_capacity(roster.len());
+    for prefix in &roster.known {
+        let account = first_enrolled(lattice, *prefix).ok_or(Error::PastMissing)?;
+        accounts.push(Account { address: lattice.address(account), here: Some(account), key: None });
+    }
+    let named = |address: Address, key| Account { address, here: lattice.account(&address), key };
+    accounts.extend(roster.opens.iter().map(|open| named(open.key.address(), Some(Box::new(open.key)))));
+    accounts.extend(roster.spelt.iter().map(|address| named(*address, None)));
+    Ok(accounts)
+}
+
 /// An account that the packer had not heard of is most likely newer than the one that it meant.
 fn first_enrolled<S: Shelf>(lattice: &Lattice<S>, prefix: Prefix) -> Option<Acct> {
-    let opens = lattice
-        .accounts_in(prefix.range())
-        .filter_map(|(_, account)| Some((lattice.winners(account).first()?, account)));
-    opens.min().map(|(_, account)| account)
+    let with_open = |(_, account)| Some((lattice.winners(account).first()?, account));
+    lattice.accounts_in(prefix.range()).filter_map(with_open).min().map(|(_, account)| account)
+}
+
+/// The accounts whose keys the proofs need.
+fn signers(contents: &Contents) -> impl Iterator<Item = u32> {
+    let lanes = contents.bodies.lanes.iter().zip(spans(&contents.bodies));
+    let unanchored = lanes.filter(|(_, span)| contents.anchors.get(span.end - 1).is_none_or(|by| *by == NONE));
+    let (sealed, first_steps) =
+        (contents.seals.iter().flat_map(|stub| &stub.other_heads), first_steps(&contents.bodies));
+    unanchored.map(|(lane, _)| lane.account).chain(sealed.map(move |head| head.account(&first_steps)))
 }
 
 struct Finder<'a, S> {
     lattice: &'a Lattice<S>,
     accounts: &'a [Account],
-    opens: &'a [kestrel_lattice::Enrolment],
+    opens: &'a [Enrolment],
     first_open: usize,
     outside: Vec<Outside>,
 }

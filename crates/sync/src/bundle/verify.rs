@@ -2,15 +2,24 @@
 //!
 //! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
 
-use kestrel_lattice::{Batch, Block, Domain, Hash};
+use kestrel_lattice::{Batch, Block, Domain, Hash, Proof, PublicKey, Seal};
 use rayon::prelude::*;
 
 use super::contents::unanchored_heads;
 use super::graph::{Hashed, Target};
-use super::{Error, Resolved};
+use super::{Doubted, Error, Resolved};
 
-/// How many signatures are checked as one piece of work.
+/// How many Ed25519 signatures are checked as one piece of work.
 const BATCH: usize = 256;
+
+/// What checking came to, short of a refusal.
+#[derive(Debug)]
+pub enum Checked {
+    /// All is proved.
+    Verified(Verified),
+    /// Some seals do not hold, which a single garbled share is enough for.
+    Doubted(Doubted),
+}
 
 /// A bundle that may be believed.
 #[derive(Debug)]
@@ -18,29 +27,77 @@ pub struct Verified {
     pub(super) hashed: Hashed,
     /// Each checkpoint's number, and the hash before it.
     pub(super) starts: Vec<(u64, Hash)>,
+    /// The step that each proof is for.
+    pub(super) heads: Vec<u32>,
+    /// For each seal, the proofs that name it.
+    pub(super) uses: Vec<Vec<usize>>,
 }
 
 impl Resolved {
     /// Checks every block, voucher and checkpoint. A large bundle uses all cores, and a small one only this thread.
-    pub fn verify(self) -> Result<Verified, Error> {
+    pub fn verify(self) -> Result<Checked, Error> {
         let hashed = Hashed::new(self.0)?;
-        let graph = &hashed.graph;
-        let starts = check_checkpoints(&hashed)?;
-        let heads: Vec<_> = unanchored_heads(&graph.bodies, &graph.anchors).zip(&graph.signatures).collect();
-        all_hold(&heads, |heads| {
-            let mut batch = Batch::default();
-            for &(step, signature) in heads {
-                let Some(key) = &graph.accounts[hashed.place(Target::Step(step)).account as usize].key else {
-                    return false;
-                };
-                batch.add(key, Domain::Block, &hashed.hashes[step as usize], signature);
-            }
-            batch.holds()
-        })?;
+        let (starts, graph) = (check_checkpoints(&hashed)?, &hashed.graph);
         all_hold(&graph.opens, |opens| {
             opens.iter().all(|open| graph.network.admits(&Block::open(open.clone())).is_ok())
         })?;
-        Ok(Verified { hashed, starts })
+
+        let heads = unanchored_heads(&graph.bodies, &graph.anchors).collect();
+        let (proofs, seals) = (0..graph.proofs.len(), 0..graph.seals.len());
+        let mut bundle = Verified { hashed, starts, heads, uses: Vec::new() };
+        let doubts = bundle.check_proofs(proofs.collect(), seals)?;
+        // A seal that is passed on was checked by its holder, so it fails only for a wrong guess or a lie.
+        if doubts.iter().any(|seal| !bundle.hashed.graph.seals[*seal].other_heads.is_empty()) {
+            return Err(Error::Unproved);
+        }
+        Ok(Doubted { bundle, seals: doubts }.review())
+    }
+}
+
+impl Verified {
+    /// Checks some proofs, and the new seals that they name. Returns the seals that do not hold.
+    pub(super) fn check_proofs(
+        &mut self,
+        proofs: Vec<usize>,
+        seals: std::ops::Range<usize>,
+    ) -> Result<Vec<usize>, Error> {
+        let mut signed = Vec::new();
+        self.uses.resize(seals.end, Vec::new());
+        for index in proofs {
+            match &self.hashed.graph.proofs[index] {
+                Proof::Signed(own) => signed.push((self.heads[index], &own.signature)),
+                Proof::Sealed(seal) => self.uses[*seal as usize].push(index),
+            }
+        }
+        all_hold(&signed, |signed| {
+            let mut batch = Batch::default();
+            for &(step, signature) in signed {
+                batch.add(&self.key(Target::Step(step)), Domain::Block, &self.hashed.hashes[step as usize], signature);
+            }
+            batch.holds()
+        })?;
+        let fails = |index: &usize| {
+            let keys: Vec<_> = self.sealed(*index).into_iter().map(|head| self.key(head)).collect();
+            !self.seal(*index).holds(&keys)
+        };
+        Ok(if seals.len() <= 1 { seals.filter(fails).collect() } else { seals.into_par_iter().filter(fails).collect() })
+    }
+
+    pub(super) fn seal(&self, index: usize) -> Seal {
+        let sum = self.hashed.graph.seals[index].sum;
+        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum }
+    }
+
+    /// A seal's heads, in order of address.
+    fn sealed(&self, index: usize) -> Vec<Target> {
+        let proved = self.uses[index].iter().map(|proof| Target::Step(self.heads[*proof]));
+        let mut heads: Vec<_> = proved.chain(self.hashed.graph.seals[index].other_heads.iter().copied()).collect();
+        heads.sort_by_cached_key(|head| self.hashed.id(*head));
+        heads
+    }
+
+    fn key(&self, head: Target) -> PublicKey {
+        *self.hashed.key(head).expect("every signer's key was looked up")
     }
 }
 

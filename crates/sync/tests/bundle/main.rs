@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod hostile;
+mod seals;
 mod sizes;
 mod tangles;
 mod world;

@@ -23,7 +23,7 @@ fn the_format_does_not_change_by_accident() {
     let rest = after_bodies(&bytes);
     assert_eq!(
         (&bytes[..2], rest.len(), hex::encode(&blake3::hash(rest).as_bytes()[..8])),
-        (&[1, 0][..], 397, "0797a046ea1909f3".into())
+        (&[1, 0][..], 590, "acafd41946b24ebd".into())
     );
 }
 
@@ -34,7 +34,7 @@ fn one_payment_costs_little_more_than_its_signatures() {
     let mut packer = copy(&peer);
     world.pay(&mut packer, 17, 230, 1_250);
     let bytes = pack(&packer, &peer).len();
-    assert!(bytes <= 2 * 64 + 40, "{bytes}");
+    assert!(bytes <= 2 * (64 + 48) + 40, "{bytes}");
 }
 
 #[test]

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Deed, Domain, Lattice, MemoryShelf, Ref, SecretKey};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Deed, Lattice, MemoryShelf, Proof, Ref, SecretKey};
 use kestrel_sync::Lack;
-use kestrel_sync::bundle::{Admitted, Decoded, Draft, Error, Verified};
+use kestrel_sync::bundle::{Admitted, Checked, Decoded, Draft, Error, Verified};
 
 pub type Device = Lattice<MemoryShelf>;
 
@@ -38,7 +38,7 @@ impl World {
     pub fn hear(&self, device: &mut Device, block: &Block) -> BlockId {
         let id = self.fixture.network.id(block);
         let owner = self.opens.iter().position(|open| open.account == block.account).unwrap();
-        device.insert(&id, block, Some(&self.keys[owner].sign(Domain::Block, &id.hash)));
+        device.insert(&id, block, Some(&Proof::Signed(self.keys[owner].sign_block(&id))));
         device.settle();
         id
     }
@@ -96,8 +96,12 @@ pub fn pack(packer: &Device, peer: &Device) -> Vec<u8> {
     Draft::extract(packer, &lack(packer, peer)).encode()
 }
 
+/// Takes a doubt for a refusal.
 pub fn check(bytes: &[u8], device: &Device) -> Result<Verified, Error> {
-    Decoded::decode(bytes)?.resolve(device)?.verify()
+    match Decoded::decode(bytes)?.resolve(device)?.verify()? {
+        Checked::Verified(verified) => Ok(verified),
+        Checked::Doubted(_) => Err(Error::Unproved),
+    }
 }
 
 pub fn unpack(bytes: &[u8], device: &mut Device) -> Result<Admitted, Error> {

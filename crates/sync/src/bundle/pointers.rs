@@ -1,0 +1,98 @@
+//! How a bundle writes the name of a block: an account, and then one of its steps or a place near the last one named.
+
+use kestrel_coder::{Bit, Bodies, Coder, Number};
+
+use super::Error;
+use super::contents::{Place, Pointer, first_steps};
+use super::format::{Budget, bytes};
+
+pub(super) struct Pointers {
+    first_steps: Vec<u32>,
+    /// The sequence number last named in each account.
+    last_seq: Vec<u32>,
+    model: Model,
+}
+
+/// What is learnt about pointers that serve one purpose.
+#[derive(Default)]
+struct Model {
+    is_step: Bit,
+    has_hash: Bit,
+    is_whole: Bit,
+    same_account: Bit,
+    last_account: u32,
+    gaps: Number,
+    /// For an account that has not been named yet, and for one that has.
+    seqs: [Number; 2],
+}
+
+impl Pointers {
+    pub fn new(bodies: &Bodies) -> Self {
+        Self { first_steps: first_steps(bodies), last_seq: vec![0; bodies.accounts as usize], model: Model::default() }
+    }
+
+    pub fn change_purpose(&mut self) {
+        self.model = Model::default();
+    }
+
+    /// The lane that starts at step `start` follows a block that the reader holds, or an earlier step of its account.
+    pub fn base(&mut self, coder: &mut impl Coder, account: u32, start: u32, base: &mut Pointer) -> Result<(), Error> {
+        self.within(coder, account.into(), start, base)?;
+        if matches!(base, Pointer::Whole(..)) { Err(Error::Corrupt) } else { Ok(()) }
+    }
+
+    /// A block that is not a step, in any account.
+    pub fn source(&mut self, coder: &mut impl Coder, source: &mut Pointer) -> Result<(), Error> {
+        let account = source.place().unwrap_or_default().account;
+        if !self.model.same_account.code(coder, account == self.model.last_account) {
+            self.model.last_account = coder.below(self.last_seq.len().max(1) as u64, account.into()) as u32;
+        }
+        self.within(coder, self.model.last_account.into(), 0, source)
+    }
+
+    /// Any blocks, in order of account.
+    pub fn heads<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        budget: &mut Budget,
+        heads: &mut Vec<Pointer>,
+    ) -> Result<(), Error> {
+        let mut account = 0u64;
+        budget.list(coder, heads, |coder, _, head| {
+            let gap = if C::READS { 0 } else { u64::from(head.account(&self.first_steps)) - account };
+            account = account.saturating_add(self.model.gaps.code(coder, gap));
+            self.within(coder, account, u32::MAX, head)
+        })
+    }
+
+    /// A block of `account`. If it is a step, it is one below `limit`.
+    fn within(&mut self, coder: &mut impl Coder, account: u64, limit: u32, pointer: &mut Pointer) -> Result<(), Error> {
+        let account = usize::try_from(account).ok().filter(|at| *at < self.last_seq.len()).ok_or(Error::Corrupt)?;
+        let (model, last) = (&mut self.model, &mut self.last_seq[account]);
+        let steps = self.first_steps[account]..self.first_steps[account + 1].min(limit);
+        let offset = if let Pointer::Step(step) = pointer { Some(step.saturating_sub(steps.start)) } else { None };
+        if !steps.is_empty() && model.is_step.code(coder, offset.is_some()) {
+            *pointer = Pointer::Step(steps.start + coder.below(steps.len() as u64, offset.unwrap_or(0).into()) as u32);
+            return Ok(());
+        }
+
+        let distance = pointer.place().unwrap_or_default().seq.wrapping_sub(*last);
+        *last = match *last {
+            0 => model.seqs[0].code(coder, distance.into()) as u32,
+            _ => last.wrapping_add(model.seqs[1].code_signed(coder, (distance as i32).into()) as u32),
+        };
+        let place = Place { account: account as u32, seq: *last };
+        *pointer = if !model.has_hash.code(coder, !matches!(pointer, Pointer::First(_))) {
+            Pointer::First(place)
+        } else if model.is_whole.code(coder, matches!(pointer, Pointer::Whole(..))) {
+            let mut hash = if let Pointer::Whole(_, hash) = pointer { hash.clone() } else { Box::default() };
+            bytes(coder, &mut hash.0);
+            Pointer::Whole(place, hash)
+        } else {
+            let mut tag = if let Pointer::Tagged(_, tag) = pointer { tag.clone() } else { Box::default() };
+            bytes(coder, &mut *tag);
+            Pointer::Tagged(place, tag)
+        };
+        Ok(())
+    }
+}
