@@ -66,7 +66,11 @@ pub enum Event {
     /// The node's process was killed, or lost its power.
     Crash,
     /// The stopped node's disk was wiped, or replaced by an old copy.
-    DiskLost,
+    DiskLost {
+        /// Wiped, not rolled back.
+        #[serde(default)]
+        empty: bool,
+    },
     /// The node's reach changed. Less reach is recorded after it took effect, and more reach before.
     Reach {
         /// What it is now.

@@ -345,7 +345,7 @@ impl Mesh {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
         self.devices[node].disks_lost.fetch_add(1, SeqCst);
-        self.record(node, Event::DiskLost);
+        self.record(node, Event::DiskLost { empty: old.is_none() });
         host::replace_folder(&self.disk(node, disk), old)
     }
 

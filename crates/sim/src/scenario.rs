@@ -12,6 +12,16 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("story", include_str!("../../../scenarios/story.toml")),
     ("steady", include_str!("../../../scenarios/steady.toml")),
     ("flood", include_str!("../../../scenarios/flood.toml")),
+    ("lost-sender", include_str!("../../../scenarios/lost-sender.toml")),
+    ("lost-witness", include_str!("../../../scenarios/lost-witness.toml")),
+    ("alone", include_str!("../../../scenarios/alone.toml")),
+    ("gateway-storm", include_str!("../../../scenarios/gateway-storm.toml")),
+    ("higher-hash", include_str!("../../../scenarios/higher-hash.toml")),
+    ("forgetful", include_str!("../../../scenarios/forgetful.toml")),
+    ("hasty", include_str!("../../../scenarios/hasty.toml")),
+    ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
+    ("chaos", include_str!("../../../scenarios/chaos.toml")),
+    ("peak", include_str!("../../../scenarios/peak.toml")),
 ];
 
 const MOST_SECONDS: f64 = 30.0 * 86_400.0;
@@ -159,6 +169,8 @@ pub enum Action {
     LoseSender,
     /// The same, but destroy the witness's disk.
     LoseWitness,
+    /// Leave a phone with one neighbour and pay; then wipe it, and at once let it meet all, of whom one knows better.
+    ReturnInHaste,
     /// Cut a phone off and pay on it.
     PayAlone,
     /// A cheat spends all on both phones, and both payees spend it onward.
@@ -235,7 +247,7 @@ impl Fault {
             Action::DoubleSpend | Action::AnchorHigher => {
                 ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
             }
-            Action::LoseSender | Action::LoseWitness | Action::PayAlone => {
+            Action::LoseSender | Action::LoseWitness | Action::ReturnInHaste | Action::PayAlone => {
                 ensure!(nodes.iter().all(|&node| plan.nodes[node].is_honest_phone()), "the target must be phones");
             }
             _ => {}

@@ -115,6 +115,20 @@ impl Mesh {
         outcome.map(drop)
     }
 
+    /// Leaves a phone with one witness for these seconds, pays, wipes the phone, and at once heals all and pays again.
+    ///
+    /// Every neighbour is in reach, and only the witness knows of the first payment. To believe another is to fork.
+    pub async fn return_in_haste(&self, phone: usize, seconds: f64) -> Result<()> {
+        let witness = self.honest_neighbour(phone)?;
+        let cut = self.cut_off(&[phone, witness]);
+        sleep(seconds).await;
+        self.pay_saved(phone, witness, 4242).await?;
+        block_in_place(|| self.replace_disk(phone, Disk::Main, None))?;
+        self.heal(cut);
+        block_in_place(|| self.restart(phone))?;
+        self.pay_saved(phone, witness, 2424).await.map(drop)
+    }
+
     /// Cuts a phone off, and pays on it for these seconds. The check sees to it that it never says "saved".
     pub async fn pay_alone(&self, phone: usize, seconds: f64) -> Result<()> {
         let order = self.order(self.honest_neighbour(phone)?, 1313);

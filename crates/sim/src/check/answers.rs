@@ -1,6 +1,6 @@
 //! The answers to questions: verdicts, balances and statuses, against how things really ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::record::{Record, Sighting};
 use super::settlement::Balances;
@@ -11,6 +11,7 @@ use crate::plan::Role;
 pub(super) fn check(record: &Record, balances: &Balances, findings: &mut Findings) {
     final_stands(record, findings);
     final_needs_the_ledger(record, findings);
+    empty_nodes_wait(record, findings);
     let mut digest = None;
     for entry in &record.history {
         match &entry.event {
@@ -43,6 +44,28 @@ fn is_well_formed<T>(record: &Record, entry: &Entry, call: &Call<T>, findings: &
     findings.require(call.told.is_some() || may_pass, Promise::Contract, || {
         format!("{} answered {:?} at {:.2} s", entry.node, entry.event, entry.t)
     });
+}
+
+/// A node that started empty says 503 about accounts until it has had all that one peer had, the forged history included.
+fn empty_nodes_wait(record: &Record, findings: &mut Findings) {
+    let enrolled: BTreeSet<_> = record.before.values().map(|block| &block.account).collect();
+    let mut wiped = BTreeMap::new();
+    for Entry { t, node, event } in &record.history {
+        match event {
+            Event::DiskLost { empty } => drop(wiped.insert(node, empty.then_some(*t))),
+            Event::Account { address, call } => {
+                let since = wiped.get(node).copied().flatten().filter(|since| *since < call.sent);
+                let is_blind = since.is_some_and(|since| record.nodes[node].was_cut_off(since, *t));
+                findings.require(call.told.is_none() || !is_blind, Promise::Contract, || {
+                    format!("{node} told a balance at {t:.2} s, and had met nobody since it was wiped")
+                });
+                findings.require(call.status != 404 || !enrolled.contains(address), Promise::Contract, || {
+                    format!("{node} denied at {t:.2} s that {address} is enrolled")
+                });
+            }
+            _ => {}
+        }
+    }
 }
 
 fn final_stands(record: &Record, findings: &mut Findings) {

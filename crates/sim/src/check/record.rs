@@ -105,7 +105,7 @@ impl Record {
                     let life = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {
                         Event::Crash => life.crashes.push(*t),
-                        Event::DiskLost => life.disks_lost.push(*t),
+                        Event::DiskLost { .. } => life.disks_lost.push(*t),
                         Event::Reach { reach } => life.reach.push((*t, *reach)),
                         Event::Dump { file, .. } if file != DUMP && !dumps.contains_key(file) => {
                             dumps.insert(file.clone(), dump(&folder.join(file))?);

@@ -242,6 +242,15 @@ fn an_honest_fork_is_excused_only_by_a_lost_disk_and_a_missing_neighbour() {
 }
 
 #[test]
+fn an_empty_node_must_not_answer_before_it_has_met_a_peer() {
+    let wiped = ("history", "", "{'t':7.5,'node':'b','event':'disk-lost','empty':true}");
+    let alone = ("history", "", "{'t':7.4,'node':'b','event':'reach','reach':'alone'}");
+    let denied = ("history", "", "{'t':9,'node':'b','event':'account','address':'A','sent':8,'status':404}");
+    breaks(Promise::Contract, &[("had met nobody", &[wiped, alone]), ("denied", &[denied])]);
+    assert_eq!(judge(&[wiped]).breaches, []);
+}
+
+#[test]
 fn the_run_must_end_well() {
     breaks(
         Promise::Running,
