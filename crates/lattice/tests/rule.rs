@@ -128,6 +128,28 @@ fn an_anchor_outranks_a_lower_hash() {
 }
 
 #[test]
+fn a_losing_branch_takes_back_all_that_was_claimed_before_it_arrived() {
+    let fixture = Fixture::new(1);
+    let id = |block: &Block| fixture.network.id(block);
+    let (agency, payee) = (fixture.open(0), fixture.open(1));
+    let minted = Block::after(&id(&agency), mint(100));
+    let mut rivals = [1, 2].map(|cents| Block::after(&id(&minted), send(payee.account, cents)));
+    rivals.sort_by_key(id);
+    let [winner, first] = rivals;
+    let second = Block::after(&id(&first), send(payee.account, 10));
+    let claim = Block::after(&id(&payee), Body::Receive { source: id(&first) });
+    let next_claim = Block::after(&id(&claim), Body::Receive { source: id(&second) });
+
+    let mut lattice = empty(&fixture);
+    for block in [agency, payee, minted, claim, next_claim, first, second, winner] {
+        insert(&mut lattice, &Item::Block(block));
+        lattice.settle();
+    }
+    let (said, due) = plain::said_and_due(&lattice);
+    assert_eq!(said, due);
+}
+
+#[test]
 fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
     let fixture = Fixture::new(1);
     let (mut lattice, [low, high]) = fork(&fixture);

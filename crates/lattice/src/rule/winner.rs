@@ -67,7 +67,10 @@ impl<S: Shelf> Lattice<S> {
             return;
         }
         self.rewind(account, seq);
-        for at in self.of_mut(account).chain.split_off(seq as usize) {
+        // Last first, and one at a time: losing rewinds claims, which may have to look up any of these by its id.
+        while self.of(account).chain.len() > seq as usize
+            && let Some(at) = self.of_mut(account).chain.pop()
+        {
             self.lose(at, &self.record(at));
         }
     }
