@@ -19,6 +19,7 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("higher-hash", include_str!("../../../scenarios/higher-hash.toml")),
     ("forgetful", include_str!("../../../scenarios/forgetful.toml")),
     ("hasty", include_str!("../../../scenarios/hasty.toml")),
+    ("hasty-lossy", include_str!("../../../scenarios/hasty-lossy.toml")),
     ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
     ("chaos", include_str!("../../../scenarios/chaos.toml")),
     ("peak", include_str!("../../../scenarios/peak.toml")),
