@@ -1,4 +1,4 @@
-//! What a round finds, and a bundle answers.
+//! What a round finds out, and what a bundle is packed from.
 
 use std::collections::BTreeSet;
 
@@ -11,10 +11,11 @@ pub struct Lack {
     pub mark: u32,
     /// Ascending. The peer holds each one's prev, or it is listed too.
     pub blocks: Vec<Ref>,
-    /// Accounts where the peer holds a branch that we do not.
+    /// Accounts where the peer holds a branch that we do not: a block that we lack, at a sequence number that we hold.
     pub forked: BTreeSet<Acct>,
-    /// `Address::prefix` of enrolled accounts that only the peer has.
+    /// The `Address::prefix` of enrolled accounts that only the peer has, ascending. If it has far more accounts than
+    /// we do, only those that sort next to one of ours, which is enough to name ours without ambiguity.
     pub strangers: Vec<u64>,
-    /// The peer's last checkpoint that counts; it lacks those after.
+    /// The peer's last checkpoint that counts. It lacks those after.
     pub checkpoint: u64,
 }

@@ -4,6 +4,7 @@
 //! to its `open`, and its heads say all there is to say about it.
 
 pub mod bundle;
+pub mod difference;
 pub mod gossip;
 mod lack;
 pub mod ranges;

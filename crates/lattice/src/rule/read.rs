@@ -100,6 +100,12 @@ impl<S: Shelf> Lattice<S> {
         self.others.range((account, 0, Hash::default())..=(account, u32::MAX, Hash::MAX)).map(|(_, at)| *at)
     }
 
+    /// The accounts that have [`Lattice::others`].
+    pub fn accounts_with_others(&self) -> impl Iterator<Item = Acct> {
+        let from = |first: u32| self.others.range((Acct(first), 0, Hash::default())..).next().map(|(key, _)| key.0);
+        std::iter::successors(from(0), move |account| from(account.0 + 1))
+    }
+
     /// An account's blocks with this sequence number, the winner first.
     pub fn at_seq(&self, account: Acct, seq: u32) -> impl Iterator<Item = Ref> {
         let others = self.others.range((account, seq, Hash::default())..=(account, seq, Hash::MAX));

@@ -1,0 +1,191 @@
+//! Choosing the cut: a number of blocks such that the two logs hardly differ up to there, in whatever order.
+//!
+//! One end sends a *ladder*: sketches of its log at several cuts. The other compares its own, which estimates how many
+//! blocks differ at each, and takes the cheapest cut or answers with a finer ladder just above it.
+
+use std::hint::black_box;
+
+use kestrel_lattice::{Lattice, Ref, Shelf};
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+use super::note::Hello;
+use super::snapshot::{BATCH, Snapshot, mix};
+
+/// An estimate is then good to about a third.
+const COUNTERS: usize = 16;
+const RUNGS: u32 = 64;
+/// Cutting this much too low costs about as much as a finer ladder and its trip.
+const CLOSE_ENOUGH: u32 = 1024;
+/// Each end sends at most this many finer ladders.
+const MOST_FINER: u32 = 2;
+/// The bytes that it costs for a block to differ below the cut. An account that changed above it costs about one.
+const COST_BELOW: u64 = 30;
+/// The bytes that it costs to list a newcomer, and for the rateless table to find an account.
+const COST_LISTED: u64 = 8;
+const COST_FOUND: u64 = 25;
+
+/// Where to cut, and what to expect there.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Cut {
+    pub blocks: u32,
+    /// About how many blocks of the two bases differ.
+    pub distance: u32,
+    /// The *newcomers*, accounts opened above the cut, are listed instead of having their `open` in the base. That is
+    /// cheaper if they are mostly at one end only.
+    pub lists_newcomers: bool,
+}
+
+/// A count sketch: each block adds 1 or -1 to one counter.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+struct Sketch([i16; COUNTERS]);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Ladder {
+    /// Of every `open`, wherever it is.
+    opens: Sketch,
+    /// Ascending cuts, each with a sketch of the blocks between it and the cut before.
+    rungs: Vec<(u32, Sketch)>,
+}
+
+pub(super) enum Choice {
+    Closer(Ladder),
+    Cut(Cut),
+}
+
+/// The log, reduced to what sketches need.
+pub(super) struct Log {
+    /// For each block: its counter and sign, and the two flags below.
+    blocks: Vec<u8>,
+    opens: Sketch,
+    slots: u32,
+    finer: u32,
+}
+
+/// Part of the log, and how many of its blocks have each flag.
+#[derive(Default)]
+struct Stretch {
+    sketch: Sketch,
+    opens: u32,
+    lasts: u32,
+}
+
+const TALLY: u8 = 2 * COUNTERS as u8 - 1;
+const OPENS: u8 = 1 << 6;
+/// Nothing later in the log is in its account.
+const LAST: u8 = 1 << 7;
+
+/// The leader's cuts. Nothing is known yet, so they lie at doubling distances from the end of its log.
+pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
+    let inner = (7..u32::BITS).rev().filter_map(|power| mark.checked_sub(1 << power)).filter(|cut| *cut > 0);
+    std::iter::once(0).chain(inner).chain([u32::MAX]).collect()
+}
+
+impl Log {
+    /// A block is sketched by its account and sequence number, which needs no read from the shelf.
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot) -> Self {
+        let mut log = Self {
+            blocks: vec![0; snapshot.mark as usize],
+            opens: Sketch::default(),
+            slots: snapshot.len() as u32,
+            finer: 0,
+        };
+        let (salt, mut chains) = (snapshot.salt(), Vec::new());
+        for start in (0..snapshot.len()).step_by(BATCH) {
+            chains.extend((start..snapshot.len()).take(BATCH).map(|slot| snapshot.chain(lattice, slot)));
+            // Fetches all these chains from memory at once, where the loop below would wait for each in turn.
+            black_box(chains.iter().flatten().flat_map(|chain| [chain[0], chain[chain.len() - 1]]).max());
+            for (slot, chain) in (start..).zip(chains.drain(..)) {
+                let seed = mix(snapshot.prefix(slot) ^ salt);
+                match chain {
+                    Some(chain) => log.add(seed, (0..).zip(chain.iter().copied())),
+                    None => log.add(seed, snapshot.blocks(lattice, slot)),
+                }
+            }
+        }
+        log
+    }
+
+    pub fn ladder(&self, cuts: &[u32]) -> Ladder {
+        let starts = std::iter::once(&0).chain(cuts);
+        let rungs = starts.zip(cuts).map(|(start, cut)| (*cut, self.between(*start, *cut).sketch)).collect();
+        Ladder { opens: self.opens, rungs }
+    }
+
+    pub fn choose(&mut self, theirs: &Ladder, peer: &Hello) -> Result<Choice, Error> {
+        let rungs = &theirs.rungs;
+        if rungs.len() > RUNGS as usize + 1 || !rungs.is_sorted_by_key(|(cut, _)| cut) {
+            return Err(Error::Malformed);
+        }
+        let mark = self.blocks.len() as u32;
+        let (mut apart, mut start, mut saved) = (Sketch::default(), 0, 0);
+        let mut costs = Vec::new();
+        for (rung, (cut, their_part)) in rungs.iter().enumerate() {
+            let ours = self.between(start, *cut);
+            apart = apart.plus(&ours.sketch, 1).plus(their_part, -1);
+            saved += u64::from(ours.lasts);
+            // A block above the cut costs a little even in an account that has changed anyway.
+            let worth = saved + u64::from(mark.min(*cut) / 8);
+            costs.push(((COST_BELOW * apart.size()) as i64 - worth as i64, rung, apart.size()));
+            start = *cut;
+        }
+        let (_, best, distance) = costs.into_iter().min().ok_or(Error::Malformed)?;
+
+        let cut = rungs[best].0;
+        let width = rungs.get(best + 1).map_or(0, |(next, _)| mark.min(peer.mark).min(*next).saturating_sub(cut));
+        if width > CLOSE_ENOUGH && self.finer < MOST_FINER {
+            self.finer += 1;
+            let step = |rung| cut + (u64::from(width) * u64::from(rung) / u64::from(RUNGS)) as u32;
+            return Ok(Choice::Closer(self.ladder(&(0..=RUNGS).map(step).collect::<Vec<_>>())));
+        }
+        let strangers = self.opens.plus(&theirs.opens, -1).size();
+        let newcomers = self.slots.max(peer.slots).saturating_sub(self.between(0, cut).opens);
+        let lists_newcomers = COST_LISTED * u64::from(newcomers) < COST_FOUND * strangers;
+        let distance = (distance + if lists_newcomers { 0 } else { strangers }).try_into().unwrap_or(u32::MAX);
+        Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers }))
+    }
+
+    fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
+        let mut last = Ref(0);
+        for (seq, at) in blocks {
+            let mut block = mix(seed.wrapping_add(seq.into())) as u8 & TALLY;
+            if seq == 0 {
+                self.opens.add(block, 1);
+                block |= OPENS;
+            }
+            self.blocks[at.0 as usize] = block;
+            last = last.max(at);
+        }
+        self.blocks[last.0 as usize] |= LAST;
+    }
+
+    fn between(&self, start: u32, end: u32) -> Stretch {
+        let mut counts = [0u32; 256];
+        for block in self.blocks.iter().take(end as usize).skip(start as usize) {
+            counts[usize::from(*block)] += 1;
+        }
+        let mut stretch = Stretch::default();
+        for (block, count) in (0..=u8::MAX).zip(counts) {
+            stretch.sketch.add(block & TALLY, count as i16);
+            stretch.opens += if block & OPENS == 0 { 0 } else { count };
+            stretch.lasts += if block & LAST == 0 { 0 } else { count };
+        }
+        stretch
+    }
+}
+
+impl Sketch {
+    fn add(&mut self, tally: u8, count: i16) {
+        let counter = &mut self.0[usize::from(tally >> 1)];
+        *counter = if tally & 1 == 0 { counter.wrapping_add(count) } else { counter.wrapping_sub(count) };
+    }
+
+    fn plus(self, other: &Self, sign: i16) -> Self {
+        Self(std::array::from_fn(|index| self.0[index].wrapping_add(other.0[index].wrapping_mul(sign))))
+    }
+
+    /// About how many blocks were added. Those in both of two sketches cancel in their difference.
+    fn size(&self) -> u64 {
+        self.0.iter().map(|counter| u64::from(counter.unsigned_abs()).pow(2)).sum()
+    }
+}

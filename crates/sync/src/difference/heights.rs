@@ -1,0 +1,226 @@
+//! Which accounts changed above the cut, and the heights of those that are suspects.
+//!
+//! Each end asks about half of the accounts, so that both directions of the link carry half of the bytes. It sends a
+//! flag for each. The *answer* says which of the flagged ones the other end changed too, and to what height. The
+//! *reply* gives the asker's own heights for those.
+
+use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
+use kestrel_lattice::{Lattice, Ref, Shelf};
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+use super::cut::Cut;
+use super::findings::{Findings, Suspect};
+use super::note::Prefix;
+use super::rateless::Found;
+use super::snapshot::{Part, Snapshot};
+
+pub(super) struct Heights {
+    leads: bool,
+    cut: u32,
+    slots: Vec<Slot>,
+    strangers: Vec<u64>,
+}
+
+/// What an end has above the cut.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Changed {
+    /// For its half of its own roster, which the peer will know by the time it reads them.
+    flags: Vec<u8>,
+    newcomers: Vec<Prefix>,
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    base: Base,
+    we_changed: bool,
+    /// Known only in the peer's half, and for suspects.
+    they_changed: bool,
+    /// The height of the base, if that is the same at both ends, or else 0.
+    floor: u32,
+    ours: u32,
+    theirs: u32,
+}
+
+/// How a slot's base compares with the peer's.
+#[derive(Clone, Copy, PartialEq)]
+enum Base {
+    Same,
+    Different,
+    OnlyOurs,
+}
+
+impl Heights {
+    /// Also returns the prefix and the print of each slot in the base.
+    pub fn above<S: Shelf>(
+        lattice: &Lattice<S>,
+        snapshot: &Snapshot,
+        leads: bool,
+        cut: Cut,
+    ) -> (Self, Vec<(u64, u64)>) {
+        let (mut slots, mut base) = (Vec::with_capacity(snapshot.len()), Vec::with_capacity(snapshot.len()));
+        for slot in 0..snapshot.len() {
+            let ours = snapshot.height(lattice, slot);
+            if cut.lists_newcomers && snapshot.is_newcomer(lattice, slot, cut.blocks) {
+                slots.push(Slot::new(Base::OnlyOurs, ours));
+            } else {
+                let Part { print, height: floor, is_whole } = snapshot.base(lattice, slot, cut.blocks);
+                slots.push(Slot { we_changed: !is_whole, floor, ..Slot::new(Base::Same, ours) });
+                base.push((snapshot.prefix(slot), print));
+            }
+        }
+        (Self { leads, cut: cut.blocks, slots, strangers: Vec::new() }, base)
+    }
+
+    /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
+    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, leads: bool, found: Found) -> Self {
+        let slot = |slot| Slot::new(Base::Different, snapshot.height(lattice, slot));
+        let mut heights = Self { leads, cut: 0, slots: (0..snapshot.len()).map(slot).collect(), strangers: Vec::new() };
+        heights.note(snapshot, found);
+        heights
+    }
+
+    pub fn changed(&self, snapshot: &Snapshot) -> Changed {
+        let (mut writer, mut odds) = (Writer::new(), Bit::default());
+        for slot in half(snapshot, self.leads) {
+            odds.code(&mut writer, self.slots[slot].we_changed);
+        }
+        let newcomers = (0..snapshot.len()).filter(|slot| self.slots[*slot].base == Base::OnlyOurs);
+        let newcomers = newcomers.map(|slot| snapshot.prefix(slot).to_be_bytes()).collect();
+        Changed { flags: writer.finish(), newcomers }
+    }
+
+    /// Takes in how the bases differ, and with that the peer's flags.
+    pub fn learn(&mut self, snapshot: &Snapshot, mut found: Found, theirs: &Changed) -> Result<(), Error> {
+        found.only_theirs.extend(theirs.newcomers.iter().copied().map(u64::from_be_bytes));
+        self.note(snapshot, found);
+        let (mut reader, mut odds) = (Reader::new(&theirs.flags), Bit::default());
+        let mut strangers = self.strangers.iter().filter(|prefix| is_leaders(**prefix) != self.leads).peekable();
+        for index in half(snapshot, !self.leads) {
+            while strangers.next_if(|prefix| **prefix < snapshot.prefix(index)).is_some() {
+                odds.code(&mut reader, false);
+            }
+            let slot = &mut self.slots[index];
+            slot.they_changed = slot.base != Base::OnlyOurs && odds.code(&mut reader, false);
+        }
+        Ok(reader.check()?)
+    }
+
+    pub fn answer(&self, snapshot: &Snapshot) -> Vec<u8> {
+        let (mut writer, mut odds, mut growth) = (Writer::new(), Bit::default(), Growth::default());
+        for slot in half(snapshot, !self.leads).map(|slot| &self.slots[slot]) {
+            if slot.base == Base::Same && slot.they_changed {
+                odds.code(&mut writer, slot.we_changed);
+            }
+            if slot.is_suspect() {
+                growth.code(&mut writer, slot, slot.ours);
+            }
+        }
+        writer.finish()
+    }
+
+    /// Reads the peer's answer, and writes our reply.
+    pub fn reply(&mut self, snapshot: &Snapshot, answer: &[u8]) -> Result<Vec<u8>, Error> {
+        let (mut reader, mut odds, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
+        let (mut writer, mut lead) = (Writer::new(), Number::default());
+        for slot in half(snapshot, self.leads) {
+            let slot = &mut self.slots[slot];
+            if slot.base == Base::Same && slot.we_changed {
+                slot.they_changed = odds.code(&mut reader, false);
+            }
+            if slot.is_suspect() {
+                slot.theirs = height(growth.code(&mut reader, slot, slot.floor))?;
+                lead.code_signed(&mut writer, i64::from(slot.ours) - i64::from(slot.theirs));
+            }
+        }
+        reader.check()?;
+        Ok(writer.finish())
+    }
+
+    pub fn read_reply(&mut self, snapshot: &Snapshot, reply: &[u8]) -> Result<(), Error> {
+        let (mut reader, mut lead) = (Reader::new(reply), Number::default());
+        for slot in half(snapshot, !self.leads) {
+            let slot = &mut self.slots[slot];
+            if slot.is_suspect() {
+                slot.theirs = height(i128::from(slot.ours) + i128::from(lead.code_signed(&mut reader, 0)))?;
+            }
+        }
+        Ok(reader.check()?)
+    }
+
+    /// Decides every block that is not a suspect's.
+    pub fn conclude<S: Shelf>(self, lattice: &Lattice<S>, snapshot: &Snapshot) -> (Findings, Vec<Suspect>) {
+        let mut findings = Findings::new(snapshot.mark, self.strangers);
+        let mut suspects = Vec::new();
+        for (index, slot) in self.slots.iter().enumerate() {
+            if slot.is_suspect() {
+                let cut = (slot.base == Base::Same).then_some(self.cut);
+                suspects.push(Suspect { slot: index, cut, floor: slot.floor, common: slot.ours.min(slot.theirs) });
+            } else if slot.base == Base::OnlyOurs {
+                findings.lacks(snapshot.blocks(lattice, index).map(|(_, at)| at));
+            } else if !slot.we_changed {
+                continue;
+            } else if let Some(chain) = snapshot.chain(lattice, index) {
+                findings.lacks(chain.iter().skip(slot.floor as usize).copied());
+            } else {
+                let news = snapshot.blocks(lattice, index).filter(|block| is_above(self.cut, *block));
+                findings.lacks(news.map(|(_, at)| at));
+                findings.unseen.push((index, slot.floor));
+            }
+        }
+        (findings, suspects)
+    }
+
+    fn note(&mut self, snapshot: &Snapshot, mut found: Found) {
+        // An account that seems to be the peer's alone may be a newcomer at one end, or at both.
+        found.different.extend(found.only_theirs.extract_if(.., |prefix| snapshot.find(*prefix).is_some()));
+        for (prefixes, base) in [(found.only_ours, Base::OnlyOurs), (found.different, Base::Different)] {
+            for slot in prefixes.into_iter().filter_map(|prefix| snapshot.find(prefix)) {
+                self.slots[slot] = Slot::new(base, self.slots[slot].ours);
+            }
+        }
+        self.strangers = found.only_theirs;
+        self.strangers.sort_unstable();
+        self.strangers.dedup();
+    }
+}
+
+impl Slot {
+    fn new(base: Base, ours: u32) -> Self {
+        Self { base, we_changed: false, they_changed: false, floor: 0, ours, theirs: 0 }
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.base == Base::Different || self.base == Base::Same && self.we_changed && self.they_changed
+    }
+}
+
+/// Codes a height by how far it is above the floor. Accounts that were busy before tend to be busy since.
+#[derive(Default)]
+struct Growth([Number; 8]);
+
+impl Growth {
+    fn code(&mut self, coder: &mut impl Coder, slot: &Slot, height: u32) -> i128 {
+        let model = &mut self.0[(u32::BITS - slot.floor.leading_zeros()).min(7) as usize];
+        i128::from(slot.floor) + i128::from(model.code(coder, (height - slot.floor).into()))
+    }
+}
+
+/// An account that is held has its `open` at least.
+fn height(read: i128) -> Result<u32, Error> {
+    u32::try_from(read).ok().filter(|height| *height > 0).ok_or(Error::Malformed)
+}
+
+/// Whether a block is outside the base.
+pub(super) fn is_above(cut: u32, (seq, at): (u32, Ref)) -> bool {
+    seq > 0 && at.0 >= cut
+}
+
+fn is_leaders(prefix: u64) -> bool {
+    prefix & 1 == 0
+}
+
+/// The slots that the leader asks about, or those that the follower does.
+fn half(snapshot: &Snapshot, leaders: bool) -> impl Iterator<Item = usize> {
+    (0..snapshot.len()).filter(move |slot| is_leaders(snapshot.prefix(*slot)) == leaders)
+}

@@ -1,0 +1,67 @@
+//! When one end has far fewer accounts, as a new phone does, it lists them. No cut is needed, and it need not hear of
+//! all the rest.
+
+use serde::{Deserialize, Serialize};
+
+use super::Error;
+use super::note::Prefix;
+use super::rateless::Found;
+use super::snapshot::Snapshot;
+
+/// The answer to a roster.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Strangers {
+    /// Places in the roster of the accounts that the sender lacks.
+    unknown: Vec<u32>,
+    /// The sender's other accounts that sort next to one in the roster.
+    neighbours: Vec<Prefix>,
+}
+
+pub(super) fn is_far_smaller(slots: usize, than: usize) -> bool {
+    slots < than.div_ceil(2)
+}
+
+pub(super) fn list(snapshot: &Snapshot) -> Vec<Prefix> {
+    (0..snapshot.len()).map(|slot| snapshot.prefix(slot).to_be_bytes()).collect()
+}
+
+/// At the larger end: which accounts are at one end only, and what to tell the other.
+pub(super) fn compare(snapshot: &Snapshot, roster: &[Prefix]) -> Result<(Found, Strangers), Error> {
+    if !is_far_smaller(roster.len(), snapshot.len()) {
+        return Err(Error::Malformed);
+    }
+    let theirs = ascending(roster)?;
+    let unknown: Vec<u32> =
+        (0..theirs.len() as u32).filter(|at| snapshot.find(theirs[*at as usize]).is_none()).collect();
+    let only_theirs = unknown.iter().map(|at| theirs[*at as usize]).collect();
+    let ours = (0..snapshot.len()).map(|slot| snapshot.prefix(slot));
+    let only_ours: Vec<u64> = ours.filter(|prefix| theirs.binary_search(prefix).is_err()).collect();
+
+    let mut neighbours = Vec::new();
+    for prefix in &theirs {
+        let after = only_ours.partition_point(|ours| ours < prefix);
+        neighbours
+            .extend(only_ours.iter().take(after + 1).skip(after.saturating_sub(1)).map(|ours| ours.to_be_bytes()));
+    }
+    neighbours.sort_unstable();
+    neighbours.dedup();
+    Ok((Found { only_ours, only_theirs, different: Vec::new() }, Strangers { unknown, neighbours }))
+}
+
+/// At the smaller end.
+pub(super) fn read(snapshot: &Snapshot, strangers: &Strangers) -> Result<Found, Error> {
+    if strangers.neighbours.len() > 2 * snapshot.len()
+        || strangers.unknown.iter().any(|at| *at as usize >= snapshot.len())
+    {
+        return Err(Error::Malformed);
+    }
+    let only_ours = strangers.unknown.iter().map(|at| snapshot.prefix(*at as usize)).collect();
+    Ok(Found { only_ours, only_theirs: ascending(&strangers.neighbours)?, different: Vec::new() })
+}
+
+fn ascending(prefixes: &[Prefix]) -> Result<Vec<u64>, Error> {
+    if !prefixes.is_sorted_by(|a, b| a < b) {
+        return Err(Error::Malformed);
+    }
+    Ok(prefixes.iter().copied().map(u64::from_be_bytes).collect())
+}

@@ -1,0 +1,215 @@
+//! The blocks below a mark, account by account, in an order that every device shares.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+
+use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
+use siphasher::sip::SipHasher13;
+
+use super::Key;
+
+/// How many slots to read from memory together.
+pub(super) const BATCH: usize = 64;
+
+/// A round's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
+/// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
+pub(super) struct Snapshot {
+    pub mark: u32,
+    hasher: SipHasher13,
+    slots: Vec<Slot>,
+}
+
+struct Slot {
+    prefix: u64,
+    account: Acct,
+    twins: bool,
+    /// If it was one chain of winners. This answers most questions without a read from the lattice.
+    tip: Option<Tip>,
+}
+
+#[derive(Clone, Copy)]
+struct Tip {
+    head: Ref,
+    height: NonZeroU32,
+    print: u64,
+}
+
+/// Some of a slot's blocks.
+pub(super) struct Part {
+    /// The sum of the prints of its heads.
+    pub print: u64,
+    pub height: u32,
+    pub is_whole: bool,
+}
+
+impl Snapshot {
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
+        let mut snapshot = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+        // Short loops, because the processor then waits for many reads from memory at once.
+        let head = |account| {
+            let winners = snapshot.winners(lattice, Acct(account));
+            Some((*winners.last()?, NonZeroU32::new(winners.len() as u32)?))
+        };
+        let heads: Vec<_> = (0..lattice.shelf().addresses()).map(head).collect();
+        let mut slots: Vec<Slot> = Vec::with_capacity(heads.len());
+        for (prefix, account) in lattice.accounts_in(0..=u64::MAX) {
+            let Some((head, height)) = heads[account.0 as usize] else { continue };
+            match slots.last_mut() {
+                Some(twin) if twin.prefix == prefix => (twin.twins, twin.tip) = (true, None),
+                _ => slots.push(Slot { prefix, account, twins: false, tip: Some(Tip { head, height, print: 0 }) }),
+            }
+        }
+        for account in lattice.accounts_with_others() {
+            if let Ok(slot) = slots.binary_search_by_key(&lattice.address(account).prefix(), |slot| slot.prefix) {
+                slots[slot].tip = None;
+            }
+        }
+        let mut hashes = Vec::new();
+        for batch in slots.chunks_mut(BATCH) {
+            hashes.extend(batch.iter().filter_map(|slot| slot.tip).map(|tip| lattice.record(tip.head).hash));
+            for (tip, hash) in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()).zip(hashes.drain(..)) {
+                tip.print = snapshot.hasher.hash(&hash.0);
+            }
+        }
+        snapshot.slots = slots;
+        snapshot
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn prefix(&self, slot: usize) -> u64 {
+        self.slots[slot].prefix
+    }
+
+    pub fn find(&self, prefix: u64) -> Option<usize> {
+        self.slots.binary_search_by_key(&prefix, |slot| slot.prefix).ok()
+    }
+
+    /// A number that only the two ends know.
+    pub fn salt(&self) -> u64 {
+        self.hasher.hash(b"salt")
+    }
+
+    /// A block's short name.
+    pub fn print<S: Shelf>(&self, lattice: &Lattice<S>, at: Ref) -> u64 {
+        self.hasher.hash(&lattice.record(at).hash.0)
+    }
+
+    pub fn accounts<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = Acct> {
+        let Slot { prefix, account: first, twins, .. } = self.slots[slot];
+        let all = twins.then(|| lattice.accounts_in(prefix..=prefix)).into_iter().flatten().map(|(_, account)| account);
+        std::iter::once(first).chain(all.filter(move |twin| *twin != first && is_enrolled(lattice, *twin, self.mark)))
+    }
+
+    /// A slot's blocks by sequence number, in the usual case that they are all winners.
+    pub fn chain<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
+        let Slot { account, tip, .. } = self.slots[slot];
+        // A fork that arrives during the round can make losers of them.
+        tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
+    }
+
+    pub fn winners<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
+        leading(lattice.winners(account), |at| at.0 < self.mark)
+    }
+
+    pub fn others<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
+        lattice.others(account).filter(|at| at.0 < self.mark)
+    }
+
+    /// A slot's blocks and their sequence numbers, each after its prev.
+    pub fn blocks<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
+        self.accounts(lattice, slot).flat_map(|account| {
+            let others = self.others(lattice, account).map(|at| (lattice.record(at).seq, at));
+            (0..).zip(self.winners(lattice, account).iter().copied()).chain(others)
+        })
+    }
+
+    /// The prints of a slot's blocks that have this sequence number.
+    pub fn row<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
+        let blocks = self.accounts(lattice, slot).flat_map(move |account| lattice.at_seq(account, seq));
+        blocks.filter(|at| at.0 < self.mark).map(|at| self.print(lattice, at))
+    }
+
+    /// The sum of a row.
+    pub fn row_print<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> u64 {
+        match self.slots[slot].tip.filter(|tip| tip.height.get() == seq + 1) {
+            Some(tip) => tip.print,
+            None => self.row(lattice, slot, seq).fold(0, u64::wrapping_add),
+        }
+    }
+
+    /// The length of a slot's longest branch.
+    pub fn height<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> u32 {
+        self.slots[slot].tip.map_or_else(|| self.part(lattice, slot, |_| true).height, |tip| tip.height.get())
+    }
+
+    /// Describes those of a slot's blocks that `keeps` keeps, which must include their prevs.
+    pub fn part<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
+        if let Some(tip) = self.slots[slot].tip.filter(|tip| keeps(tip.head)) {
+            return Part { print: tip.print, height: tip.height.get(), is_whole: true };
+        }
+        if let Some(chain) = self.chain(lattice, slot) {
+            let height = chain.partition_point(|at| keeps(*at));
+            let print = chain[..height].last().map_or(0, |head| self.print(lattice, *head));
+            return Part { print, height: height as u32, is_whole: false };
+        }
+        let (mut heads, mut height, mut is_whole) = (BTreeSet::new(), 0, true);
+        for account in self.accounts(lattice, slot) {
+            let winners = self.winners(lattice, account);
+            let kept = leading(winners, &keeps);
+            heads.extend(kept.last());
+            height = height.max(kept.len() as u32);
+            is_whole &= kept.len() == winners.len();
+            for at in self.others(lattice, account) {
+                if keeps(at) {
+                    let record = lattice.record(at);
+                    heads.insert(at);
+                    lattice.prev(at, &record).map(|prev| heads.remove(&prev));
+                    height = height.max(record.seq + 1);
+                } else {
+                    is_whole = false;
+                }
+            }
+        }
+        Part { print: heads.into_iter().map(|at| self.print(lattice, at)).fold(0, u64::wrapping_add), height, is_whole }
+    }
+
+    /// Whether a slot's `open` is at or above `cut`. Of twins, either one's.
+    pub fn is_newcomer<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> bool {
+        let Slot { account, tip, .. } = self.slots[slot];
+        tip.is_none_or(|tip| tip.head.0 >= cut) && !is_enrolled(lattice, account, cut)
+    }
+
+    /// A slot's `open`, and its other blocks below `cut`.
+    pub fn base<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> Part {
+        let part = self.part(lattice, slot, |at| at.0 < cut);
+        if part.height > 0 && !self.slots[slot].twins {
+            return part;
+        }
+        let opens: Vec<Ref> = self.accounts(lattice, slot).map(|account| lattice.winners(account)[0]).collect();
+        self.part(lattice, slot, |at| at.0 < cut || opens.contains(&at))
+    }
+
+    /// Covers the blocks that `keeps` keeps, since a head's hash covers all before it.
+    pub fn digest<S: Shelf>(&self, lattice: &Lattice<S>, keeps: impl Fn(Ref) -> bool) -> u64 {
+        (0..self.len()).map(|slot| self.part(lattice, slot, &keeps).print).fold(0, u64::wrapping_add)
+    }
+}
+
+/// SplitMix64's finaliser. With the salt, it spreads accounts and places in ways that no one could prepare for.
+pub(super) fn mix(mut number: u64) -> u64 {
+    number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ number >> 31
+}
+
+fn is_enrolled<S: Shelf>(lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
+    lattice.winners(account).first().is_some_and(|open| open.0 < mark)
+}
+
+/// The blocks at the start of a chain that `keeps` keeps: most often all.
+fn leading(chain: &[Ref], keeps: impl Fn(Ref) -> bool) -> &[Ref] {
+    if chain.last().is_none_or(|last| keeps(*last)) { chain } else { &chain[..chain.partition_point(|at| keeps(*at))] }
+}

@@ -1,0 +1,224 @@
+//! The order of a round: what each note leads to.
+
+use kestrel_lattice::{Lattice, Shelf};
+
+use super::cut::{Choice, Cut, Ladder, Log};
+use super::findings::Shared;
+use super::heights::{Changed, Heights};
+use super::note::{Confirm, Hello, Note};
+use super::rateless::Rateless;
+use super::rows::Search;
+use super::snapshot::Snapshot;
+use super::{Error, Key, Outcome, roster};
+use crate::Lack;
+
+/// What is kept from the first note to the last.
+pub(super) struct Talk {
+    snapshot: Snapshot,
+    leads: bool,
+    peer: Hello,
+    /// The peer's last word, if its search ended before ours.
+    confirmed: Option<Confirm>,
+    /// Notes to send.
+    pub out: Vec<Note>,
+}
+
+/// The note that must come next, and what is kept for it.
+pub(super) enum Awaited {
+    Hello(Log, u64),
+    Ladder(Log),
+    Roster,
+    Strangers,
+    Changed(Heights, Rateless),
+    Base(Heights, Rateless, Changed),
+    Answer(Heights),
+    Reply(Heights),
+    Sift(Search, Rateless),
+    Rows(Search),
+    Confirm(Search, Shared),
+    Nothing(Outcome),
+}
+
+impl Talk {
+    pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key, cuts: &[u32]) -> (Box<Self>, Awaited) {
+        let mut talk = Self::new(lattice, key, lattice.len(), true);
+        let (digest, log) = (talk.snapshot.digest(lattice, |_| true), Log::new(lattice, &talk.snapshot));
+        talk.out.push(Note::Open { key, digest, hello: talk.hello(lattice), ladder: log.ladder(cuts) });
+        (talk, Awaited::Hello(log, digest))
+    }
+
+    pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
+        let Note::Open { key, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
+        let mut talk = Self::new(lattice, key, mark, false);
+        let ours = (hello.mark == mark).then(|| talk.snapshot.digest(lattice, |_| true));
+        talk.peer = hello;
+        talk.out.push(Note::Hello(talk.hello(lattice), ours));
+        let awaited = match talk.without_a_cut(ours == Some(digest)) {
+            Some(awaited) => awaited,
+            None => talk.climb(lattice, Log::new(lattice, &talk.snapshot), &ladder)?,
+        };
+        Ok((talk, awaited))
+    }
+
+    /// Takes each note after the first.
+    pub fn hear<S: Shelf>(&mut self, lattice: &Lattice<S>, awaited: Awaited, note: Note) -> Result<Awaited, Error> {
+        Ok(match (awaited, note) {
+            (Awaited::Hello(log, ours), Note::Hello(hello, digest)) => {
+                self.peer = hello;
+                self.without_a_cut(digest == Some(ours)).unwrap_or(Awaited::Ladder(log))
+            }
+            (Awaited::Ladder(log), Note::Ladder(ladder)) => self.climb(lattice, log, &ladder)?,
+            (Awaited::Ladder(log), Note::Cut(cut)) => self.cut_at(lattice, log, cut),
+            (Awaited::Roster, Note::Roster(roster)) => {
+                let (overlap, strangers) = roster::compare(&self.snapshot, &roster)?;
+                self.out.push(Note::Strangers(strangers));
+                self.answer(Heights::without_base(lattice, &self.snapshot, self.leads, overlap))
+            }
+            (Awaited::Strangers, Note::Strangers(strangers)) => {
+                let overlap = roster::read(&self.snapshot, &strangers)?;
+                self.answer(Heights::without_base(lattice, &self.snapshot, self.leads, overlap))
+            }
+            (Awaited::Changed(heights, rateless), Note::Changed(changed)) => Awaited::Base(heights, rateless, changed),
+            (Awaited::Base(mut heights, mut rateless, changed), Note::Cells(cells)) => {
+                match rateless.receive(&cells)? {
+                    Some(found) => {
+                        heights.learn(&self.snapshot, found, &changed)?;
+                        self.answer(heights)
+                    }
+                    None if rateless.cells() > 2 * (self.snapshot.len() + self.peer.slots as usize) + 1024 => {
+                        return Err(Error::TooLong);
+                    }
+                    None => {
+                        self.out.push(Note::Cells(rateless.more()));
+                        Awaited::Base(heights, rateless, changed)
+                    }
+                }
+            }
+            (Awaited::Answer(mut heights), Note::Answer(answer)) => {
+                self.out.push(Note::Reply(heights.reply(&self.snapshot, &answer)?));
+                Awaited::Reply(heights)
+            }
+            (Awaited::Reply(mut heights), Note::Reply(reply)) => {
+                heights.read_reply(&self.snapshot, &reply)?;
+                let search = Search::new(heights.conclude(lattice, &self.snapshot));
+                match search.sieve(lattice, &self.snapshot) {
+                    Some(mut rateless) => {
+                        self.out.push(Note::Cells(rateless.more()));
+                        Awaited::Sift(search, rateless)
+                    }
+                    None => self.begin_search(lattice, search, None)?,
+                }
+            }
+            (Awaited::Sift(search, mut rateless), Note::Cells(cells)) => match rateless.receive(&cells)? {
+                None if search.is_worth_sifting(rateless.cells()) => {
+                    self.out.push(Note::Cells(rateless.more()));
+                    Awaited::Sift(search, rateless)
+                }
+                found => self.begin_search(lattice, search, found.as_ref().map(|found| &found.different[..]))?,
+            },
+            (Awaited::Rows(mut search), Note::Rows(rows)) => {
+                search.read(lattice, &self.snapshot, &rows)?;
+                self.search(lattice, search)?
+            }
+            (Awaited::Confirm(mut search, ours), Note::Rows(rows)) => {
+                search.read(lattice, &self.snapshot, &rows)?;
+                self.out.extend(search.write(lattice, &self.snapshot).map(Note::Rows));
+                Awaited::Confirm(search, ours)
+            }
+            (Awaited::Rows(search), Note::Confirm(theirs)) if self.confirmed.is_none() => {
+                self.confirmed = Some(theirs);
+                Awaited::Rows(search)
+            }
+            (Awaited::Confirm(search, ours), Note::Confirm(theirs)) => self.conclude(lattice, search, ours, &theirs)?,
+            _ => return Err(Error::OutOfTurn),
+        })
+    }
+
+    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32, leads: bool) -> Box<Self> {
+        Box::new(Self {
+            snapshot: Snapshot::new(lattice, key, mark),
+            leads,
+            peer: Hello::default(),
+            confirmed: None,
+            out: Vec::new(),
+        })
+    }
+
+    fn hello<S: Shelf>(&self, lattice: &Lattice<S>) -> Hello {
+        Hello { mark: self.snapshot.mark, slots: self.snapshot.len() as u32, checkpoint: lattice.last_checkpoint().0 }
+    }
+
+    /// The cases that both ends can tell from the first exchange.
+    fn without_a_cut(&mut self, same: bool) -> Option<Awaited> {
+        let (ours, theirs) = (self.snapshot.len(), self.peer.slots as usize);
+        if same {
+            let lack = Lack { mark: self.snapshot.mark, checkpoint: self.peer.checkpoint, ..Lack::default() };
+            Some(Awaited::Nothing(Outcome { lack, wanted: 0, fork_points: Vec::new() }))
+        } else if roster::is_far_smaller(ours, theirs) {
+            self.out.push(Note::Roster(roster::list(&self.snapshot)));
+            Some(Awaited::Strangers)
+        } else {
+            roster::is_far_smaller(theirs, ours).then_some(Awaited::Roster)
+        }
+    }
+
+    fn climb<S: Shelf>(&mut self, lattice: &Lattice<S>, mut log: Log, ladder: &Ladder) -> Result<Awaited, Error> {
+        Ok(match log.choose(ladder, &self.peer)? {
+            Choice::Closer(ladder) => {
+                self.out.push(Note::Ladder(ladder));
+                Awaited::Ladder(log)
+            }
+            Choice::Cut(cut) => {
+                self.out.push(Note::Cut(cut));
+                self.cut_at(lattice, log, cut)
+            }
+        })
+    }
+
+    fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut) -> Awaited {
+        // It is a byte a block, and memory is about to peak.
+        drop(log);
+        let (heights, base) = Heights::above(lattice, &self.snapshot, self.leads, cut);
+        let mut rateless = Rateless::new(self.snapshot.salt(), base, cut.distance);
+        self.out.extend([Note::Changed(heights.changed(&self.snapshot)), Note::Cells(rateless.more())]);
+        Awaited::Changed(heights, rateless)
+    }
+
+    fn answer(&mut self, heights: Heights) -> Awaited {
+        self.out.push(Note::Answer(heights.answer(&self.snapshot)));
+        Awaited::Answer(heights)
+    }
+
+    fn begin_search<S: Shelf>(
+        &mut self,
+        lattice: &Lattice<S>,
+        mut search: Search,
+        sifted: Option<&[u64]>,
+    ) -> Result<Awaited, Error> {
+        search.begin(lattice, &self.snapshot, sifted);
+        self.search(lattice, search)
+    }
+
+    fn search<S: Shelf>(&mut self, lattice: &Lattice<S>, mut search: Search) -> Result<Awaited, Error> {
+        self.out.extend(search.write(lattice, &self.snapshot).map(Note::Rows));
+        if !search.is_over() {
+            return Ok(Awaited::Rows(search));
+        }
+        let ours = Shared::new(lattice, &self.snapshot, &mut search.findings, &search.suspects);
+        self.out.push(Note::Confirm(ours.confirm.clone()));
+        match self.confirmed.take() {
+            Some(theirs) => self.conclude(lattice, search, ours, &theirs),
+            None => Ok(Awaited::Confirm(search, ours)),
+        }
+    }
+
+    fn conclude<S: Shelf>(
+        &self,
+        lattice: &Lattice<S>,
+        search: Search,
+        ours: Shared,
+        theirs: &Confirm,
+    ) -> Result<Awaited, Error> {
+        ours.conclude(lattice, &self.snapshot, search.findings, &self.peer, theirs).map(Awaited::Nothing)
+    }
+}
