@@ -1,0 +1,107 @@
+//! What names a large bundle, and how it is cut into pieces.
+//!
+//! Piece 0 is the *index*: the hashes of all the other pieces. The manifest holds the hash of the index, and the name
+//! is the hash of the manifest without its packer. So every piece can be checked against the name, and any phone that
+//! packs the same blocks arrives at the same name.
+
+use std::fmt;
+use std::ops::Range;
+
+use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::Sample;
+
+/// The size of a piece. A cut wastes half of one, and each costs about 60 bytes to name, ask for and frame.
+pub const PIECE: usize = 16 << 10;
+
+/// The largest bundle, in bytes.
+pub const LARGEST: usize = 256 << 20;
+
+/// Half a hash. To displace an honest bundle or piece, a forger must match one that is given: 2^128 tries.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name(pub [u8; 16]);
+
+impl Name {
+    pub(super) fn of(bytes: &[u8]) -> Self {
+        let hash = blake3::hash(bytes);
+        Self(std::array::from_fn(|i| hash.as_bytes()[i]))
+    }
+}
+
+impl fmt::Debug for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+/// Describes a bundle, and says who answers for it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub(super) size: u32,
+    pub(super) index: Name,
+    pub(super) sample: Sample,
+    packer: Enrolment,
+    signature: Signature,
+}
+
+impl Manifest {
+    /// The bundle's name.
+    pub fn name(&self) -> Name {
+        Name::of(&postcard::to_stdvec(&(self.size, self.index, &self.sample)).expect("these are plain data"))
+    }
+
+    pub(super) fn packer(&self) -> Address {
+        self.packer.key.address()
+    }
+
+    pub(super) fn is_authentic(&self, network: &Network) -> bool {
+        (1..=LARGEST).contains(&(self.size as usize))
+            && self.sample.is_bounded()
+            && self.packer.key.signed(Domain::Bundle, &network.subject(&self.name().0), &self.signature)
+            && network.enrols(&self.packer)
+    }
+
+    /// How many pieces there are, the index included.
+    pub(super) fn pieces(&self) -> u32 {
+        1 + self.size.div_ceil(PIECE as u32)
+    }
+
+    /// Where a piece lies, if the index is followed by the bundle.
+    pub(super) fn place(&self, piece: u32) -> Range<usize> {
+        let index = size_of::<Name>() * (self.pieces() as usize - 1);
+        match piece as usize {
+            0 => 0..index,
+            piece => index + (piece - 1) * PIECE..index + (piece * PIECE).min(self.size as usize),
+        }
+    }
+}
+
+/// A bundle that was packed here, ready for the swarm.
+pub struct Parcel {
+    pub(super) manifest: Manifest,
+    pub(super) index: Vec<u8>,
+    pub(super) bundle: Vec<u8>,
+}
+
+impl Parcel {
+    /// Hashes and signs a bundle, unless it is empty or above [`LARGEST`].
+    pub fn wrap(
+        network: &Network,
+        key: &SecretKey,
+        packer: Enrolment,
+        sample: Sample,
+        bundle: Vec<u8>,
+    ) -> Option<Self> {
+        let size = (1..=LARGEST).contains(&bundle.len()).then_some(bundle.len() as u32)?;
+        let index: Vec<u8> = bundle.chunks(PIECE).flat_map(|piece| Name::of(piece).0).collect();
+        let mut manifest = Manifest { size, index: Name::of(&index), sample, packer, signature: Signature([0; 64]) };
+        manifest.signature = key.sign(Domain::Bundle, &network.subject(&manifest.name().0));
+        Some(Self { manifest, index, bundle })
+    }
+
+    /// The bundle's name.
+    pub fn name(&self) -> Name {
+        self.manifest.name()
+    }
+}

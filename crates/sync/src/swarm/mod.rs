@@ -1,0 +1,402 @@
+//! Large bundles outlive contacts: they move in verifiable pieces, over any number of links, and are relayed as is.
+//!
+//! Neighbours tell each other where they stand on each bundle that is on the move. Whoever needs one asks for pieces
+//! on every link that can supply them. Whoever has its blocks but not its bytes passes requests on towards a copy.
+//!
+//! | File | Idea |
+//! |---|---|
+//! | `mod` | which bundles are known, and which of them are worth fetching |
+//! | `transfer` | which piece to ask of whom |
+//! | `manifest`, `sample` | naming a bundle, and judging it unseen |
+//! | `stock` | pieces on disk |
+
+mod manifest;
+mod message;
+mod pieces;
+mod sample;
+mod stock;
+mod transfer;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, Lattice, Shelf};
+pub use manifest::{LARGEST, Manifest, Name, PIECE, Parcel};
+use message::Role;
+pub use message::{Message, Stance};
+pub use pieces::Pieces;
+pub use sample::Sample;
+pub use stock::Depot;
+use stock::Stock;
+use transfer::Transfer;
+
+/// Names a link for as long as it is up.
+pub type Link = u64;
+
+type Outbox = Vec<(Link, Message)>;
+
+const MOST_BUNDLES: usize = 32;
+/// How many bundles of one packer are taken on hearsay.
+const MOST_A_PACKER: usize = 4;
+const MOST_PIECES: u32 = (2 * LARGEST / PIECE) as u32;
+/// How long pieces are kept after any last moved, and how long a bundle of which we hold none is remembered.
+const KEPT: Duration = Duration::from_secs(24 * 3600);
+const REMEMBERED: Duration = Duration::from_secs(600);
+const MOST_FAILURES: usize = 256;
+const REPEAT: Duration = Duration::from_secs(20);
+/// The rate of arrival is measured over this long.
+const RECENT: Duration = Duration::from_secs(20);
+
+/// All the large bundles that one device knows of. Times are since any fixed moment, and never go back.
+pub struct Swarm<D> {
+    depot: D,
+    seed: u64,
+    transfers: BTreeMap<Name, Transfer>,
+    peers: BTreeMap<Link, Peer>,
+    /// Bundles that did not unpack, who packed them, and when that was found.
+    failures: VecDeque<(Name, Address, Duration)>,
+    arrivals: VecDeque<Duration>,
+    repeat_at: Duration,
+    out: Outbox,
+}
+
+struct Peer {
+    address: Address,
+    /// It has spoken of a bundle whose manifest we are waiting for, until then.
+    unexplained_until: Duration,
+}
+
+/// How the bundles that are being fetched are coming along.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that are here.
+    pub held: u64,
+    /// The bytes that there are.
+    pub total: u64,
+    /// How long the rest will take at the recent rate, if pieces are arriving.
+    pub left: Option<Duration>,
+}
+
+/// Events.
+impl<D: Depot> Swarm<D> {
+    /// Takes up whatever an earlier run left in `depot`. Neighbours should have different seeds.
+    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64) -> Self {
+        let mut swarm = Self {
+            depot,
+            seed,
+            transfers: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            failures: VecDeque::new(),
+            arrivals: VecDeque::new(),
+            repeat_at: now + REPEAT,
+            out: Vec::new(),
+        };
+        for name in swarm.depot.names() {
+            match Stock::recover(&swarm.depot, lattice.network(), name) {
+                Some(stock) => swarm.know(now, stock),
+                None => swarm.depot.remove(name),
+            }
+        }
+        swarm.review(now, lattice);
+        swarm
+    }
+
+    /// A link has come up.
+    pub fn link_up(&mut self, now: Duration, link: Link, address: Address) {
+        self.peers.insert(link, Peer { address, unexplained_until: now });
+        for transfer in self.transfers.values_mut() {
+            transfer.neighbours.entry(link).or_default();
+            transfer.advance(now, &self.depot, &mut self.out);
+        }
+    }
+
+    /// A link has ended. What was asked of it is asked of others.
+    pub fn link_down(&mut self, now: Duration, link: Link) {
+        self.peers.remove(&link);
+        for transfer in self.transfers.values_mut() {
+            transfer.neighbours.remove(&link);
+            transfer.advance(now, &self.depot, &mut self.out);
+        }
+    }
+
+    /// A neighbour has said something.
+    pub fn receive<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Link, message: Message) {
+        let Some(peer) = self.peers.get_mut(&link) else { return };
+        let name = match &message {
+            Message::Offer(manifest, ..) => {
+                peer.unexplained_until = now;
+                let sender = peer.address;
+                self.learn(now, lattice, sender, manifest)
+            }
+            Message::Stance(name, ..) | Message::Which(name) | Message::Gone(name) => *name,
+            Message::Got(name, _) | Message::Ask(name, _) | Message::Piece(name, ..) => *name,
+        };
+        let Some(transfer) = self.transfers.get_mut(&name) else { return self.hear_of_unknown(now, link, &message) };
+        let pieces = transfer.stock.manifest.pieces();
+        match message {
+            Message::Stance(_, stance, held) | Message::Offer(_, stance, held) => {
+                transfer.hear(link, stance, &held);
+                return self.review(now, lattice);
+            }
+            Message::Which(_) => transfer.offer(link, &mut self.out),
+            Message::Gone(_) => drop(transfer.neighbours.insert(link, Default::default())),
+            Message::Got(_, piece) | Message::Ask(_, piece) | Message::Piece(_, piece, _) if piece >= pieces => {}
+            Message::Got(_, piece) => transfer.hear_got(link, piece),
+            Message::Ask(_, piece) => transfer.hear_ask(link, piece),
+            Message::Piece(_, piece, bytes) => {
+                if transfer.take(now, &mut self.depot, link, (piece, &bytes), &mut self.out) && transfer.role.needs() {
+                    self.arrivals.push_back(now);
+                }
+            }
+        }
+        transfer.advance(now, &self.depot, &mut self.out);
+    }
+
+    /// Call about once a second.
+    pub fn tick<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        self.failures.retain(|(_, _, at)| now < *at + KEPT);
+        self.arrivals.retain(|at| now < *at + RECENT);
+        self.transfers.values_mut().for_each(|transfer| transfer.tick(now));
+        if now >= self.repeat_at {
+            self.repeat_at = now + REPEAT;
+            self.transfers.values_mut().for_each(Transfer::repeat);
+        }
+        let is_stale = |transfer: &Transfer| {
+            let is_spoken_of = transfer.neighbours.values().any(|them| them.stance.is_some());
+            now > transfer.moved_at + if is_spoken_of || transfer.stock.held.count() > 0 { KEPT } else { REMEMBERED }
+        };
+        while let Some(name) = self.transfers.iter().find(|(_, transfer)| is_stale(transfer)).map(|(name, _)| *name) {
+            self.forget(name);
+        }
+        while self.transfers.values().map(|transfer| transfer.stock.held.count()).sum::<u32>() > MOST_PIECES {
+            self.evict(now, |transfer| transfer.stock.held.count());
+        }
+        self.review(now, lattice);
+    }
+
+    /// Offers a bundle that was packed here for the peer on `link`. Returns false if the disk has no room for it.
+    pub fn add(&mut self, now: Duration, link: Link, parcel: &Parcel) -> bool {
+        let name = parcel.name();
+        if !self.transfers.contains_key(&name) {
+            self.know(now, Stock::empty(parcel.manifest.clone()));
+        }
+        let transfer = self.transfers.get_mut(&name).expect("it was just added");
+        if transfer.stock.fill(&mut self.depot, parcel).is_err() {
+            self.forget(name);
+            return false;
+        }
+        (transfer.role, transfer.admitted, transfer.moved_at) = (Role::Serve, true, now);
+        if self.peers.contains_key(&link) {
+            transfer.offer(link, &mut self.out);
+        }
+        transfer.advance(now, &self.depot, &mut self.out);
+        true
+    }
+
+    /// Fetches this bundle whatever its sample suggests, because it answers a round. Holds until any is admitted.
+    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
+        if let Some(transfer) = self.transfers.get_mut(&name) {
+            transfer.insisted = true;
+            self.review(now, lattice);
+        }
+    }
+
+    /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
+    pub fn ripe(&mut self) -> Option<(Name, Vec<u8>)> {
+        let mut whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
+        whole.find_map(|transfer| Some((transfer.stock.name, transfer.stock.read_bundle(&self.depot)?)))
+    }
+
+    /// A bundle's blocks are now in the lattice. It is kept for others.
+    pub fn admitted<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
+        self.transfers.values_mut().for_each(|transfer| transfer.insisted = false);
+        if let Some(transfer) = self.transfers.get_mut(&name) {
+            transfer.admitted = true;
+            if transfer.stock.manifest.sample.lacking(lattice) > 0 {
+                return self.failed(now, lattice, name);
+            }
+        }
+        self.review(now, lattice);
+    }
+
+    /// A bundle did not unpack. It is refused for a while, and nothing waits for its packer's bundles again.
+    pub fn failed<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
+        if let Some(transfer) = self.transfers.get(&name) {
+            self.failures.truncate(MOST_FAILURES - 1);
+            self.failures.push_front((name, transfer.stock.manifest.packer(), now));
+            self.forget(name);
+            self.review(now, lattice);
+        }
+    }
+
+    /// What to send. Pieces belong in the slowest lane, and requests for them in the fastest.
+    pub fn take_messages(&mut self) -> Vec<(Link, Message)> {
+        std::mem::take(&mut self.out)
+    }
+}
+
+/// Questions.
+impl<D: Depot> Swarm<D> {
+    /// Whether much of what this peer has and we lack is already on its way, so that a round would be wasted.
+    ///
+    /// A peer can make this true of its own link at will. Of another link, only by delivering briskly.
+    pub fn is_bringing(&self, now: Duration, link: Link) -> bool {
+        let brings = |transfer: &Transfer| {
+            let serves = transfer.stance_of(link).filter(|stance| stance.role == Role::Serve && transfer.role.needs());
+            serves.is_some_and(|stance| stance.distance == Some(0) || self.is_relied_on(now, transfer))
+        };
+        self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until) || self.transfers.values().any(brings)
+    }
+
+    /// Whether this peer is fetching a bundle of blocks that we hold.
+    pub fn is_behind(&self, link: Link) -> bool {
+        self.lagging(link).next().is_some()
+    }
+
+    /// Whether it is also getting pieces of that from us, so that the link has none of its time to spare.
+    pub fn is_feeding(&self, now: Duration, link: Link) -> bool {
+        self.lagging(link).any(|transfer| transfer.neighbours[&link].served_at.is_some_and(|at| now < at + RECENT))
+    }
+
+    /// How the fetching is going, if there is any.
+    pub fn progress(&self, now: Duration) -> Option<Progress> {
+        let mut progress = Progress::default();
+        for stock in self.transfers.values().filter(|one| one.role == Role::Fetch).map(|one| &one.stock) {
+            let size = u64::from(stock.manifest.size);
+            progress.total += size;
+            progress.held += size * u64::from(stock.held.count()) / u64::from(stock.manifest.pieces());
+        }
+        let pieces_left = (progress.total - progress.held).div_ceil(PIECE as u64) as u32;
+        let since = self.arrivals.front().filter(|_| self.arrivals.len() > 1);
+        progress.left = since.map(|since| (now - *since) * pieces_left / (self.arrivals.len() as u32 - 1));
+        (progress.total > 0).then_some(progress)
+    }
+
+    /// Gives the depot back.
+    pub fn close(self) -> D {
+        self.depot
+    }
+
+    fn lagging(&self, link: Link) -> impl Iterator<Item = &Transfer> {
+        let lags = move |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
+        self.transfers.values().filter(move |one| one.role == Role::Serve && lags(one))
+    }
+
+    fn is_relied_on(&self, now: Duration, transfer: &Transfer) -> bool {
+        let packer = transfer.stock.manifest.packer();
+        transfer.is_brisk(now) && !self.failures.iter().any(|(_, failed, _)| *failed == packer)
+    }
+}
+
+/// Which bundles are known, and what is done about each.
+impl<D: Depot> Swarm<D> {
+    fn hear_of_unknown(&mut self, now: Duration, link: Link, message: &Message) {
+        match *message {
+            Message::Stance(name, stance, _) if stance.role != Role::Ignore && !self.is_refused(now, name) => {
+                self.out.push((link, Message::Which(name)));
+                self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + Duration::from_secs(3));
+            }
+            Message::Which(name) | Message::Ask(name, _) => self.out.push((link, Message::Gone(name))),
+            _ => {}
+        }
+    }
+
+    fn learn<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, sender: Address, manifest: &Manifest) -> Name {
+        let (name, packer) = (manifest.name(), manifest.packer());
+        let is_theirs = |one: &&Transfer| one.stock.manifest.packer() == packer && one.role != Role::Serve;
+        let has_room = sender == packer || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
+        let is_new = !self.transfers.contains_key(&name) && !self.is_refused(now, name);
+        if is_new && has_room && manifest.is_authentic(lattice.network()) {
+            self.know(now, Stock::empty(manifest.clone()));
+        }
+        name
+    }
+
+    fn is_refused(&self, now: Duration, name: Name) -> bool {
+        self.failures.iter().any(|(failed, _, at)| *failed == name && now < *at + REMEMBERED)
+    }
+
+    fn know(&mut self, now: Duration, stock: Stock) {
+        if self.transfers.len() == MOST_BUNDLES {
+            self.evict(now, |_| 1);
+        }
+        let mut transfer = Transfer::new(now, stock, self.seed);
+        transfer.neighbours.extend(self.peers.keys().map(|link| (*link, Default::default())));
+        self.transfers.insert(transfer.stock.name, transfer);
+    }
+
+    /// Drops one bundle of the packer who takes up most, so that nobody can crowd out another's.
+    fn evict(&mut self, now: Duration, weight: impl Fn(&Transfer) -> u32) {
+        let mut shares = BTreeMap::<Address, u32>::new();
+        self.transfers.values().for_each(|one| *shares.entry(one.stock.manifest.packer()).or_default() += weight(one));
+        let victim = self.transfers.values().filter(|one| weight(one) > 0).min_by_key(|one| {
+            let is_moving = one.stock.held.count() > 0
+                && now < one.moved_at + REMEMBERED
+                && one
+                    .neighbours
+                    .values()
+                    .any(|them| them.stance.is_some_and(|stance| stance.role.needs() || one.role.needs()));
+            (is_moving, Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
+        });
+        if let Some(name) = victim.map(|one| one.stock.name) {
+            self.forget(name);
+        }
+    }
+
+    fn forget(&mut self, name: Name) {
+        if let Some(transfer) = self.transfers.remove(&name) {
+            transfer.withdraw(&mut self.out);
+            self.depot.remove(name);
+        }
+    }
+
+    /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
+    fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        let mut ranked: Vec<_> =
+            self.transfers.iter().map(|(name, one)| (Reverse(one.progress() / 4), *name)).collect();
+        ranked.sort();
+        let mut fetched: Vec<Name> = Vec::new();
+        for (_, name) in ranked {
+            let transfer = &self.transfers[&name];
+            let role = match judge(transfer, lattice) {
+                Role::Fetch if fetched.iter().any(|better| self.stands_in(now, &self.transfers[better], transfer)) => {
+                    Role::Wait
+                }
+                role => role,
+            };
+            fetched.extend((role == Role::Fetch).then_some(name));
+            self.transfers.entry(name).and_modify(|transfer| transfer.role = role);
+        }
+        self.transfers.values_mut().for_each(|transfer| transfer.advance(now, &self.depot, &mut self.out));
+    }
+
+    /// Whether `other` need not be fetched while `better` is.
+    fn stands_in(&self, now: Duration, better: &Transfer, other: &Transfer) -> bool {
+        let is_whole_at = |one: &Transfer, link| one.stance_of(link).is_some_and(|stance| stance.distance == Some(0));
+        let mut holders = other.neighbours.keys().copied().filter(|link| is_whole_at(other, *link));
+        let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
+        // On a link too slow ever to be brisk, the two would only take turns.
+        let same_links = holders.clone().next().is_some() && holders.all(|link| is_whole_at(better, link));
+        ours.sample.covers(&theirs.sample)
+            && ours.size / 4 <= theirs.size
+            && (self.is_relied_on(now, better) || same_links)
+    }
+}
+
+/// What a bundle is to this device, taken by itself.
+fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
+    let manifest = &transfer.stock.manifest;
+    if transfer.admitted || transfer.insisted {
+        return if transfer.admitted { Role::Serve } else { Role::Fetch };
+    }
+    // A fresh bundle of just what is lacking would be about `lacking` hundredths of this one.
+    let (lacking, missing) = (manifest.sample.lacking(lattice), manifest.pieces() - transfer.stock.held.count());
+    if lacking == 0 || lacking * manifest.pieces() < 75 * missing {
+        Role::Serve
+    } else if manifest.sample.is_usable(lattice) {
+        Role::Fetch
+    } else {
+        Role::Ignore
+    }
+}

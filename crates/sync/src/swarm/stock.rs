@@ -1,0 +1,140 @@
+//! The pieces of one bundle that are on this device's disk.
+//!
+//! A bundle's file is its manifest, its index and its bytes, with holes where pieces are missing. Nothing is synced
+//! and nothing records which pieces are there: every piece is checked against its hash whenever it is read.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::Network;
+
+use super::pieces::Pieces;
+use super::{Manifest, Name, Parcel};
+
+/// The room for the manifest at the start of the file.
+const HEAD: usize = 2048;
+
+/// One file for each large bundle. It may lose or spoil anything, at the cost of fetching it again.
+pub trait Depot {
+    /// The files that there are.
+    fn names(&self) -> Vec<Name>;
+    /// Reads exactly `length` bytes, if it can.
+    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>>;
+    /// Writes anywhere in a file, which is made or grown as needed. Returns whether that worked.
+    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool;
+    /// Deletes a file, if it is there.
+    fn remove(&mut self, name: Name);
+}
+
+/// A depot on the heap, for tests and tools.
+impl Depot for BTreeMap<Name, Vec<u8>> {
+    fn names(&self) -> Vec<Name> {
+        self.keys().copied().collect()
+    }
+
+    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>> {
+        Some(self.get(&name)?.get(offset..offset + length)?.to_vec())
+    }
+
+    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool {
+        let file = self.entry(name).or_default();
+        file.resize(file.len().max(offset + bytes.len()), 0);
+        file[offset..offset + bytes.len()].copy_from_slice(bytes);
+        true
+    }
+
+    fn remove(&mut self, name: Name) {
+        BTreeMap::remove(self, &name);
+    }
+}
+
+/// Why a piece was not kept.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Unkept {
+    Forged,
+    NoIndex,
+    NoRoom,
+}
+
+pub(super) struct Stock {
+    pub name: Name,
+    pub manifest: Manifest,
+    pub held: Pieces,
+    /// Empty until piece 0 has arrived.
+    index: Vec<u8>,
+}
+
+impl Stock {
+    pub fn empty(manifest: Manifest) -> Self {
+        Self { name: manifest.name(), manifest, held: Pieces::default(), index: Vec::new() }
+    }
+
+    /// Whatever is sound in a file that an earlier run left.
+    pub fn recover(depot: &impl Depot, network: &Network, name: Name) -> Option<Self> {
+        let manifest: Manifest = postcard::from_bytes(&depot.read(name, 0, HEAD)?).ok()?;
+        let mut stock = (manifest.name() == name && manifest.is_authentic(network)).then(|| Self::empty(manifest))?;
+        stock.index = stock.read(depot, 0)?;
+        for piece in 0..stock.manifest.pieces() {
+            if stock.read(depot, piece).is_some() {
+                stock.held.insert(piece);
+            }
+        }
+        Some(stock)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.held.count() == self.manifest.pieces()
+    }
+
+    pub fn fill(&mut self, depot: &mut impl Depot, parcel: &Parcel) -> Result<(), Unkept> {
+        self.keep(depot, 0, &parcel.index)?;
+        (1..).zip(parcel.bundle.chunks(super::PIECE)).try_for_each(|(piece, bytes)| self.keep(depot, piece, bytes))
+    }
+
+    pub fn keep(&mut self, depot: &mut impl Depot, piece: u32, bytes: &[u8]) -> Result<(), Unkept> {
+        if piece > 0 && self.index.is_empty() {
+            return Err(Unkept::NoIndex);
+        }
+        if !self.is_sound(piece, bytes) {
+            return Err(Unkept::Forged);
+        }
+        if self.held.contains(piece) {
+            return Ok(());
+        }
+        if piece == 0 {
+            let mut head = postcard::to_stdvec(&self.manifest).expect("a manifest is plain data");
+            assert!(head.len() <= HEAD, "an authentic manifest is bounded");
+            head.resize(HEAD, 0);
+            depot.write(self.name, 0, &head).then_some(()).ok_or(Unkept::NoRoom)?;
+            self.index = bytes.to_vec();
+        }
+        depot.write(self.name, HEAD + self.manifest.place(piece).start, bytes).then_some(()).ok_or(Unkept::NoRoom)?;
+        self.held.insert(piece);
+        Ok(())
+    }
+
+    /// A piece, if it is there and sound. If not, it no longer counts as held.
+    pub fn read(&mut self, depot: &impl Depot, piece: u32) -> Option<Vec<u8>> {
+        let place = self.manifest.place(piece);
+        let bytes = depot.read(self.name, HEAD + place.start, place.len()).filter(|bytes| self.is_sound(piece, bytes));
+        if bytes.is_none() {
+            self.held.remove(piece);
+        }
+        bytes
+    }
+
+    pub fn read_bundle(&mut self, depot: &impl Depot) -> Option<Vec<u8>> {
+        let mut bundle = Vec::with_capacity(self.manifest.size as usize);
+        for piece in 1..self.manifest.pieces() {
+            bundle.extend(self.read(depot, piece).unwrap_or_default());
+        }
+        self.is_complete().then_some(bundle)
+    }
+
+    fn is_sound(&self, piece: u32, bytes: &[u8]) -> bool {
+        let expected = match piece as usize {
+            0 => Some(&self.manifest.index.0),
+            piece => self.index.as_chunks().0.get(piece - 1),
+        };
+        expected == Some(&Name::of(bytes).0) && bytes.len() == self.manifest.place(piece).len()
+    }
+}

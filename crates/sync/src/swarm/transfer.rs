@@ -1,0 +1,324 @@
+//! One bundle on the move: which piece to ask of whom, and what to tell each neighbour.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::message::{Message, Role, Stance};
+use super::pieces::Pieces;
+use super::stock::{Depot, Stock, Unkept};
+use super::{Link, Outbox};
+
+/// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
+/// repair of a lost packet, so it never idles, and yet little is tied to a link that stops.
+const LOOKAHEAD: Duration = Duration::from_secs(3);
+const WIDEST_WINDOW: usize = 64;
+/// The farthest copy that pieces are passed on from.
+const FARTHEST: u8 = 6;
+/// A transfer is *brisk* while a piece comes this often on average (8 KB/s), with `SLACK` to spare.
+const BRISK_PIECE: Duration = Duration::from_secs(2);
+const SLACK: Duration = Duration::from_secs(10);
+/// New neighbours hear of a bundle until this long after it last moved.
+const TOPICAL: Duration = Duration::from_secs(300);
+/// How long a neighbour has to show that it can copy a bundle quickly.
+const TRIAL: Duration = Duration::from_secs(3);
+
+pub(super) struct Transfer {
+    pub stock: Stock,
+    pub role: Role,
+    /// A round has shown that it holds news, whatever its sample suggests.
+    pub insisted: bool,
+    pub admitted: bool,
+    pub brisk_until: Duration,
+    /// When a piece last came or went, or else when the bundle was first heard of.
+    pub moved_at: Duration,
+    pub neighbours: BTreeMap<Link, Neighbour>,
+    spare: Option<Spare>,
+    dice: u64,
+}
+
+/// Our dealings with one neighbour over this bundle.
+#[derive(Default)]
+pub(super) struct Neighbour {
+    pub stance: Option<Stance>,
+    held: Pieces,
+    /// Our stance as it knows it.
+    told: Option<Stance>,
+    asked: BTreeMap<u32, Duration>,
+    /// The piece after the last one asked of it.
+    cursor: Option<u32>,
+    arrivals: VecDeque<Duration>,
+    latency: Duration,
+    forges: bool,
+    /// Pieces that it asked for, and that we have to get first.
+    owed: BTreeSet<u32>,
+    served: u32,
+    pub served_at: Option<Duration>,
+    tried_as_spare: bool,
+}
+
+/// The neighbour that was asked to keep a spare copy.
+struct Spare {
+    link: Link,
+    since: Duration,
+    served_before: u32,
+}
+
+impl Transfer {
+    pub fn new(now: Duration, stock: Stock, seed: u64) -> Self {
+        Self {
+            stock,
+            role: Role::Ignore,
+            insisted: false,
+            admitted: false,
+            brisk_until: now + SLACK,
+            moved_at: now,
+            neighbours: BTreeMap::new(),
+            spare: None,
+            dice: seed,
+        }
+    }
+
+    /// How many pieces are here, or next door with a neighbour who needs them too.
+    pub fn progress(&self) -> u32 {
+        let fellows = self.neighbours.values().filter(|them| them.stance.is_some_and(|stance| stance.role.needs()));
+        fellows.map(|them| them.held.count()).fold(self.stock.held.count(), u32::max)
+    }
+
+    /// Whether pieces are arriving fast enough for other things to wait for them.
+    pub fn is_brisk(&self, now: Duration) -> bool {
+        self.role == Role::Fetch && (now < self.brisk_until || self.stock.is_complete())
+    }
+
+    pub fn stance_of(&self, link: Link) -> Option<Stance> {
+        self.neighbours.get(&link).filter(|them| !them.forges)?.stance
+    }
+
+    pub fn hear(&mut self, link: Link, stance: Stance, held: &Pieces) {
+        let all = Pieces::all(self.stock.manifest.pieces());
+        let them = self.neighbours.entry(link).or_default();
+        if stance.role.needs() && !them.stance.is_some_and(|before| before.role.needs()) && !self.stock.is_complete() {
+            // It has not been told of pieces as they came.
+            them.told = them.told.filter(|_| self.stock.held.count() == 0);
+        }
+        them.held = if stance.distance == Some(0) { all } else { held.and(&all) };
+        them.stance = Some(stance);
+        if stance.distance.is_none() {
+            them.asked.retain(|piece, _| them.held.contains(*piece));
+        }
+    }
+
+    pub fn hear_got(&mut self, link: Link, piece: u32) {
+        self.neighbours.entry(link).or_default().held.insert(piece);
+    }
+
+    pub fn hear_ask(&mut self, link: Link, piece: u32) {
+        let them = self.neighbours.entry(link).or_default();
+        if them.owed.len() < WIDEST_WINDOW {
+            them.owed.insert(piece);
+        }
+    }
+
+    /// Returns whether the piece was new.
+    pub fn take(
+        &mut self,
+        now: Duration,
+        depot: &mut impl Depot,
+        link: Link,
+        piece: (u32, &[u8]),
+        out: &mut Outbox,
+    ) -> bool {
+        let ((piece, bytes), them) = (piece, self.neighbours.entry(link).or_default());
+        let (asked_at, was_held) = (them.asked.get(&piece).copied(), self.stock.held.contains(piece));
+        if asked_at.is_none() && !self.role.needs() {
+            return false;
+        }
+        match self.stock.keep(depot, piece, bytes) {
+            Ok(()) => {}
+            Err(Unkept::Forged) => {
+                *them = Neighbour { forges: true, stance: them.stance, told: them.told, ..Neighbour::default() };
+                return false;
+            }
+            // It stays asked for, so a full disk costs one window of pieces for each time-out.
+            Err(Unkept::NoIndex | Unkept::NoRoom) => return false,
+        }
+        if let Some(asked_at) = asked_at {
+            them.asked.remove(&piece);
+            them.latency = (3 * them.latency + (now - asked_at)) / 4;
+            them.arrivals.push_back(now);
+        }
+        them.held.insert(piece);
+        if was_held {
+            return false;
+        }
+        (self.moved_at, self.brisk_until) = (now, (self.brisk_until.max(now) + BRISK_PIECE).min(now + SLACK));
+        for (&link, them) in &self.neighbours {
+            if them.stance.is_some_and(|stance| stance.role.needs()) && !them.held.contains(piece) {
+                out.push((link, Message::Got(self.stock.name, piece)));
+            }
+        }
+        true
+    }
+
+    /// Does whatever has become possible.
+    pub fn advance(&mut self, now: Duration, depot: &impl Depot, out: &mut Outbox) {
+        self.serve(now, depot, out);
+        self.tell(now, out);
+        for link in self.neighbours.keys().copied().collect::<Vec<_>>() {
+            self.ask(now, link, out);
+        }
+    }
+
+    /// Gives up on old requests, and looks after the spare copy.
+    pub fn tick(&mut self, now: Duration) {
+        for them in self.neighbours.values_mut() {
+            let (patience, before) = (Duration::from_secs(15).max(4 * them.latency), them.asked.len());
+            them.asked.retain(|_, asked_at| now - *asked_at < patience);
+            if them.asked.len() < before {
+                them.latency = (patience / 2).min(Duration::from_secs(30));
+            }
+        }
+        self.choose_spare(now);
+    }
+
+    /// Makes good any lost word, among those to whom it matters.
+    pub fn repeat(&mut self) {
+        for them in self.neighbours.values_mut() {
+            if self.role == Role::Fetch || them.stance.is_some_and(|stance| stance.role == Role::Fetch) {
+                them.told = None;
+            }
+        }
+    }
+
+    pub fn offer(&mut self, link: Link, out: &mut Outbox) {
+        let stance = self.stance_towards(link);
+        self.neighbours.entry(link).or_default().told = Some(stance);
+        out.push((link, Message::Offer(Box::new(self.stock.manifest.clone()), stance, self.listed())));
+    }
+
+    pub fn withdraw(&self, out: &mut Outbox) {
+        let informed = self.neighbours.iter().filter(|(_, them)| them.told.is_some() || them.stance.is_some());
+        out.extend(informed.map(|(link, _)| (*link, Message::Gone(self.stock.name))));
+    }
+
+    /// The neighbour nearest to a whole copy, if we are to pass pieces on from there.
+    fn upstream(&self) -> Option<(u8, Link)> {
+        let routes = self.neighbours.keys().filter_map(|link| Some((self.stance_of(*link)?.distance?, *link)));
+        routes.min().filter(|(distance, _)| self.role == Role::Serve && *distance < FARTHEST)
+    }
+
+    fn stance_towards(&self, link: Link) -> Stance {
+        let through = self.upstream().filter(|(_, upstream)| *upstream != link).map(|(distance, _)| distance + 1);
+        let spare = self.spare.as_ref().is_some_and(|spare| spare.link == link);
+        Stance { role: self.role, distance: if self.stock.is_complete() { Some(0) } else { through }, spare }
+    }
+
+    fn listed(&self) -> Pieces {
+        if self.stock.is_complete() { Pieces::default() } else { self.stock.held.clone() }
+    }
+
+    fn tell(&mut self, now: Duration, out: &mut Outbox) {
+        let sought = self.neighbours.values().any(|them| them.stance.is_some_and(|stance| stance.role == Role::Fetch));
+        let at_hand = self.stock.is_complete() || self.upstream().is_some();
+        let topical = match self.role {
+            Role::Fetch => true,
+            Role::Serve => sought || at_hand && now < self.moved_at + TOPICAL,
+            Role::Wait | Role::Ignore => false,
+        };
+        for link in self.neighbours.keys().copied().collect::<Vec<_>>() {
+            let (stance, them) = (self.stance_towards(link), &self.neighbours[&link]);
+            if them.told != Some(stance) && (topical || them.told.is_some() || them.stance.is_some()) {
+                out.push((link, Message::Stance(self.stock.name, stance, self.listed())));
+                self.neighbours.entry(link).or_default().told = Some(stance);
+            }
+        }
+    }
+
+    fn serve(&mut self, now: Duration, depot: &impl Depot, out: &mut Outbox) {
+        let upstream = self.upstream();
+        for (&link, them) in &mut self.neighbours {
+            for piece in std::mem::take(&mut them.owed) {
+                if !self.stock.held.contains(piece) {
+                    them.owed.extend(upstream.map(|_| piece));
+                } else if let Some(bytes) = self.stock.read(depot, piece) {
+                    out.push((link, Message::Piece(self.stock.name, piece, bytes)));
+                    (them.served, them.served_at, self.moved_at) = (them.served + 1, Some(now), now);
+                } else {
+                    them.told = None;
+                }
+            }
+        }
+    }
+
+    fn ask(&mut self, now: Duration, link: Link, out: &mut Outbox) {
+        let Some(mut free) = self.wanted_from(link) else { return };
+        // A piece is asked of a second link only when the first is taking far longer than this one would.
+        let overdue = Duration::from_secs(2).max(4 * self.neighbours[&link].latency);
+        for (other, them) in &self.neighbours {
+            let pending = them.asked.iter().filter(|(_, asked_at)| *other == link || now - **asked_at < overdue);
+            pending.for_each(|(piece, _)| free.remove(*piece));
+        }
+        let them = self.neighbours.entry(link).or_default();
+        while them.arrivals.len() > WIDEST_WINDOW || them.arrivals.front().is_some_and(|at| now - *at > LOOKAHEAD) {
+            them.arrivals.pop_front();
+        }
+        while them.asked.len() < (2 + them.arrivals.len()).min(WIDEST_WINDOW) {
+            // Each link walks on until it meets a piece that is taken, and then starts somewhere in the widest gap.
+            // So the links of one valley keep out of each other's way without having to talk about it.
+            let piece = them.cursor.filter(|piece| free.contains(*piece)).or_else(|| {
+                let run = free.longest_run();
+                self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                Some(run.start + ((self.dice >> 32) as u32).checked_rem(run.len() as u32)?)
+            });
+            let Some(piece) = piece else { return };
+            free.remove(piece);
+            them.asked.insert(piece, now);
+            them.cursor = (piece > 0).then_some(piece + 1);
+            out.push((link, Message::Ask(self.stock.name, piece)));
+        }
+    }
+
+    /// The pieces that we want and this neighbour can supply.
+    fn wanted_from(&self, link: Link) -> Option<Pieces> {
+        let stance = self.stance_of(link).filter(|_| !self.stock.is_complete())?;
+        let all = Pieces::all(self.stock.manifest.pieces());
+        let mut wanted = Pieces::default();
+        match self.role {
+            Role::Fetch if stance.distance.is_none() => wanted = self.neighbours[&link].held.clone(),
+            Role::Fetch => wanted = all,
+            Role::Serve if stance.spare && stance.distance == Some(0) => wanted = all,
+            Role::Serve if self.upstream()?.1 == link => {
+                self.neighbours.values().flat_map(|them| &them.owed).for_each(|piece| wanted.insert(*piece));
+            }
+            _ => return None,
+        }
+        if !self.stock.held.contains(0) && wanted.count() > 0 {
+            return Some(Pieces::all(1)).filter(|_| stance.distance.is_some() || wanted.contains(0));
+        }
+        Some(wanted.without(&self.stock.held))
+    }
+
+    /// While a slow transfer depends on our copy alone, has a neighbour keep another, so that it can take over.
+    fn choose_spare(&mut self, now: Duration) {
+        let is = |them: &Neighbour, role| them.stance.is_some_and(|stance| stance.role == role);
+        let is_whole = |them: &Neighbour| them.stance.is_some_and(|stance| stance.distance == Some(0));
+        let fetchers = || self.neighbours.values().filter(|them| is(them, Role::Fetch) && !is_whole(them));
+        let served = fetchers().map(|them| them.served).max().unwrap_or(0);
+        let copied = self.neighbours.values().any(|them| is(them, Role::Serve) && is_whole(them));
+        if copied || served == 0 || self.role != Role::Serve || !self.stock.is_complete() {
+            self.spare = None;
+            return;
+        }
+        // A copy that is not made much faster than the transfer would be of little use, and may take a slow link.
+        let keeps_up = |spare: &Spare| {
+            let outpaces = |them: &Neighbour| them.served >= 2 * served.saturating_sub(spare.served_before);
+            self.neighbours.get(&spare.link).is_some_and(|them| now < spare.since + TRIAL || outpaces(them))
+        };
+        if !self.spare.as_ref().is_some_and(keeps_up) {
+            let untried = self.neighbours.iter_mut().find(|(_, them)| is(them, Role::Serve) && !them.tried_as_spare);
+            self.spare = untried.map(|(&link, them)| {
+                them.tried_as_spare = true;
+                Spare { link, since: now, served_before: served }
+            });
+        }
+    }
+}
