@@ -16,6 +16,8 @@ pub enum Message {
     Offer(Box<Manifest>, Stance, Pieces),
     /// I no longer have anything to do with that bundle.
     Gone(Name),
+    /// This piece is on its way to me, so you need not ask another valley for it.
+    Coming(Name, u32),
     /// I now hold this piece.
     Got(Name, u32),
     /// Send me this piece.

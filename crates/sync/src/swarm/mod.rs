@@ -130,7 +130,9 @@ impl<D: Depot> Swarm<D> {
                 self.learn(now, lattice, sender, manifest)
             }
             Message::Stance(name, ..) | Message::Which(name) | Message::Gone(name) => *name,
-            Message::Got(name, _) | Message::Ask(name, _) | Message::Piece(name, ..) => *name,
+            Message::Coming(name, _) | Message::Got(name, _) | Message::Ask(name, _) | Message::Piece(name, ..) => {
+                *name
+            }
         };
         let Some(transfer) = self.transfers.get_mut(&name) else { return self.hear_of_unknown(now, link, &message) };
         let pieces = transfer.stock.manifest.pieces();
@@ -141,7 +143,8 @@ impl<D: Depot> Swarm<D> {
             }
             Message::Which(_) => transfer.offer(link, &mut self.out),
             Message::Gone(_) => drop(transfer.neighbours.insert(link, Default::default())),
-            Message::Got(_, piece) | Message::Ask(_, piece) | Message::Piece(_, piece, _) if piece >= pieces => {}
+            Message::Coming(_, piece) | Message::Got(_, piece) | Message::Ask(_, piece) if piece >= pieces => {}
+            Message::Coming(_, piece) => transfer.hear_coming(now, link, piece, &mut self.out),
             Message::Got(_, piece) => transfer.hear_got(link, piece),
             Message::Ask(_, piece) => transfer.hear_ask(link, piece),
             Message::Piece(_, piece, bytes) => {
@@ -331,12 +334,8 @@ impl<D: Depot> Swarm<D> {
         let mut shares = BTreeMap::<Address, u32>::new();
         self.transfers.values().for_each(|one| *shares.entry(one.stock.manifest.packer()).or_default() += weight(one));
         let victim = self.transfers.values().filter(|one| weight(one) > 0).min_by_key(|one| {
-            let is_moving = one.stock.held.count() > 0
-                && now < one.moved_at + REMEMBERED
-                && one
-                    .neighbours
-                    .values()
-                    .any(|them| them.stance.is_some_and(|stance| stance.role.needs() || one.role.needs()));
+            let is_wanted = one.role.needs() || one.neighbours.values().any(|them| them.is_fellow());
+            let is_moving = is_wanted && one.stock.held.count() > 1 && now < one.moved_at + REMEMBERED;
             (is_moving, Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
         });
         if let Some(name) = victim.map(|one| one.stock.name) {

@@ -1,7 +1,5 @@
 //! A set of piece numbers.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
 /// One bit a piece.
@@ -43,16 +41,10 @@ impl Pieces {
         self
     }
 
-    /// The longest stretch of consecutive pieces; empty if there is none.
-    pub(super) fn longest_run(&self) -> Range<u32> {
+    /// The piece that a throw of the dice picks, each being as likely as any other.
+    pub(super) fn pick(&self, dice: u32) -> Option<u32> {
         let bytes = (0..).zip(&self.0).filter(|(_, byte)| **byte != 0);
-        let (mut longest, mut run) = (0..0, 0..0);
-        for piece in bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|piece| self.contains(*piece)) {
-            run = if run.end == piece { run.start } else { piece }..piece + 1;
-            if run.len() > longest.len() {
-                longest = run.clone();
-            }
-        }
-        longest
+        let mut pieces = bytes.flat_map(|(at, _)| 8 * at..8 * at + 8).filter(|piece| self.contains(*piece));
+        pieces.nth(dice.checked_rem(self.count())? as usize)
     }
 }

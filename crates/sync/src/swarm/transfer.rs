@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::message::{Message, Role, Stance};
 use super::pieces::Pieces;
 use super::stock::{Depot, Stock, Unkept};
-use super::{Link, Outbox};
+use super::{Link, Name, Outbox};
 
 /// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
 /// repair of a lost packet, so it never idles, and yet little is tied to a link that stops.
@@ -32,6 +32,8 @@ pub(super) struct Transfer {
     /// When a piece last came or went, or else when the bundle was first heard of.
     pub moved_at: Duration,
     pub neighbours: BTreeMap<Link, Neighbour>,
+    /// When we first heard that a piece was on its way to a neighbour.
+    coming: BTreeMap<u32, Duration>,
     spare: Option<Spare>,
     dice: u64,
 }
@@ -44,8 +46,6 @@ pub(super) struct Neighbour {
     /// Our stance as it knows it.
     told: Option<Stance>,
     asked: BTreeMap<u32, Duration>,
-    /// The piece after the last one asked of it.
-    cursor: Option<u32>,
     arrivals: VecDeque<Duration>,
     latency: Duration,
     forges: bool,
@@ -54,6 +54,13 @@ pub(super) struct Neighbour {
     served: u32,
     pub served_at: Option<Duration>,
     tried_as_spare: bool,
+}
+
+impl Neighbour {
+    /// Whether it needs the bundle.
+    pub fn is_fellow(&self) -> bool {
+        self.stance.is_some_and(|stance| stance.role.needs())
+    }
 }
 
 /// The neighbour that was asked to keep a spare copy.
@@ -73,6 +80,7 @@ impl Transfer {
             brisk_until: now + SLACK,
             moved_at: now,
             neighbours: BTreeMap::new(),
+            coming: BTreeMap::new(),
             spare: None,
             dice: seed,
         }
@@ -80,7 +88,7 @@ impl Transfer {
 
     /// How many pieces are here, or next door with a neighbour who needs them too.
     pub fn progress(&self) -> u32 {
-        let fellows = self.neighbours.values().filter(|them| them.stance.is_some_and(|stance| stance.role.needs()));
+        let fellows = self.neighbours.values().filter(|them| them.is_fellow());
         fellows.map(|them| them.held.count()).fold(self.stock.held.count(), u32::max)
     }
 
@@ -96,7 +104,7 @@ impl Transfer {
     pub fn hear(&mut self, link: Link, stance: Stance, held: &Pieces) {
         let all = Pieces::all(self.stock.manifest.pieces());
         let them = self.neighbours.entry(link).or_default();
-        if stance.role.needs() && !them.stance.is_some_and(|before| before.role.needs()) && !self.stock.is_complete() {
+        if stance.role.needs() && !them.is_fellow() && !self.stock.is_complete() {
             // It has not been told of pieces as they came.
             them.told = them.told.filter(|_| self.stock.held.count() == 0);
         }
@@ -109,6 +117,13 @@ impl Transfer {
 
     pub fn hear_got(&mut self, link: Link, piece: u32) {
         self.neighbours.entry(link).or_default().held.insert(piece);
+    }
+
+    pub fn hear_coming(&mut self, now: Duration, link: Link, piece: u32, out: &mut Outbox) {
+        if self.role == Role::Fetch && !self.stock.held.contains(piece) && !self.coming.contains_key(&piece) {
+            self.coming.insert(piece, now);
+            self.tell_fellows(link, piece, Message::Coming, out);
+        }
     }
 
     pub fn hear_ask(&mut self, link: Link, piece: u32) {
@@ -151,11 +166,8 @@ impl Transfer {
             return false;
         }
         (self.moved_at, self.brisk_until) = (now, (self.brisk_until.max(now) + BRISK_PIECE).min(now + SLACK));
-        for (&link, them) in &self.neighbours {
-            if them.stance.is_some_and(|stance| stance.role.needs()) && !them.held.contains(piece) {
-                out.push((link, Message::Got(self.stock.name, piece)));
-            }
-        }
+        self.coming.remove(&piece);
+        self.tell_fellows(link, piece, Message::Got, out);
         true
     }
 
@@ -233,6 +245,12 @@ impl Transfer {
         }
     }
 
+    /// Tells those who need a piece, apart from the one on `link`, something about it.
+    fn tell_fellows(&self, link: Link, piece: u32, message: fn(Name, u32) -> Message, out: &mut Outbox) {
+        let fellows = self.neighbours.iter().filter(|(_, them)| them.is_fellow() && !them.held.contains(piece));
+        out.extend(fellows.filter(|(to, _)| **to != link).map(|(to, _)| (*to, message(self.stock.name, piece))));
+    }
+
     fn serve(&mut self, now: Duration, depot: &impl Depot, out: &mut Outbox) {
         let upstream = self.upstream();
         for (&link, them) in &mut self.neighbours {
@@ -261,19 +279,20 @@ impl Transfer {
         while them.arrivals.len() > WIDEST_WINDOW || them.arrivals.front().is_some_and(|at| now - *at > LOOKAHEAD) {
             them.arrivals.pop_front();
         }
-        while them.asked.len() < (2 + them.arrivals.len()).min(WIDEST_WINDOW) {
-            // Each link walks on until it meets a piece that is taken, and then starts somewhere in the widest gap.
-            // So the links of one valley keep out of each other's way without having to talk about it.
-            let piece = them.cursor.filter(|piece| free.contains(*piece)).or_else(|| {
-                let run = free.longest_run();
-                self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-                Some(run.start + ((self.dice >> 32) as u32).checked_rem(run.len() as u32)?)
-            });
-            let Some(piece) = piece else { return };
+        let (window, is_source) = ((2 + them.arrivals.len()).min(WIDEST_WINDOW), !them.is_fellow());
+        if is_source {
+            self.coming.iter().filter(|(_, at)| now - **at < overdue).for_each(|(piece, _)| free.remove(*piece));
+        }
+        for _ in them.asked.len()..window {
+            // At random, so that two links which choose at the same moment seldom choose alike.
+            self.dice = self.dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            let Some(piece) = free.pick((self.dice >> 32) as u32) else { return };
             free.remove(piece);
-            them.asked.insert(piece, now);
-            them.cursor = (piece > 0).then_some(piece + 1);
+            self.neighbours.entry(link).or_default().asked.insert(piece, now);
             out.push((link, Message::Ask(self.stock.name, piece)));
+            if is_source && self.role == Role::Fetch {
+                self.tell_fellows(link, piece, Message::Coming, out);
+            }
         }
     }
 
