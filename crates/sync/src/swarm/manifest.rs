@@ -41,7 +41,8 @@ pub struct Manifest {
     pub(super) size: u32,
     pub(super) index: Name,
     pub(super) sample: Sample,
-    packer: Enrolment,
+    /// The ledger has no enrolment.
+    packer: Option<Enrolment>,
     signature: Signature,
 }
 
@@ -51,15 +52,17 @@ impl Manifest {
         Name::of(&postcard::to_stdvec(&(self.size, self.index, &self.sample)).expect("these are plain data"))
     }
 
-    pub(super) fn packer(&self) -> Address {
-        self.packer.key.address()
+    /// Who signed it, unless the ledger did.
+    pub(super) fn packer(&self) -> Option<Address> {
+        self.packer.as_ref().map(|packer| packer.key.address())
     }
 
     pub(super) fn is_authentic(&self, network: &Network) -> bool {
+        let key = self.packer.as_ref().map_or(network.ledger(), |packer| &packer.key);
         (1..=LARGEST).contains(&(self.size as usize))
             && self.sample.is_bounded()
-            && self.packer.key.signed(Domain::Bundle, &network.subject(&self.name().0), &self.signature)
-            && network.enrols(&self.packer)
+            && key.signed(Domain::Bundle, &network.subject(&self.name().0), &self.signature)
+            && self.packer.as_ref().is_none_or(|packer| network.enrols(packer))
     }
 
     /// How many pieces there are, the index included.
@@ -89,7 +92,7 @@ impl Parcel {
     pub fn wrap(
         network: &Network,
         key: &SecretKey,
-        packer: Enrolment,
+        packer: Option<Enrolment>,
         sample: Sample,
         bundle: Vec<u8>,
     ) -> Option<Self> {

@@ -55,7 +55,7 @@ pub struct Swarm<D> {
     transfers: BTreeMap<Name, Transfer>,
     peers: BTreeMap<Link, Peer>,
     /// Bundles that did not unpack, who packed them, and when that was found.
-    failures: VecDeque<(Name, Address, Duration)>,
+    failures: VecDeque<(Name, Option<Address>, Duration)>,
     arrivals: VecDeque<Duration>,
     repeat_at: Duration,
     out: Outbox,
@@ -308,7 +308,8 @@ impl<D: Depot> Swarm<D> {
     fn learn<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, sender: Address, manifest: &Manifest) -> Name {
         let (name, packer) = (manifest.name(), manifest.packer());
         let is_theirs = |one: &&Transfer| one.stock.manifest.packer() == packer && one.role != Role::Serve;
-        let has_room = sender == packer || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
+        let has_room = packer.is_none_or(|packer| packer == sender)
+            || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
         let is_new = !self.transfers.contains_key(&name) && !self.is_refused(now, name);
         if is_new && has_room && manifest.is_authentic(lattice.network()) {
             self.know(now, Stock::empty(manifest.clone()));
@@ -331,7 +332,7 @@ impl<D: Depot> Swarm<D> {
 
     /// Drops one bundle of the packer who takes up most, so that nobody can crowd out another's.
     fn evict(&mut self, now: Duration, weight: impl Fn(&Transfer) -> u32) {
-        let mut shares = BTreeMap::<Address, u32>::new();
+        let mut shares = BTreeMap::<Option<Address>, u32>::new();
         self.transfers.values().for_each(|one| *shares.entry(one.stock.manifest.packer()).or_default() += weight(one));
         let victim = self.transfers.values().filter(|one| weight(one) > 0).min_by_key(|one| {
             let is_wanted = one.role.needs() || one.neighbours.values().any(|them| them.is_fellow());
