@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use memmap2::{Mmap, MmapOptions};
 
-use crate::{Disk, Error, File};
+use crate::{BundleFolder, Disk, Error, File};
 
 /// So much unsynced data starts a sync on another thread, so that no payment has to wait for it later.
 const WRITE_BEHIND: usize = 16 << 20;
@@ -41,6 +41,11 @@ impl Folder {
 
 impl Disk for Folder {
     type File = MappedFile;
+    type Depot = BundleFolder;
+
+    fn depot(&self) -> BundleFolder {
+        BundleFolder(self.path.join("bundles"))
+    }
 
     fn open(&mut self, name: &str) -> io::Result<MappedFile> {
         let path = self.path.join(name);

@@ -1,8 +1,10 @@
 //! What is durable, and recovery.
 //!
 //! A data folder has two append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
-//! replace any of it. The [`Diary`] holds what only this wallet knows, twice over.
+//! replace any of it. The [`Diary`] holds what only this wallet knows, twice over. Large bundles that are on
+//! their way lie in a [`BundleFolder`] beside them.
 
+mod depot;
 mod diary;
 mod disk;
 mod entry;
@@ -10,6 +12,7 @@ mod folder;
 mod log;
 mod memory;
 
+pub use depot::BundleFolder;
 pub use diary::Diary;
 pub use disk::{Disk, File};
 pub use folder::{Folder, MappedFile};

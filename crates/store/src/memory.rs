@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
+use kestrel_sync::swarm::{Depot, Name};
+
 use crate::{Disk, File};
 
 /// Clones are handles on one disk.
@@ -46,10 +48,43 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     type File = MemoryFile;
+    type Depot = Self;
+
+    fn depot(&self) -> Self {
+        self.clone()
+    }
 
     fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
         let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
         Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })
+    }
+}
+
+/// Each bundle is a file that is never synced.
+impl Depot for MemoryDisk {
+    fn names(&self) -> Vec<Name> {
+        let platter = self.0.borrow();
+        platter.files.keys().filter_map(|file| hex::FromHex::from_hex(file).ok().map(Name)).collect()
+    }
+
+    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>> {
+        Some(self.0.borrow().files.get(&hex::encode(name.0))?.bytes.get(offset..offset + length)?.to_vec())
+    }
+
+    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool {
+        let platter = &mut *self.0.borrow_mut();
+        if platter.room.is_some_and(|room| room < bytes.len()) {
+            return false;
+        }
+        platter.room = platter.room.map(|room| room - bytes.len());
+        let file = &mut platter.files.entry(hex::encode(name.0)).or_default().bytes;
+        file.resize(file.len().max(offset + bytes.len()), 0);
+        file[offset..offset + bytes.len()].copy_from_slice(bytes);
+        true
+    }
+
+    fn remove(&mut self, name: Name) {
+        self.0.borrow_mut().files.remove(&hex::encode(name.0));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The live path: tell every neighbour what is new in a few bytes, and fetch each thing from just one of them.
 //!
-//! It is only an effort. Whatever it drops, or is tricked into ignoring, anti-entropy finds.
+//! It is only an effort. Whatever it drops, or is tricked into ignoring, a [`crate::merge`] finds.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -80,6 +80,7 @@ pub struct Gossip {
 struct Neighbour {
     untold: BTreeSet<Item>,
     told_at: Option<Duration>,
+    is_on_hold: bool,
     /// What it has and we have not asked for yet, with where to start if that is known.
     offered: VecDeque<(Item, Option<u32>)>,
     asked: BTreeSet<Item>,
@@ -150,6 +151,20 @@ impl Gossip {
         }
     }
 
+    /// Keeps news from a peer for now, or lets it go again.
+    pub fn hold(&mut self, peer: Peer, is_on_hold: bool) {
+        self.peers.entry(peer).and_modify(|neighbour| neighbour.is_on_hold = is_on_hold);
+    }
+
+    /// A round with this peer begins, and covers any news that is on hold. It does not cover `besides`.
+    pub fn cover(&mut self, peer: Peer, besides: impl Iterator<Item = Item>) {
+        let Some(neighbour) = self.peers.get_mut(&peer) else { return };
+        if neighbour.is_on_hold {
+            neighbour.untold.clear();
+        }
+        neighbour.untold.extend(besides);
+    }
+
     /// Notes that a peer holds these, and will fetch those that we lack.
     pub fn offer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, items: impl IntoIterator<Item = Item>) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
@@ -203,7 +218,8 @@ impl Gossip {
             self.ask_another(item);
         }
         for (&peer, neighbour) in &mut self.peers {
-            if !neighbour.untold.is_empty() && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY) {
+            let may_tell = !neighbour.is_on_hold && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
+            if may_tell && !neighbour.untold.is_empty() {
                 neighbour.told_at = Some(now);
                 self.outbox.push((peer, Message::Have(std::mem::take(&mut neighbour.untold).into_iter().collect())));
             }

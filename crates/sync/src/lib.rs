@@ -8,7 +8,9 @@ pub mod difference;
 pub mod gossip;
 mod lack;
 pub mod ranges;
+pub mod merge;
 mod run;
+pub mod swarm;
 
 pub use lack::Lack;
 pub use run::{BadRun, Run};
@@ -16,11 +18,3 @@ pub use run::{BadRun, Run};
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Peer(pub u64);
-//! How two devices come to hold the same blocks.
-
-pub mod difference;
-pub mod bundle;
-mod lack;
-
-pub use lack::Lack;
-pub mod swarm;

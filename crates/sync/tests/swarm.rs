@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, Lattice, MemoryShelf, Ref};
-use kestrel_sync::swarm::{Link, Message, Name, PIECE, Parcel, Sample, Swarm};
+use kestrel_sync::Peer;
+use kestrel_sync::swarm::{Message, Name, PIECE, Parcel, Sample, Swarm};
 
 const SLOW: (f64, f64) = (20_000.0, 0.15);
 const FAST: (f64, f64) = (20_000_000.0, 0.001);
@@ -34,7 +35,7 @@ struct Mesh {
     phones: Vec<Phone>,
     wires: Vec<Wire>,
     /// By time of arrival in microseconds, and order of sending.
-    flying: BTreeMap<(u64, usize), (Link, usize, Message)>,
+    flying: BTreeMap<(u64, usize), (Peer, usize, Message)>,
     sent: usize,
     now: Duration,
     /// How many payments each sound bundle brings.
@@ -67,8 +68,8 @@ impl Mesh {
         self.phones[phone].lattice.settle();
     }
 
-    fn join(&mut self, a: usize, b: usize, profile: (f64, f64)) -> Link {
-        let link = self.wires.len() as Link;
+    fn join(&mut self, a: usize, b: usize, profile: (f64, f64)) -> Peer {
+        let link = Peer(self.wires.len() as u64);
         self.wires.push(Wire { ends: [a, b], profile, busy_until: [0.0; 2], bytes: 0, up: true });
         for (near, far) in [(a, b), (b, a)] {
             self.phones[near].swarm.link_up(self.now, link, self.fixture.address(10 + far as u64));
@@ -76,13 +77,13 @@ impl Mesh {
         link
     }
 
-    fn cut(&mut self, link: Link) {
-        self.wires[link as usize].up = false;
-        self.wires[link as usize].ends.iter().for_each(|end| self.phones[*end].swarm.link_down(self.now, link));
+    fn cut(&mut self, link: Peer) {
+        self.wires[link.0 as usize].up = false;
+        self.wires[link.0 as usize].ends.iter().for_each(|end| self.phones[*end].swarm.link_down(self.now, link));
     }
 
     /// Packs the first `payments`. Only a bundle of `noise` 0 unpacks.
-    fn pack(&mut self, phone: usize, link: Link, payments: u64, noise: u64) -> Name {
+    fn pack(&mut self, phone: usize, link: Peer, payments: u64, noise: u64) -> Name {
         self.give(phone, payments);
         let mut bytes = vec![0; PIECES * PIECE - 7];
         blake3::Hasher::new().update(&(payments << 32 | noise).to_le_bytes()).finalize_xof().fill(&mut bytes);
@@ -112,7 +113,7 @@ impl Mesh {
                 let ((at, _), (link, to, message)) = next.remove_entry();
                 self.now = self.now.max(Duration::from_micros(at));
                 let phone = &mut self.phones[to];
-                if self.wires[link as usize].up {
+                if self.wires[link.0 as usize].up {
                     phone.swarm.receive(self.now, &phone.lattice, link, message);
                 }
             } else {
@@ -139,7 +140,7 @@ impl Mesh {
                 continue;
             }
             let size = postcard::to_stdvec(&message).expect("it is plain data").len();
-            let (wire, now) = (&mut self.wires[link as usize], self.now.as_secs_f64());
+            let (wire, now) = (&mut self.wires[link.0 as usize], self.now.as_secs_f64());
             let way = usize::from(wire.ends[0] == from);
             wire.busy_until[way] = wire.busy_until[way].max(now) + size as f64 / wire.profile.0;
             let leaves = if matches!(message, Message::Piece(..)) { wire.busy_until[way] } else { now };
@@ -155,7 +156,7 @@ impl Mesh {
     }
 
     /// Phones 0 to 3 are one valley and 4 to 7 another. Returns the slow links between them.
-    fn valleys() -> (Self, Vec<Link>) {
+    fn valleys() -> (Self, Vec<Peer>) {
         let mut mesh = Self::new(8);
         for phone in [0, 1, 2, 4, 5, 6] {
             mesh.join(phone, phone + 1, FAST);

@@ -25,8 +25,18 @@ pub struct Status {
     dropped_bytes: usize,
     /// The number that the ledger signed twice, if it has.
     schism: Option<u64>,
+    /// The large merge that is under way, if one is.
+    merge: Option<Merge>,
     /// On a ledger, `signing` or the reason why not.
     settlement: Option<&'static str>,
+}
+
+#[derive(Serialize)]
+struct Merge {
+    bytes_held: u64,
+    bytes_total: u64,
+    /// At the recent rate. Unknown while nothing is arriving.
+    seconds_left: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -52,6 +62,11 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.shelf().dropped(),
             schism: lattice.schism(),
+            merge: device.merge_progress().map(|progress| Merge {
+                bytes_held: progress.held,
+                bytes_total: progress.total,
+                seconds_left: progress.left.map(|left| left.as_secs()),
+            }),
             settlement: device.settlement(),
         }
     });

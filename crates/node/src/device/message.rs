@@ -2,7 +2,7 @@
 
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
-use kestrel_sync::{Run, ranges};
+use kestrel_sync::{Run, merge, swarm};
 use kestrel_wallet::Receipt;
 use serde::{Deserialize, Serialize};
 
@@ -28,8 +28,8 @@ pub enum Message {
     },
     /// The live path.
     Gossip(gossip::Message),
-    /// Anti-entropy.
-    Ranges(ranges::Message),
+    /// Catching up in bulk.
+    Merge(merge::Message),
 }
 
 impl Message {
@@ -48,7 +48,9 @@ impl Message {
         match self {
             Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall | Self::Recalled { .. } => Lane::Urgent,
             Self::Gossip(gossip::Message::Want(_)) => Lane::Urgent,
-            Self::Gossip(_) | Self::Ranges(_) => Lane::News,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,
+            Self::Gossip(_) | Self::Merge(_) => Lane::News,
         }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
+mod merging;
 mod message;
 mod paying;
 mod recall;
@@ -15,7 +16,7 @@ use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::Peer;
 use kestrel_sync::gossip::{self, Gossip, Item};
-use kestrel_sync::ranges::Ranges;
+use kestrel_sync::merge::{Job, Merge};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::Message;
 
@@ -38,7 +39,10 @@ pub struct Device<D: Disk> {
     owner: Option<Owner<D>>,
     neighbours: BTreeMap<Peer, Neighbour>,
     gossip: Gossip,
-    ranges: Ranges,
+    merge: Merge<D::Depot>,
+    jobs: Vec<Job>,
+    /// The latest time that it was told.
+    now: Duration,
     actions: Vec<Action>,
     /// Receipts, which may leave only if the next commit succeeds.
     promises: Vec<Action>,
@@ -85,12 +89,14 @@ impl<D: Disk> Device<D> {
             owner = Some(Owner { wallet, diary, memory: recall::Memory::default() });
         }
         Ok(Self {
+            merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             identity,
             lattice,
             owner,
             neighbours: BTreeMap::new(),
             gossip: Gossip::default(),
-            ranges: Ranges::new(&seed),
+            jobs: Vec::new(),
+            now: Duration::ZERO,
             actions: Vec::new(),
             promises: Vec::new(),
             must_sync,
@@ -105,18 +111,19 @@ impl<D: Disk> Device<D> {
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
         self.neighbours.insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default() });
         self.gossip.meet(peer);
-        self.ranges.meet(peer);
+        self.merge.meet(self.now, peer, key.address());
     }
 
     /// A link has gone down.
     pub fn link_down(&mut self, peer: Peer) {
         self.neighbours.remove(&peer);
         self.gossip.part(peer);
-        self.ranges.part(peer);
+        self.merge.part(self.now, peer);
     }
 
     /// Handles a peer's bytes.
     pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
+        self.now = self.now.max(now);
         if !self.neighbours.contains_key(&peer) {
             return;
         }
@@ -133,7 +140,8 @@ impl<D: Disk> Device<D> {
     /// Does what is due, makes it durable, and returns what the world is to do. Call it after each batch of events,
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
-        self.keep_up(now);
+        self.now = self.now.max(now);
+        self.keep_up();
         self.recall(now);
         self.claim();
         self.seek_witnesses(now);
@@ -158,7 +166,7 @@ impl<D: Disk> Device<D> {
         self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
     }
 
-    /// Lets the caller insert blocks that it has verified. Peers find them by anti-entropy.
+    /// Lets the caller insert blocks that it has verified. Peers find them in the next round.
     pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
         let inserted = insert(&mut self.lattice);
         self.lattice.settle();
@@ -215,23 +223,12 @@ impl<D: Disk> Device<D> {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())
             }
             Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
-            Message::Ranges(message) => {
-                if let Some(answer) = self.ranges.receive(&self.lattice, &mut self.gossip, peer, message) {
-                    self.send(peer, Message::Ranges(answer));
-                }
+            Message::Merge(message) => {
+                let handled = self.merge.receive(self.now, &mut self.lattice, &mut self.gossip, peer, message);
+                handled.map_err(gossip::Offence::Run)?;
             }
         }
         Ok(())
-    }
-
-    fn keep_up(&mut self, now: Duration) {
-        let (questions, matched) = self.ranges.poll(&self.lattice, &self.gossip, now);
-        for (peer, question) in questions {
-            self.send(peer, Message::Ranges(question));
-        }
-        if matched.iter().any(|peer| self.neighbours[peer].recall.is_caught_up) {
-            self.lattice.shelf_mut().set_caught_up(true);
-        }
     }
 
     fn watch_for_schism(&mut self) {

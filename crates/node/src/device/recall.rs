@@ -31,7 +31,7 @@ pub(super) struct Memory {
 pub(super) struct Conversation {
     asked_at: Option<Duration>,
     has_answered: bool,
-    pub is_caught_up: bool,
+    is_caught_up: bool,
     head: Option<Item>,
 }
 
@@ -89,10 +89,6 @@ impl<D: Disk> Device<D> {
         neighbour
             .witness
             .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
-        if caught_up && !self.lattice.shelf().is_caught_up() {
-            // Matching what it held before it had caught up itself would prove nothing, so start again.
-            self.ranges.meet(peer);
-        }
         self.gossip.offer(&self.lattice, peer, head);
         if let Some(owner) = &mut self.owner {
             let proven = evidence.and_then(|run| run.signed_by(&self.lattice, &self.identity.key.public()));

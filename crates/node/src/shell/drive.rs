@@ -110,11 +110,14 @@ struct Driver {
 
 impl Driver {
     async fn run(mut self) -> io::Result<()> {
+        // The device bounds how many jobs are out.
+        let (finish, mut finished) = mpsc::unbounded_channel();
         loop {
             let mut replies = Vec::new();
             tokio::select! {
                 biased;
                 () = self.stop.notified() => return self.device.sync(),
+                Some(finished) = finished.recv() => self.device.finish(finished),
                 Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
                 Some(event) = self.events.recv() => self.hear(event),
                 () = tokio::time::sleep(TICK) => {}
@@ -132,6 +135,10 @@ impl Driver {
                 self.act(action);
             }
             replies.into_iter().for_each(|reply| reply());
+            for job in self.device.take_jobs() {
+                let finish = finish.clone();
+                std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(job.run()))?;
+            }
         }
     }
 

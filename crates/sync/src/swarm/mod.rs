@@ -18,7 +18,7 @@ mod stock;
 mod transfer;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Lattice, Shelf};
@@ -31,10 +31,9 @@ pub use stock::Depot;
 use stock::Stock;
 use transfer::Transfer;
 
-/// Names a link for as long as it is up.
-pub type Link = u64;
+use crate::Peer;
 
-type Outbox = Vec<(Link, Message)>;
+type Outbox = Vec<(Peer, Message)>;
 
 const MOST_BUNDLES: usize = 32;
 /// How many bundles of one packer are taken on hearsay.
@@ -53,7 +52,7 @@ pub struct Swarm<D> {
     depot: D,
     seed: u64,
     transfers: BTreeMap<Name, Transfer>,
-    peers: BTreeMap<Link, Peer>,
+    peers: BTreeMap<Peer, Contact>,
     /// Bundles that did not unpack, who packed them, and when that was found.
     failures: VecDeque<(Name, Option<Address>, Duration)>,
     arrivals: VecDeque<Duration>,
@@ -61,7 +60,7 @@ pub struct Swarm<D> {
     out: Outbox,
 }
 
-struct Peer {
+struct Contact {
     address: Address,
     /// It has spoken of a bundle whose manifest we are waiting for, until then.
     unexplained_until: Duration,
@@ -92,7 +91,7 @@ impl<D: Depot> Swarm<D> {
             repeat_at: now + REPEAT,
             out: Vec::new(),
         };
-        for name in swarm.depot.names() {
+        for name in BTreeSet::from_iter(swarm.depot.names()) {
             match Stock::recover(&swarm.depot, lattice.network(), name) {
                 Some(stock) => swarm.know(now, stock),
                 None => swarm.depot.remove(name),
@@ -103,8 +102,8 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A link has come up.
-    pub fn link_up(&mut self, now: Duration, link: Link, address: Address) {
-        self.peers.insert(link, Peer { address, unexplained_until: now });
+    pub fn link_up(&mut self, now: Duration, link: Peer, address: Address) {
+        self.peers.insert(link, Contact { address, unexplained_until: now });
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.entry(link).or_default();
             transfer.advance(now, &self.depot, &mut self.out);
@@ -112,7 +111,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A link has ended. What was asked of it is asked of others.
-    pub fn link_down(&mut self, now: Duration, link: Link) {
+    pub fn link_down(&mut self, now: Duration, link: Peer) {
         self.peers.remove(&link);
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.remove(&link);
@@ -121,7 +120,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A neighbour has said something.
-    pub fn receive<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Link, message: Message) {
+    pub fn receive<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, message: Message) {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         let name = match &message {
             Message::Offer(manifest, ..) => {
@@ -179,7 +178,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// Offers a bundle that was packed here for the peer on `link`. Returns false if the disk has no room for it.
-    pub fn add(&mut self, now: Duration, link: Link, parcel: &Parcel) -> bool {
+    pub fn add(&mut self, now: Duration, link: Peer, parcel: &Parcel) -> bool {
         let name = parcel.name();
         if !self.transfers.contains_key(&name) {
             self.know(now, Stock::empty(parcel.manifest.clone()));
@@ -198,11 +197,12 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// Fetches this bundle whatever its sample suggests, because it answers a round. Holds until any is admitted.
-    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
-        if let Some(transfer) = self.transfers.get_mut(&name) {
-            transfer.insisted = true;
-            self.review(now, lattice);
+    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name) {
+        match self.transfers.get_mut(&name) {
+            Some(transfer) => transfer.insisted = true,
+            None => self.enquire(now, link, name),
         }
+        self.review(now, lattice);
     }
 
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
@@ -234,7 +234,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// What to send. Pieces belong in the slowest lane, and requests for them in the fastest.
-    pub fn take_messages(&mut self) -> Vec<(Link, Message)> {
+    pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
         std::mem::take(&mut self.out)
     }
 }
@@ -244,22 +244,23 @@ impl<D: Depot> Swarm<D> {
     /// Whether much of what this peer has and we lack is already on its way, so that a round would be wasted.
     ///
     /// A peer can make this true of its own link at will. Of another link, only by delivering briskly.
-    pub fn is_bringing(&self, now: Duration, link: Link) -> bool {
+    pub fn is_bringing(&self, now: Duration, link: Peer) -> bool {
         let brings = |transfer: &Transfer| {
             let serves = transfer.stance_of(link).filter(|stance| stance.role == Role::Serve && transfer.role.needs());
             serves.is_some_and(|stance| stance.distance == Some(0) || self.is_relied_on(now, transfer))
         };
-        self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until) || self.transfers.values().any(brings)
+        self.transfers.values().any(brings)
+    }
+
+    /// Whether this peer has just spoken of a bundle that we know nothing of yet.
+    pub fn is_unexplained(&self, now: Duration, link: Peer) -> bool {
+        self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until)
     }
 
     /// Whether this peer is fetching a bundle of blocks that we hold.
-    pub fn is_behind(&self, link: Link) -> bool {
-        self.lagging(link).next().is_some()
-    }
-
-    /// Whether it is also getting pieces of that from us, so that the link has none of its time to spare.
-    pub fn is_feeding(&self, now: Duration, link: Link) -> bool {
-        self.lagging(link).any(|transfer| transfer.neighbours[&link].served_at.is_some_and(|at| now < at + RECENT))
+    pub fn is_behind(&self, link: Peer) -> bool {
+        let fetches = |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
+        self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
     }
 
     /// How the fetching is going, if there is any.
@@ -281,11 +282,6 @@ impl<D: Depot> Swarm<D> {
         self.depot
     }
 
-    fn lagging(&self, link: Link) -> impl Iterator<Item = &Transfer> {
-        let lags = move |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
-        self.transfers.values().filter(move |one| one.role == Role::Serve && lags(one))
-    }
-
     fn is_relied_on(&self, now: Duration, transfer: &Transfer) -> bool {
         let packer = transfer.stock.manifest.packer();
         transfer.is_brisk(now) && !self.failures.iter().any(|(_, failed, _)| *failed == packer)
@@ -294,14 +290,18 @@ impl<D: Depot> Swarm<D> {
 
 /// Which bundles are known, and what is done about each.
 impl<D: Depot> Swarm<D> {
-    fn hear_of_unknown(&mut self, now: Duration, link: Link, message: &Message) {
+    fn hear_of_unknown(&mut self, now: Duration, link: Peer, message: &Message) {
         match *message {
-            Message::Stance(name, stance, _) if stance.role != Role::Ignore && !self.is_refused(now, name) => {
-                self.out.push((link, Message::Which(name)));
-                self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + Duration::from_secs(3));
-            }
+            Message::Stance(name, stance, _) if stance.role != Role::Ignore => self.enquire(now, link, name),
             Message::Which(name) | Message::Ask(name, _) => self.out.push((link, Message::Gone(name))),
             _ => {}
+        }
+    }
+
+    fn enquire(&mut self, now: Duration, link: Peer, name: Name) {
+        if !self.is_refused(now, name) {
+            self.out.push((link, Message::Which(name)));
+            self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + Duration::from_secs(3));
         }
     }
 

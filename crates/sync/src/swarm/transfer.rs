@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::message::{Message, Role, Stance};
 use super::pieces::Pieces;
 use super::stock::{Depot, Stock, Unkept};
-use super::{Link, Name, Outbox};
+use super::{Name, Outbox};
+use crate::Peer;
 
 /// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
 /// repair of a lost packet, so it never idles, and yet little is tied to a link that stops.
@@ -31,7 +32,7 @@ pub(super) struct Transfer {
     pub brisk_until: Duration,
     /// When a piece last came or went, or else when the bundle was first heard of.
     pub moved_at: Duration,
-    pub neighbours: BTreeMap<Link, Neighbour>,
+    pub neighbours: BTreeMap<Peer, Neighbour>,
     /// When we first heard that a piece was on its way to a neighbour.
     coming: BTreeMap<u32, Duration>,
     spare: Option<Spare>,
@@ -52,7 +53,6 @@ pub(super) struct Neighbour {
     /// Pieces that it asked for, and that we have to get first.
     owed: BTreeSet<u32>,
     served: u32,
-    pub served_at: Option<Duration>,
     tried_as_spare: bool,
 }
 
@@ -65,7 +65,7 @@ impl Neighbour {
 
 /// The neighbour that was asked to keep a spare copy.
 struct Spare {
-    link: Link,
+    link: Peer,
     since: Duration,
     served_before: u32,
 }
@@ -97,11 +97,11 @@ impl Transfer {
         self.role == Role::Fetch && (now < self.brisk_until || self.stock.is_complete())
     }
 
-    pub fn stance_of(&self, link: Link) -> Option<Stance> {
+    pub fn stance_of(&self, link: Peer) -> Option<Stance> {
         self.neighbours.get(&link).filter(|them| !them.forges)?.stance
     }
 
-    pub fn hear(&mut self, link: Link, stance: Stance, held: &Pieces) {
+    pub fn hear(&mut self, link: Peer, stance: Stance, held: &Pieces) {
         let all = Pieces::all(self.stock.manifest.pieces());
         let them = self.neighbours.entry(link).or_default();
         if stance.role.needs() && !them.is_fellow() && !self.stock.is_complete() {
@@ -115,18 +115,18 @@ impl Transfer {
         }
     }
 
-    pub fn hear_got(&mut self, link: Link, piece: u32) {
+    pub fn hear_got(&mut self, link: Peer, piece: u32) {
         self.neighbours.entry(link).or_default().held.insert(piece);
     }
 
-    pub fn hear_coming(&mut self, now: Duration, link: Link, piece: u32, out: &mut Outbox) {
+    pub fn hear_coming(&mut self, now: Duration, link: Peer, piece: u32, out: &mut Outbox) {
         if self.role == Role::Fetch && !self.stock.held.contains(piece) && !self.coming.contains_key(&piece) {
             self.coming.insert(piece, now);
             self.tell_fellows(link, piece, Message::Coming, out);
         }
     }
 
-    pub fn hear_ask(&mut self, link: Link, piece: u32) {
+    pub fn hear_ask(&mut self, link: Peer, piece: u32) {
         let them = self.neighbours.entry(link).or_default();
         if them.owed.len() < WIDEST_WINDOW {
             them.owed.insert(piece);
@@ -138,7 +138,7 @@ impl Transfer {
         &mut self,
         now: Duration,
         depot: &mut impl Depot,
-        link: Link,
+        link: Peer,
         piece: (u32, &[u8]),
         out: &mut Outbox,
     ) -> bool {
@@ -201,7 +201,7 @@ impl Transfer {
         }
     }
 
-    pub fn offer(&mut self, link: Link, out: &mut Outbox) {
+    pub fn offer(&mut self, link: Peer, out: &mut Outbox) {
         let stance = self.stance_towards(link);
         self.neighbours.entry(link).or_default().told = Some(stance);
         out.push((link, Message::Offer(Box::new(self.stock.manifest.clone()), stance, self.listed())));
@@ -213,12 +213,12 @@ impl Transfer {
     }
 
     /// The neighbour nearest to a whole copy, if we are to pass pieces on from there.
-    fn upstream(&self) -> Option<(u8, Link)> {
+    fn upstream(&self) -> Option<(u8, Peer)> {
         let routes = self.neighbours.keys().filter_map(|link| Some((self.stance_of(*link)?.distance?, *link)));
         routes.min().filter(|(distance, _)| self.role == Role::Serve && *distance < FARTHEST)
     }
 
-    fn stance_towards(&self, link: Link) -> Stance {
+    fn stance_towards(&self, link: Peer) -> Stance {
         let through = self.upstream().filter(|(_, upstream)| *upstream != link).map(|(distance, _)| distance + 1);
         let spare = self.spare.as_ref().is_some_and(|spare| spare.link == link);
         Stance { role: self.role, distance: if self.stock.is_complete() { Some(0) } else { through }, spare }
@@ -246,7 +246,7 @@ impl Transfer {
     }
 
     /// Tells those who need a piece, apart from the one on `link`, something about it.
-    fn tell_fellows(&self, link: Link, piece: u32, message: fn(Name, u32) -> Message, out: &mut Outbox) {
+    fn tell_fellows(&self, link: Peer, piece: u32, message: fn(Name, u32) -> Message, out: &mut Outbox) {
         let fellows = self.neighbours.iter().filter(|(_, them)| them.is_fellow() && !them.held.contains(piece));
         out.extend(fellows.filter(|(to, _)| **to != link).map(|(to, _)| (*to, message(self.stock.name, piece))));
     }
@@ -259,7 +259,7 @@ impl Transfer {
                     them.owed.extend(upstream.map(|_| piece));
                 } else if let Some(bytes) = self.stock.read(depot, piece) {
                     out.push((link, Message::Piece(self.stock.name, piece, bytes)));
-                    (them.served, them.served_at, self.moved_at) = (them.served + 1, Some(now), now);
+                    (them.served, self.moved_at) = (them.served + 1, now);
                 } else {
                     them.told = None;
                 }
@@ -267,7 +267,7 @@ impl Transfer {
         }
     }
 
-    fn ask(&mut self, now: Duration, link: Link, out: &mut Outbox) {
+    fn ask(&mut self, now: Duration, link: Peer, out: &mut Outbox) {
         let Some(mut free) = self.wanted_from(link) else { return };
         // A piece is asked of a second link only when the first is taking far longer than this one would.
         let overdue = Duration::from_secs(2).max(4 * self.neighbours[&link].latency);
@@ -297,7 +297,7 @@ impl Transfer {
     }
 
     /// The pieces that we want and this neighbour can supply.
-    fn wanted_from(&self, link: Link) -> Option<Pieces> {
+    fn wanted_from(&self, link: Peer) -> Option<Pieces> {
         let stance = self.stance_of(link).filter(|_| !self.stock.is_complete())?;
         let all = Pieces::all(self.stock.manifest.pieces());
         let mut wanted = Pieces::default();

@@ -1,0 +1,46 @@
+//! The device's part in a merge: what it learns from one, and the jobs that it hands out.
+
+use kestrel_store::Disk;
+use kestrel_sync::merge::{Event, Finished, Health, Job};
+use kestrel_sync::swarm::Progress;
+
+use super::{Device, Message};
+
+impl<D: Disk> Device<D> {
+    /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
+    pub fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    /// Takes the result of a job.
+    pub fn finish(&mut self, finished: Finished) {
+        self.merge.finish(self.now, &mut self.lattice, &mut self.gossip, finished);
+    }
+
+    /// How far a large merge has got, if one is under way.
+    pub fn merge_progress(&self) -> Option<Progress> {
+        self.merge.progress(self.now)
+    }
+
+    pub(super) fn keep_up(&mut self) {
+        for job in self.take_jobs() {
+            self.finish(job.run());
+        }
+        let health = Health { caught_up: self.lattice.shelf().is_caught_up(), has_room: !self.storage_full };
+        for (peer, message) in self.merge.poll(self.now, &self.lattice, &mut self.gossip, health) {
+            self.send(peer, Message::Merge(message));
+        }
+        self.jobs = self.merge.take_jobs();
+        for event in self.merge.take_events() {
+            match event {
+                Event::CaughtUp => self.lattice.shelf_mut().set_caught_up(true),
+                Event::Compared { peer, giving, getting } if giving > 1000 || getting > 1000 => {
+                    tracing::info!(link = peer.0, giving, getting, "compared blocks with a peer");
+                }
+                Event::Admitted(new) if new.blocks > 1000 => tracing::info!(new.blocks, new.checkpoints, "merged"),
+                Event::Refused(error) => tracing::warn!("dropped a bundle: {error}"),
+                Event::Compared { .. } | Event::Admitted(_) => tracing::debug!(?event),
+            }
+        }
+    }
+}

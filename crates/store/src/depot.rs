@@ -1,0 +1,41 @@
+//! Large bundles on the real disk. All of it can be fetched again, so nothing is synced and errors only lose pieces.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+
+use kestrel_sync::swarm::{Depot, Name};
+
+/// A folder with one file for each bundle. It is made when the first arrives.
+pub struct BundleFolder(pub(crate) PathBuf);
+
+impl BundleFolder {
+    fn try_write(&self, name: Name, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.0)?;
+        let path = self.0.join(hex::encode(name.0));
+        let file = fs::File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+        file.write_all_at(bytes, offset as u64)
+    }
+}
+
+impl Depot for BundleFolder {
+    fn names(&self) -> Vec<Name> {
+        let entries = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        entries.filter_map(|entry| hex::FromHex::from_hex(entry.file_name().to_str()?).ok().map(Name)).collect()
+    }
+
+    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        fs::File::open(self.0.join(hex::encode(name.0))).ok()?.read_exact_at(&mut bytes, offset as u64).ok()?;
+        Some(bytes)
+    }
+
+    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool {
+        self.try_write(name, offset, bytes).inspect_err(|error| tracing::warn!("cannot keep a bundle: {error}")).is_ok()
+    }
+
+    fn remove(&mut self, name: Name) {
+        _ = fs::remove_file(self.0.join(hex::encode(name.0)));
+    }
+}

@@ -1,0 +1,84 @@
+//! The heavy work of a merge. A job owns its input, so it can run on any thread.
+
+use kestrel_lattice::{Enrolment, Network, SecretKey};
+
+use crate::Peer;
+use crate::bundle::{Decoded, Draft, Error, Resolved, Verified};
+use crate::swarm::{Name, Parcel, Sample};
+
+/// A bundle of up to this many bytes is sent as one message: five seconds of a radio link.
+pub(super) const INLINE: usize = 96 << 10;
+
+/// Run it, and give the result to [`super::Merge::finish`].
+pub struct Job(pub(super) Box<Work>);
+
+/// What a job came to.
+pub struct Finished(pub(super) Box<Product>);
+
+/// Who signs manifests. The ledger has no enrolment.
+#[derive(Clone)]
+pub(super) struct Packer {
+    pub network: Network,
+    pub key: SecretKey,
+    pub enrolment: Option<Enrolment>,
+}
+
+/// The talk that a bundle answers.
+#[derive(Clone, Copy)]
+pub(super) struct Errand {
+    pub peer: Peer,
+    pub talk: u32,
+    pub is_heavy: bool,
+}
+
+/// Where a bundle came from.
+#[derive(Clone, Copy)]
+pub(super) enum Origin {
+    Inline(Errand, Promise),
+    Swarm(Name),
+}
+
+/// If a bundle has this many blocks, it is all that we lacked of a peer. Whether that peer was caught up.
+#[derive(Clone, Copy)]
+pub(super) struct Promise {
+    pub blocks: u32,
+    pub caught_up: bool,
+}
+
+pub(super) enum Work {
+    Pack(Errand, Draft, Sample, Box<Packer>),
+    Decode(Origin, Vec<u8>),
+    Verify(Origin, usize, Resolved),
+}
+
+#[expect(clippy::large_enum_variant, reason = "it is only ever boxed")]
+pub(super) enum Product {
+    Packed(Errand, Packed),
+    Decoded(Origin, Result<Decoded, Error>),
+    Verified(Origin, usize, Result<Verified, Error>),
+}
+
+pub(super) enum Packed {
+    Small(Vec<u8>),
+    Large(Box<Parcel>),
+    TooLarge,
+}
+
+impl Job {
+    /// Does the work, which can take many seconds.
+    pub fn run(self) -> Finished {
+        Finished(Box::new(match *self.0 {
+            Work::Pack(errand, draft, sample, packer) => {
+                let Packer { network, key, enrolment } = *packer;
+                let packed = match draft.encode() {
+                    bytes if bytes.len() <= INLINE => Packed::Small(bytes),
+                    bytes => Parcel::wrap(&network, &key, enrolment, sample, bytes)
+                        .map_or(Packed::TooLarge, |parcel| Packed::Large(parcel.into())),
+                };
+                Product::Packed(errand, packed)
+            }
+            Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
+            Work::Verify(origin, blocks, resolved) => Product::Verified(origin, blocks, resolved.verify()),
+        }))
+    }
+}

@@ -1,0 +1,73 @@
+//! What two devices say to each other in order to merge.
+
+use serde::{Deserialize, Serialize};
+
+use crate::swarm::{self, Name};
+use crate::{Run, difference};
+
+/// Any of these may be lost, repeated or overtaken.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// How I am.
+    Pulse(Pulse),
+    /// One word of a talk.
+    Word {
+        /// Which talk.
+        talk: u32,
+        /// Each end numbers its words from 0.
+        number: u32,
+        /// What is said.
+        word: Word,
+    },
+    /// Your pulse shows that I have missed this word of that talk.
+    Again(u32, u32),
+    /// Blocks that rival some of yours, ahead of the large bundle that has them too.
+    Forks(Vec<Run>),
+    /// About large bundles.
+    Swarm(swarm::Message),
+}
+
+/// Sent when it changes, and now and then.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// Of the lattice's digest and length.
+    pub(super) digest: [u8; 8],
+    pub(super) caught_up: bool,
+    /// I am catching up with you in bulk, so hold your live news.
+    pub(super) hush: bool,
+    /// The latest talk, and how many words I have said and heard in it.
+    pub(super) talk: u32,
+    pub(super) said: u32,
+    pub(super) heard: u32,
+}
+
+/// A talk is a round, and then each end's request and the other's answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Word {
+    /// Part of the round.
+    Round(difference::Message),
+    /// Whether to send me what I lack.
+    Want(bool),
+    /// What you lack.
+    Answer {
+        /// I was caught up when the round began.
+        caught_up: bool,
+        /// How it comes.
+        bundle: Delivery,
+    },
+    /// I cannot make sense of this talk, and have left it.
+    Stop,
+}
+
+/// How a bundle comes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Delivery {
+    /// There is nothing to send.
+    Empty,
+    /// Here it is.
+    Inline(Vec<u8>),
+    /// By the swarm.
+    Swarm(Name),
+    /// It does not. Ask again later.
+    Refused,
+}

@@ -1,0 +1,341 @@
+//! Catching up in bulk: a round finds the difference, and each end answers with a bundle.
+//!
+//! A small bundle is sent as one message, and a large one by the [`crate::swarm`]. While a device is catching up with
+//! a peer it *hushes* that peer's live gossip, which would spend forty times the bytes on each block. The next round
+//! picks up what was skipped, so each bundle is smaller than the last until one fits a message.
+//!
+//! | File | Idea |
+//! |---|---|
+//! | `neighbour` | when to begin a talk |
+//! | `talk` | one round and its answers, in order |
+//! | `give`, `get` | the two halves of the trade |
+//! | `job` | what runs on other threads |
+
+mod get;
+mod give;
+mod job;
+mod message;
+mod neighbour;
+mod talk;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub use job::{Finished, Job};
+use job::{Packer, Product, Promise, Work};
+use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
+pub use message::{Delivery, Message, Pulse, Word};
+use neighbour::{Neighbour, Us};
+use talk::{Getting, Giving, Offer, Stage, Talk};
+
+use crate::difference::{self, Round};
+use crate::gossip::{Gossip, Item};
+use crate::swarm::{Depot, Name, Progress, Swarm};
+use crate::{BadRun, Peer, Run, bundle};
+
+/// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
+const SWAMPED: usize = 1024;
+/// A round between a device that has merged and one that has not is dear, so the first waits this long for the second.
+const STRAGGLER: Duration = Duration::from_secs(120);
+const TICK: Duration = Duration::from_secs(1);
+
+/// What the device should know of.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Event {
+    /// We hold all that some peer held at a moment when it was caught up itself.
+    CaughtUp,
+    /// A round has found how many blocks each end lacks.
+    Compared {
+        /// With whom.
+        peer: Peer,
+        /// The peer lacks so many.
+        giving: usize,
+        /// We lack so many.
+        getting: u32,
+    },
+    /// A bundle is in the lattice.
+    Admitted(bundle::Admitted),
+    /// A bundle was dropped, and another round will follow.
+    Refused(bundle::Error),
+}
+
+/// How the device is, as far as merging cares.
+#[derive(Debug, Clone, Copy)]
+pub struct Health {
+    /// It has once had all that a peer had.
+    pub caught_up: bool,
+    /// Its disk can take more blocks.
+    pub has_room: bool,
+}
+
+/// One device's merging with all its peers. Times are since any fixed moment, and never go back.
+pub struct Merge<D> {
+    packer: Packer,
+    keys: blake3::OutputReader,
+    neighbours: BTreeMap<Peer, Neighbour>,
+    swarm: Swarm<D>,
+    /// The large bundle that each peer last answered with.
+    promised: BTreeMap<Peer, (Name, Promise)>,
+    turn: Option<get::Turn>,
+    /// A large bundle is being packed or unpacked. There is memory for one.
+    is_labouring: bool,
+    has_room: bool,
+    /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
+    admitted_len: u32,
+    merged_at: Option<Duration>,
+    tick_at: Duration,
+    out: Vec<(Peer, Message)>,
+    jobs: Vec<Job>,
+    events: Vec<Event>,
+}
+
+impl<D: Depot> Merge<D> {
+    /// Takes up the bundles in `depot`, at time zero. `seed` is secret, and fresh at each start.
+    pub fn open<S: Shelf>(
+        lattice: &Lattice<S>,
+        depot: D,
+        key: SecretKey,
+        enrolment: Option<Enrolment>,
+        seed: &[u8; 32],
+    ) -> Self {
+        let (mut keys, mut dice) = (blake3::Hasher::new_keyed(seed).update(b"merge").finalize_xof(), [0; 8]);
+        keys.fill(&mut dice);
+        Self {
+            packer: Packer { network: lattice.network().clone(), key, enrolment },
+            keys,
+            neighbours: BTreeMap::new(),
+            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice)),
+            promised: BTreeMap::new(),
+            turn: None,
+            is_labouring: false,
+            has_room: true,
+            admitted_len: 0,
+            merged_at: None,
+            tick_at: Duration::ZERO,
+            out: Vec::new(),
+            jobs: Vec::new(),
+            events: Vec::new(),
+        }
+    }
+
+    /// A link has come up.
+    pub fn meet(&mut self, now: Duration, peer: Peer, address: Address) {
+        self.neighbours.insert(peer, Neighbour::new(now, self.packer.key.public().address() < address));
+        self.swarm.link_up(now, peer, address);
+    }
+
+    /// A link has gone down.
+    pub fn part(&mut self, now: Duration, peer: Peer) {
+        self.neighbours.remove(&peer);
+        self.promised.remove(&peer);
+        self.turn.take_if(|turn| turn.peer == peer);
+        self.swarm.link_down(now, peer);
+    }
+
+    /// Handles a peer's message. An error is one that no honest peer causes.
+    pub fn receive<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        gossip: &mut Gossip,
+        peer: Peer,
+        message: Message,
+    ) -> Result<(), BadRun> {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return Ok(()) };
+        if let Message::Word { talk, .. } | Message::Pulse(Pulse { talk, .. }) = message
+            && talk > neighbour.talk.id
+        {
+            neighbour.is_owed |= !neighbour.talk.is_over();
+            neighbour.talk = Talk::new(now, talk);
+        }
+        let talk = &mut neighbour.talk;
+        match message {
+            Message::Pulse(pulse) => {
+                if pulse.talk == talk.id {
+                    self.out.extend(talk.compare(&pulse).into_iter().map(|again| (peer, again)));
+                }
+                neighbour.hear(pulse);
+            }
+            Message::Word { talk: id, number, word } if id == talk.id => {
+                talk.hear(now, number, word);
+                self.listen(now, lattice, peer);
+            }
+            Message::Again(id, number) if id == talk.id => {
+                self.out.extend(talk.repeat(number).map(|word| (peer, word)))
+            }
+            Message::Word { .. } | Message::Again(..) => {}
+            Message::Forks(runs) if self.has_room => take_forks(lattice, gossip, peer, &runs)?,
+            Message::Forks(_) => {}
+            Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
+        }
+        Ok(())
+    }
+
+    /// Takes the result of a job. If that admits a bundle, commit the lattice before adding anything else of value.
+    pub fn finish<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        gossip: &mut Gossip,
+        finished: Finished,
+    ) {
+        match *finished.0 {
+            Product::Packed(errand, packed) => self.deliver(now, errand, packed),
+            Product::Decoded(origin, decoded) => {
+                match decoded.and_then(|decoded| Ok((decoded.blocks(), decoded.resolve(lattice)?))) {
+                    Ok((blocks, resolved)) => self.jobs.push(Job(Box::new(Work::Verify(origin, blocks, resolved)))),
+                    Err(error) => self.refuse(now, lattice, origin, error),
+                }
+            }
+            Product::Verified(origin, blocks, Ok(verified)) => {
+                self.admit(now, lattice, gossip, origin, (blocks, verified))
+            }
+            Product::Verified(origin, _, Err(error)) => self.refuse(now, lattice, origin, error),
+        }
+    }
+
+    /// Does what is due, and returns the messages to send. Call it after each batch of events, and ten times a second.
+    pub fn poll<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        gossip: &mut Gossip,
+        health: Health,
+    ) -> Vec<(Peer, Message)> {
+        self.has_room = health.has_room;
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.swarm.tick(now, lattice);
+        }
+        self.collect_swarm();
+        self.unpack();
+        let digest = lattice.digest().0.into_iter().zip(u64::from(lattice.len()).to_le_bytes()).map(|(a, b)| a ^ b);
+        let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up };
+        us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
+        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
+            self.tend(now, lattice, gossip, us, peer);
+            self.listen(now, lattice, peer);
+            self.request(now, lattice, peer);
+            // What has just been said to it should leave before the loop is taken up with copying out a bundle.
+            if !self
+                .out
+                .iter()
+                .any(|(to, said)| *to == peer && matches!(said, Message::Word { .. } | Message::Forks(_)))
+            {
+                self.give(now, lattice, peer);
+            }
+        }
+        self.collect_swarm();
+        for (&peer, neighbour) in &mut self.neighbours {
+            self.out.extend(neighbour.pulse(now, us).map(|pulse| (peer, Message::Pulse(pulse))));
+        }
+        std::mem::take(&mut self.out)
+    }
+
+    /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
+    pub fn take_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    /// What has happened.
+    pub fn take_events(&mut self) -> Vec<Event> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// How the large bundles that we need are coming along, if there are any.
+    pub fn progress(&self, now: Duration) -> Option<Progress> {
+        self.swarm.progress(now)
+    }
+
+    /// Begins, joins or gives up a talk.
+    fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        let is_bringing = self.swarm.is_bringing(now, peer);
+        neighbour.hush |= is_bringing || gossip.backlog(peer) > SWAMPED;
+        gossip.hold(peer, neighbour.has_hushed_us());
+        if neighbour.talk.is_stuck(now) {
+            neighbour.talk.stage = Stage::Over;
+            neighbour.miss();
+        }
+        let straggles = self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
+        let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
+        if neighbour.is_due(now, us, blocked) {
+            let mut key = difference::Key::default();
+            self.keys.fill(&mut key);
+            let (round, messages) = Round::lead(lattice, key);
+            neighbour.talk = Talk::new(now, neighbour.next_talk());
+            neighbour.begin(now, us, round, true);
+            self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
+        } else if matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us) {
+            neighbour.begin(now, us, Round::follow(lattice), false);
+        } else {
+            return;
+        }
+        // A round compares checkpoints only by number, so it would miss two that the ledger signed with the same.
+        let numbers = lattice.schism().into_iter().chain([lattice.last_checkpoint().0]);
+        let checkpoints = numbers.flat_map(|number| lattice.checkpoints_numbered(number));
+        gossip.cover(peer, checkpoints.map(|checkpoint| Item::checkpoint(lattice, &checkpoint)));
+    }
+
+    /// Acts on the words that have come, in order.
+    fn listen<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
+        while let Some(neighbour) = self.neighbours.get_mut(&peer)
+            && !matches!(neighbour.talk.stage, Stage::Invited)
+            && let Some(word) = neighbour.talk.next_word()
+        {
+            let talk = &mut neighbour.talk;
+            let made_sense = match (&mut talk.stage, word) {
+                (Stage::Over, _) => true,
+                (Stage::Comparing(round), Word::Round(message)) => {
+                    round.receive(lattice, message).is_ok_and(|replies| {
+                        self.out.extend(replies.into_iter().map(|reply| (peer, talk.say(Word::Round(reply)))));
+                        true
+                    })
+                }
+                (Stage::Trading(giving, _), Word::Want(wants)) => match std::mem::replace(giving, Giving::Done) {
+                    Giving::Unasked(offer) if wants => {
+                        self.out.extend(give::forks(lattice, &offer).into_iter().map(|forks| (peer, forks)));
+                        *giving = Giving::Asked(offer);
+                        true
+                    }
+                    before => matches!(before, Giving::Unasked(_)),
+                },
+                (_, Word::Answer { caught_up, bundle }) => self.take_answer(now, lattice, peer, caught_up, bundle),
+                _ => false,
+            };
+            self.after_word(peer, made_sense);
+        }
+    }
+
+    fn after_word(&mut self, peer: Peer, made_sense: bool) {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        if !made_sense {
+            self.out.push((peer, neighbour.talk.say(Word::Stop)));
+            neighbour.talk.stage = Stage::Over;
+            neighbour.miss();
+        } else if let Stage::Comparing(round) = &mut neighbour.talk.stage
+            && let Some(difference::Outcome { lack, wanted, fork_points }) = round.take_outcome()
+        {
+            self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
+            let offer = Box::new(Offer { lack, fork_points });
+            neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer), Getting::Undecided(wanted));
+        }
+    }
+
+    fn collect_swarm(&mut self) {
+        self.out.extend(self.swarm.take_messages().into_iter().map(|(peer, message)| (peer, Message::Swarm(message))));
+    }
+}
+
+fn take_forks<S: Shelf>(lattice: &mut Lattice<S>, gossip: &mut Gossip, peer: Peer, runs: &[Run]) -> Result<(), BadRun> {
+    let known = lattice.len();
+    let mut outcome = Ok(());
+    for admitted in Run::admit(lattice, runs.iter().take(give::FORKS_A_MESSAGE)) {
+        match admitted {
+            Ok(last) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
+            Ok(_) | Err(BadRun::Unrooted) => {}
+            Err(bad) => outcome = Err(bad),
+        }
+    }
+    outcome
+}

@@ -1,0 +1,150 @@
+//! When to begin a talk with one neighbour.
+//!
+//! A round reads every account, which takes a tenth of a second at full size, so rounds must be few. The live gossip
+//! carries the everyday, and pulses show when it has not.
+
+use std::time::Duration;
+
+use super::message::Pulse;
+use super::talk::{Stage, Talk};
+use crate::difference::Round;
+
+/// The end that yields waits this much longer, so that both seldom begin at once.
+const YIELD: Duration = Duration::from_millis(1500);
+/// Live news has arrived, or is lost, once neither digest has moved for this long.
+const STILL: Duration = Duration::from_secs(2);
+/// A cheat can make digests collide, but not a round's keyed ones.
+const AT_THE_LEAST: Duration = Duration::from_secs(600);
+const LONGEST_REST: Duration = Duration::from_secs(60);
+const PULSE_GAP: Duration = Duration::from_secs(1);
+const HEARTBEAT: Duration = Duration::from_secs(10);
+
+pub(super) struct Neighbour {
+    pub talk: Talk,
+    /// Our talks have odd numbers and go first, or else even numbers and yield.
+    goes_first: bool,
+    /// We are catching up with it in bulk. That ends when a round finds little enough to be answered inline.
+    pub hush: bool,
+    /// There is reason to think that it lacks something of ours, or we of its.
+    pub is_owed: bool,
+    /// How many talks in a row have come to nothing.
+    pub misses: u32,
+    /// How many blocks its last large bundle had, and until when it is not packed such another.
+    pub packed: (usize, Duration),
+    theirs: Option<Pulse>,
+    ours: Option<(Pulse, Duration)>,
+    talked_at: Option<Duration>,
+    /// Whether it was we who began the last talk.
+    led: bool,
+    due_since: Option<Duration>,
+    /// The two digests, since when they have stood so, and whether a talk has begun since.
+    digests: ([u8; 8], [u8; 8]),
+    still_since: Option<Duration>,
+    /// When the digests were last the same, or a talk began.
+    level_at: Duration,
+}
+
+/// What a device knows of itself, for deciding about talks.
+#[derive(Clone, Copy)]
+pub(super) struct Us {
+    pub digest: [u8; 8],
+    pub blocks: u32,
+    pub caught_up: bool,
+}
+
+impl Neighbour {
+    pub fn new(now: Duration, goes_first: bool) -> Self {
+        Self {
+            talk: Talk::default(),
+            goes_first,
+            hush: true,
+            is_owed: true,
+            misses: 0,
+            packed: (0, now),
+            theirs: None,
+            ours: None,
+            talked_at: None,
+            led: false,
+            due_since: None,
+            digests: Default::default(),
+            still_since: None,
+            level_at: now,
+        }
+    }
+
+    pub fn hear(&mut self, pulse: Pulse) {
+        self.theirs = Some(pulse);
+    }
+
+    /// Until it has said otherwise, it may be far behind.
+    pub fn has_hushed_us(&self) -> bool {
+        self.theirs.is_none_or(|pulse| pulse.hush)
+    }
+
+    /// Our pulse, if one is due.
+    pub fn pulse(&mut self, now: Duration, us: Us) -> Option<Pulse> {
+        let (said, heard) = self.talk.counts();
+        let pulse =
+            Pulse { digest: us.digest, caught_up: us.caught_up, hush: self.hush, talk: self.talk.id, said, heard };
+        let is_due = self.ours.is_none_or(|(last, at)| {
+            let gap = if last != pulse || self.talk.is_lively() { PULSE_GAP } else { HEARTBEAT };
+            last.hush != pulse.hush || now >= at + gap
+        });
+        is_due.then(|| self.ours.insert((pulse, now)).0)
+    }
+
+    /// Whether to begin a talk now, unless something `blocks` it. Call it often.
+    pub fn is_due(&mut self, now: Duration, us: Us, blocked: bool) -> bool {
+        // Its first pulse comes after its word on the bundles that are under way, which may make a round needless.
+        let Some(theirs) = self.theirs else { return false };
+        if self.digests != (us.digest, theirs.digest) {
+            (self.digests, self.still_since) = ((us.digest, theirs.digest), Some(now));
+        }
+        if us.digest == theirs.digest {
+            self.level_at = now;
+        }
+        // On a busy mesh the digests never stand still or meet, and a round now and then is the only check.
+        let busy_period = Duration::from_secs(10 + u64::from(us.blocks) / 250_000);
+        let is_still = self.still_since.is_some_and(|since| now >= since + STILL);
+        let differs = us.digest != theirs.digest && (is_still || now >= self.level_at + busy_period);
+        // A peer that has hushed us is known to differ, and will begin a talk itself when it is ready.
+        let has_reason = self.hush
+            || theirs.caught_up && !us.caught_up
+            || !theirs.hush && (self.is_owed || differs)
+            || self.talked_at.is_some_and(|at| now >= at + AT_THE_LEAST);
+        if blocked || !has_reason || !self.talk.is_over() || !self.has_rested(now, us, self.misses) {
+            self.due_since = None;
+            return false;
+        }
+        let is_mutual = differs || self.hush && theirs.hush;
+        let since = *self.due_since.get_or_insert(now);
+        self.goes_first || !is_mutual || now >= since + YIELD
+    }
+
+    /// Whether to join a talk that the peer has begun. Joining none too soon bounds the time that it can cost us.
+    pub fn may_follow(&self, now: Duration, us: Us) -> bool {
+        self.has_rested(now, us, 0) || self.led
+    }
+
+    fn has_rested(&self, now: Duration, us: Us, misses: u32) -> bool {
+        let rest = Duration::from_millis(500 + u64::from(us.blocks) / 2000) * (1 << misses.min(7));
+        self.talked_at.is_none_or(|at| now >= at + rest.min(LONGEST_REST))
+    }
+
+    pub fn next_talk(&self) -> u32 {
+        let next = self.talk.id.saturating_add(1);
+        next.saturating_add(u32::from((next % 2 == 1) != self.goes_first))
+    }
+
+    /// The round of the current talk begins.
+    pub fn begin(&mut self, now: Duration, us: Us, round: Round, led: bool) {
+        (self.talk.stage, self.led) = (Stage::Comparing(Box::new(round)), led);
+        (self.talk.mark, self.talk.caught_up) = (us.blocks, us.caught_up);
+        (self.talked_at, self.level_at, self.still_since, self.is_owed) = (Some(now), now, None, false);
+    }
+
+    /// Lets the live gossip do what it can until the next try.
+    pub fn miss(&mut self) {
+        (self.hush, self.is_owed, self.misses) = (false, true, self.misses.saturating_add(1));
+    }
+}
