@@ -1,0 +1,167 @@
+//! Whole devices merging, on virtual time.
+#![allow(clippy::unwrap_used)]
+
+mod rig;
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use kestrel_lattice::{Acct, Checkpoint, Hash};
+use kestrel_node::Message;
+use kestrel_sync::merge::{self, Delivery, Word};
+use kestrel_sync::swarm;
+use rig::{FAST, History, Mesh, PEOPLE, SLOW};
+
+static SHARED: LazyLock<History> = LazyLock::new(History::shared);
+/// Two valleys' worth of trade, each a large bundle. Ten people spend in both.
+static VALLEYS: LazyLock<[History; 2]> =
+    LazyLock::new(|| [0..205, 195..PEOPLE].map(|people| SHARED.trade(people, 15_000)));
+
+fn forks(mesh: &Mesh, phone: usize) -> usize {
+    let lattice = mesh.phones[phone].lattice();
+    (0..PEOPLE as u32).filter(|account| lattice.is_forked(Acct(*account))).count()
+}
+
+#[test]
+fn valleys_merge_while_people_pay_and_forks_show_first() {
+    let [a, b] = VALLEYS.each_ref().map(Some);
+    let mut mesh = Mesh::new(&[a, b, a, b]);
+    mesh.join(0, 1, SLOW);
+    mesh.join(0, 2, FAST);
+    mesh.join(1, 3, FAST);
+    let (before, mut paid) = (mesh.phones[0].lattice().len(), Vec::new());
+    let mut keep_paying = |mesh: &mut Mesh| paid.extend(mesh.pay(mesh.now.as_millis() as usize / 50 % 4));
+
+    mesh.until(|mesh| {
+        keep_paying(mesh);
+        (0..4).all(|phone| forks(mesh, phone) == 10 && mesh.phones[phone].may_sign())
+    });
+    assert!(mesh.phones.iter().all(|phone| phone.lattice().len() < before + 1000), "the rest is still to come");
+    mesh.until(|mesh| {
+        keep_paying(mesh);
+        mesh.phones[3].merge_progress().is_some_and(|progress| progress.left.is_some() && progress.held > 0)
+    });
+    mesh.until(|mesh| {
+        keep_paying(mesh);
+        mesh.phones.iter().all(|phone| phone.lattice().len() > before + 29_000)
+    });
+    let latest = [mesh.pay(2).unwrap(), mesh.pay(3).unwrap()];
+    let took = mesh.until(|mesh| {
+        keep_paying(mesh);
+        mesh.phones.iter().all(|phone| latest.iter().all(|id| phone.lattice().find(id).is_some()))
+    });
+    assert!(took < 30.0, "{took} s");
+    mesh.until(|mesh| mesh.agrees() && mesh.unsaved.is_empty());
+    assert!(paid.len() > 100 && mesh.longest_wait < Duration::from_millis(500));
+}
+
+#[test]
+fn a_payment_is_witnessed_across_the_busy_link() {
+    let mut mesh = Mesh::new(&VALLEYS.each_ref().map(Some));
+    mesh.join(0, 1, SLOW);
+    mesh.until(|mesh| mesh.phones[0].merge_progress().is_some_and(|progress| progress.held > 20_000));
+    mesh.pay(0).unwrap();
+    mesh.until(|mesh| mesh.unsaved.is_empty());
+    assert!(mesh.longest_wait < Duration::from_millis(500) && mesh.phones[0].merge_progress().is_some());
+}
+
+#[test]
+fn lost_repeated_and_overtaken_messages_cost_only_time() {
+    let [a, b] = VALLEYS.each_ref().map(Some);
+    let mut mesh = Mesh::new(&[a, b, None]);
+    let (mut count, mut late) = (0u32, [None, None, None]);
+    mesh.meddler = Box::new(move |from, message| {
+        count += 1;
+        match blake3::hash(&count.to_le_bytes()).as_bytes()[0] % 10 {
+            0..3 => vec![],
+            3 => vec![message.clone(), message],
+            4 if from != 1 => late[from].replace(message).into_iter().collect(),
+            _ => vec![message],
+        }
+    });
+    mesh.join(0, 1, FAST);
+    mesh.join(1, 2, FAST);
+    mesh.until(|mesh| mesh.agrees() && mesh.phones[2].may_sign());
+}
+
+#[test]
+fn an_empty_phone_is_caught_up_only_when_it_has_all_of_a_peer_that_is() {
+    let mut mesh = Mesh::new(&[None, None, Some(&VALLEYS[0])]);
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.now.as_secs() > 30);
+    assert!(mesh.agrees(), "the two have all of each other, which proves nothing");
+    mesh.join(1, 2, SLOW);
+    mesh.until(|mesh| {
+        for phone in &mesh.phones {
+            let is_whole = phone.lattice().len() as usize == VALLEYS[0].blocks.len();
+            assert!(is_whole || !phone.lattice().shelf().is_caught_up() && !phone.may_sign());
+        }
+        mesh.phones.iter().all(|phone| phone.may_sign())
+    });
+}
+
+#[test]
+fn news_that_six_neighbours_have_is_fetched_once() {
+    for news in [&SHARED.trade(0..PEOPLE, 1000), &VALLEYS[0]] {
+        let bytes = |neighbours: usize| {
+            let mut mesh = Mesh::new(&[vec![Some(&*SHARED)], vec![Some(news); neighbours]].concat());
+            (1..=neighbours).for_each(|neighbour| mesh.join(0, neighbour, SLOW));
+            mesh.until(|mesh| mesh.agrees());
+            let then = mesh.now + Duration::from_secs(20);
+            mesh.until(|mesh| mesh.now > then);
+            mesh.bytes_to(0)
+        };
+        let (one, six) = (bytes(1), bytes(6));
+        assert!(six < one + 6 * 6000, "{six} bytes from six, {one} from one");
+    }
+}
+
+#[test]
+fn a_peer_that_spoils_or_withholds_its_answers_does_not_stop_an_honest_one() {
+    for (news, withholds) in [(&SHARED.trade(0..PEOPLE, 1000), false), (&VALLEYS[0], false), (&VALLEYS[0], true)] {
+        let mut mesh = Mesh::new(&[Some(&SHARED), Some(news), Some(news)]);
+        let meddled = Rc::new(Cell::new(false));
+        let flag = meddled.clone();
+        mesh.meddler = Box::new(move |from, mut message| {
+            if let (1, Message::Merge(merge)) = (from, &mut message)
+                && let merge::Message::Word { word: Word::Answer { bundle: Delivery::Inline(bytes), .. }, .. }
+                | merge::Message::Swarm(swarm::Message::Piece(_, 1.., bytes)) = merge
+            {
+                let middle = bytes.len() / 2;
+                bytes[middle] ^= 1;
+                flag.set(true);
+                return if withholds { vec![] } else { vec![message] };
+            }
+            vec![message]
+        });
+        mesh.join(0, 1, FAST);
+        mesh.until(|mesh| meddled.get() && mesh.now.as_secs() > 3);
+        assert_eq!(mesh.phones[0].lattice().len() as usize, SHARED.blocks.len());
+        mesh.join(0, 2, SLOW);
+        assert!(mesh.until(|mesh| mesh.agrees()) < 40.0);
+    }
+}
+
+#[test]
+fn phones_that_agree_say_little() {
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED)]);
+    mesh.join(0, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() > 60);
+    assert!(mesh.bytes_to(0) + mesh.bytes_to(1) < 2000);
+}
+
+#[test]
+fn two_checkpoints_with_one_number_reach_everybody() {
+    let mut mesh = Mesh::new(&[Some(&*SHARED); 3]);
+    for (phone, head) in [(0, 0), (1, 1), (2, 1)] {
+        let (network, heads) = (&mesh.fixture.network, vec![SHARED.blocks[head].1]);
+        let checkpoint = Checkpoint::sign(network, &mesh.fixture.ledger, 1, Hash::default(), heads);
+        mesh.phones[phone].admit(|lattice| lattice.insert_checkpoint(&checkpoint));
+    }
+    mesh.join(0, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() > 30);
+    mesh.join(1, 2, SLOW);
+    mesh.until(|mesh| mesh.phones.iter().all(|phone| phone.lattice().schism() == Some(1)));
+}
