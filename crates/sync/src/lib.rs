@@ -7,7 +7,6 @@ pub mod bundle;
 pub mod difference;
 pub mod gossip;
 mod lack;
-pub mod ranges;
 pub mod merge;
 mod run;
 pub mod swarm;

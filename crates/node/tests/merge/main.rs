@@ -91,7 +91,11 @@ fn an_empty_phone_is_caught_up_only_when_it_has_all_of_a_peer_that_is() {
     let mut mesh = Mesh::new(&[None, None, Some(&VALLEYS[0])]);
     mesh.join(0, 1, FAST);
     mesh.until(|mesh| mesh.now.as_secs() > 30);
-    assert!(mesh.agrees(), "the two have all of each other, which proves nothing");
+    assert_eq!(
+        [0, 1].map(|phone| mesh.phones[phone].lattice().len()),
+        [2, 2],
+        "the two have all of each other, which proves nothing"
+    );
     mesh.join(1, 2, SLOW);
     mesh.until(|mesh| {
         for phone in &mesh.phones {

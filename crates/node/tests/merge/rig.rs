@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Hash};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Hash, Proof, Signed};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
@@ -101,7 +101,8 @@ impl Mesh {
             let mut device = Device::open(MemoryDisk::default(), &fixture.network, identity, [who as u8; 32]).unwrap();
             device.admit(|lattice| {
                 for (who, id, block) in history.iter().flat_map(|history| &history.blocks) {
-                    lattice.insert(id, block, Some(&keys[*who as usize].sign(Domain::Block, &id.hash)));
+                    let signature = keys[*who as usize].sign(Domain::Block, &id.hash);
+                    lattice.insert(id, block, Some(&Proof::Signed(Signed { signature, share: None })));
                 }
                 lattice.shelf_mut().set_caught_up(history.is_some());
             });

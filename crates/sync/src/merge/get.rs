@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{Lattice, Proof, Ref, Shelf};
 
 use super::job::{Errand, INLINE, Job, Origin, Promise, Work};
 use super::message::{Delivery, Word};
@@ -104,11 +104,14 @@ impl<D: Depot> Merge<D> {
         let before = (lattice.len(), lattice.shelf().checkpoints());
         let admitted = verified.admit(lattice);
         let from = if let Origin::Inline(errand, _) = origin { Some(errand.peer) } else { None };
-        if admitted.blocks + admitted.checkpoints <= FEW {
-            let signed = (before.0..lattice.len()).map(Ref).filter(|at| lattice.signature(*at).is_some());
-            let opens = (before.0..lattice.len()).map(Ref).filter(|at| lattice.record(*at).seq == 0);
+        let new = (before.0..lattice.len()).map(Ref);
+        // Live news of a sealed block would bring the whole seal with it, each time.
+        let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
+        if admitted.blocks + admitted.checkpoints <= FEW && !new.clone().any(is_sealed) {
             let checkpoints = (before.1..lattice.shelf().checkpoints()).map(|at| lattice.shelf().checkpoint(at));
-            let heads = opens.chain(signed).map(|at| Item::head(lattice, at));
+            let heads = new
+                .filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0)
+                .map(|at| Item::head(lattice, at));
             heads
                 .chain(checkpoints.map(|one| Item::checkpoint(lattice, &one)))
                 .for_each(|item| gossip.announce(item, from));

@@ -89,5 +89,5 @@ fn evidence<S: Shelf>(lattice: &Lattice<S>, point: Ref) -> Option<Run> {
         lattice.at_seq(record.account, record.seq + 1).find(|next| lattice.record(*next).prev == Some(*at))
     };
     let mut branch = std::iter::successors(Some(point), next).take(NEAREST_SIGNATURE);
-    Run::towards(lattice, branch.find(|at| lattice.signature(*at).is_some())?, lattice.record(point).seq)
+    Run::towards(lattice, branch.find(|at| lattice.signed(*at).is_some())?, lattice.record(point).seq)
 }

@@ -3,7 +3,7 @@
 use kestrel_lattice::{Enrolment, Network, SecretKey};
 
 use crate::Peer;
-use crate::bundle::{Decoded, Draft, Error, Resolved, Verified};
+use crate::bundle::{Checked, Decoded, Draft, Error, Resolved, Verified};
 use crate::swarm::{Name, Parcel, Sample};
 
 /// A bundle of up to this many bytes is sent as one message: five seconds of a radio link.
@@ -45,13 +45,14 @@ pub(super) struct Promise {
     pub caught_up: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Work {
     Pack(Errand, Draft, Sample, Box<Packer>),
     Decode(Origin, Vec<u8>),
     Verify(Origin, usize, Resolved),
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is only ever boxed")]
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Product {
     Packed(Errand, Packed),
     Decoded(Origin, Result<Decoded, Error>),
@@ -78,7 +79,14 @@ impl Job {
                 Product::Packed(errand, packed)
             }
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
-            Work::Verify(origin, blocks, resolved) => Product::Verified(origin, blocks, resolved.verify()),
+            Work::Verify(origin, blocks, resolved) => Product::Verified(
+                origin,
+                blocks,
+                resolved.verify().and_then(|checked| match checked {
+                    Checked::Verified(verified) => Ok(verified),
+                    Checked::Doubted(_) => Err(Error::Unproved),
+                }),
+            ),
         }))
     }
 }

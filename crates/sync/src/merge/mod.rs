@@ -333,7 +333,7 @@ fn take_forks<S: Shelf>(lattice: &mut Lattice<S>, gossip: &mut Gossip, peer: Pee
     for admitted in Run::admit(lattice, runs.iter().take(give::FORKS_A_MESSAGE)) {
         match admitted {
             Ok(last) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
-            Ok(_) | Err(BadRun::Unrooted) => {}
+            Ok(_) | Err(BadRun::Unrooted | BadRun::Unchecked) => {}
             Err(bad) => outcome = Err(bad),
         }
     }
