@@ -52,15 +52,19 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
                 ledger.insert(&id(block), block, None);
             }
             ledger.settle();
-            let proposal = ledger.propose(rng.random_range(1..30));
+            let most = if rng.random() { rng.random_range(1..30) } else { 1 };
+            let proposal = ledger.propose(most);
+            assert!(proposal.blocks.len() <= 3 * most);
             let verdicts: Vec<_> = proposal.blocks.iter().map(|at| ledger.standing(*at).verdict).collect();
             let (number, prev) = ledger.last_checkpoint();
             checkpoints.push(Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, proposal.heads));
             ledger.insert_checkpoint(checkpoints.last().unwrap());
             ledger.settle();
             assert_eq!(ledger.last_checkpoint().0, number + 1);
-            for (at, verdict) in proposal.blocks.iter().zip(verdicts) {
-                assert!(ledger.standing(*at).is_final && ledger.standing(*at).verdict == verdict);
+            for ((at, verdict), change) in proposal.blocks.iter().zip(verdicts).zip(proposal.changes) {
+                let cuts_a_knot = verdict == Verdict::Lost && proposal.blocks.len() == 1;
+                assert!(ledger.standing(*at).is_final && (ledger.standing(*at).verdict == verdict || cuts_a_knot));
+                assert_eq!(ledger.change(*at), change);
                 assert!(ledger.source(*at, &ledger.record(*at)).is_none_or(|source| ledger.standing(source).is_final));
             }
         }

@@ -2,27 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Checkpoint, Deed, Lattice, Record, Ref, Shelf, Verdict};
+use kestrel_lattice::{Acct, Checkpoint, Deed, Lattice, Record, Ref, Shelf};
 
 use crate::entry::Content;
 
 /// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the books.
 ///
-/// `anchored` lists what it anchors, in the order applied. `before` tells how many of an account's blocks earlier
+/// `anchored` lists what it anchors, in the order applied, with each change. `before` tells how many of an account's blocks earlier
 /// checkpoints anchor. Blocks that are `kept` in that way already are left out.
 pub fn gather<S: Shelf>(
     lattice: &Lattice<S>,
     checkpoint: Checkpoint,
-    anchored: &[Ref],
+    anchored: &[(Ref, i64)],
     before: impl Fn(Acct) -> u32,
     kept: &BTreeSet<Ref>,
 ) -> (Content, BTreeSet<Ref>) {
     // An applied receive claims a send that is anchored no later than it, so only the rejected ones lead further.
-    let rejected = anchored.iter().filter(|at| lattice.standing(**at).verdict == Verdict::BadSource);
-    let claimed: Vec<Ref> = rejected.filter_map(|at| lattice.source(*at, &lattice.record(*at))).collect();
+    let rejected = anchored.iter().filter(|(_, change)| *change == 0);
+    let claimed: Vec<Ref> = rejected.filter_map(|(at, _)| lattice.source(*at, &lattice.record(*at))).collect();
     let mut past = BTreeSet::new();
     if !claimed.is_empty() {
-        let records = anchored.iter().map(|at| lattice.record(*at));
+        let records = anchored.iter().map(|(at, _)| lattice.record(*at));
         let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
         let is_settled = |record: &Record| {
             record.seq < advanced.get(&record.account).copied().unwrap_or_else(|| before(record.account))
@@ -34,7 +34,7 @@ pub fn gather<S: Shelf>(
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
     let content = Content {
         checkpoint,
-        anchored: anchored.iter().map(|at| (lattice.block(*at), lattice.change(*at))).collect(),
+        anchored: anchored.iter().map(|(at, change)| (lattice.block(*at), *change)).collect(),
         evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.warrant(at))).collect(),
     };
     (content, past)
@@ -114,14 +114,14 @@ impl Heights {
     }
 
     /// The next checkpoint, which counts, and the blocks that it anchored, in an order to apply them in.
-    pub fn next<S: Shelf>(&self, lattice: &Lattice<S>) -> (Checkpoint, Vec<Ref>) {
+    pub fn next<S: Shelf>(&self, lattice: &Lattice<S>) -> (Checkpoint, Vec<(Ref, i64)>) {
         let checkpoint = counted(lattice, self.through + 1);
         let mut anchored: Vec<Ref> = heads(lattice, &checkpoint)
             .flat_map(|(account, seq)| &lattice.winners(account)[self.of(account) as usize..=seq as usize])
             .copied()
             .collect();
         anchored.sort_unstable_by_key(|at| lattice.order(*at));
-        (checkpoint, anchored)
+        (checkpoint, anchored.into_iter().map(|at| (at, lattice.change(at))).collect())
     }
 }
 

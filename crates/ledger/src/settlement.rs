@@ -193,8 +193,9 @@ impl Settlement {
             return None;
         }
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
-        let gathered = gather(lattice, checkpoint, &proposal.blocks, |account| lattice.anchored(account), &self.kept);
-        Some(self.commit(lattice, gathered, proposal.blocks.len() >= self.pace.most))
+        let anchored: Vec<_> = proposal.blocks.into_iter().zip(proposal.changes).collect();
+        let gathered = gather(lattice, checkpoint, &anchored, |account| lattice.anchored(account), &self.kept);
+        Some(self.commit(lattice, gathered, proposal.is_partial))
     }
 
     /// Writes down a checkpoint that counts here and that the books have lost.

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use kestrel_lattice::{Checkpoint, Lattice, Network};
+use kestrel_lattice::fixture::{mint, send};
+use kestrel_lattice::*;
 use kestrel_ledger::*;
 use rand::Rng;
 use rig::*;
@@ -176,4 +177,52 @@ fn nothing_is_signed_during_a_schism() {
     economy.show(&mut process.lattice);
     process.finish(&mut books);
     assert_eq!((process.settlement.state(), books.tip()), (State::Schism(1), tip));
+}
+
+/// The cheat pays, the money goes round and round, and the cheat then wins the old fork by claiming the last of it.
+#[test]
+fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
+    let economy = Economy::new(0);
+    let fixture = &economy.fixture;
+    // The block that lost to the knot: funded or not, and as a first claim or a second.
+    for (kind, change) in [(0, -10), (1, 0), (2, 7), (3, 0), (4, 5), (5, 0)] {
+        let (mut process, mut books) = (Process::new(fixture), in_memory(&fixture.network));
+        economy.show(&mut process.lattice);
+        let mut heads: Vec<BlockId> = economy.blocks[..3].iter().map(|(id, ..)| *id).collect();
+        heads[0] = economy.blocks[ACCOUNTS as usize].0;
+        let mut add = |account: u64, after: BlockId, body| {
+            let block = Block::after(&after, body);
+            let id = fixture.network.id(&block);
+            process.lattice.insert(&id, &block, Some(&Proof::Signed(fixture.key(account).sign_block(&id))));
+            id
+        };
+        let to = |account| fixture.address(account);
+        let claimed = add(0, heads[0], send(to(0), 3));
+        let unclaimed = add(0, claimed, send(to(0), 7));
+        let fork = add(0, unclaimed, Body::Receive { source: claimed });
+        let claims = [unclaimed, claimed].map(|source| Body::Receive { source });
+        let mints = [5, Amount::MOST - 999].map(mint);
+        let body = [[send(to(2), 10), send(to(2), 994)], claims, mints].concat().swap_remove(kind);
+        let loser = add(0, fork, body);
+        let mut source = add(0, loser, send(to(1), 1));
+        for (payee, next) in (0..100).flat_map(|_| [(1, 2), (2, 1)]) {
+            let receive = add(payee, heads[payee as usize], Body::Receive { source });
+            source = add(payee, receive, send(to(next), 1));
+            heads[payee as usize] = source;
+        }
+        let offers = (1..).map(|cents| Block::after(&heads[2], send(to(0), cents)));
+        let claim = |offer: &Block| Block::after(&fork, Body::Receive { source: fixture.network.id(offer) });
+        let offer = { offers }.find(|offer| fixture.network.id(&claim(offer)).hash < loser.hash).unwrap();
+        add(2, heads[2], offer.body.clone());
+        add(0, fork, claim(&offer).body);
+        process.lattice.settle();
+        assert_eq!(process.lattice.standing(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
+
+        process.finish(&mut books);
+        let postings = books.postings(0, 1000).unwrap();
+        assert!(postings.chunk_by(|a, b| a.checkpoint == b.checkpoint).all(|one| one.len() <= 3 * PACE.most));
+        assert_eq!(postings.iter().find(|posting| posting.id == loser).map(|posting| posting.change), Some(change));
+        assert_eq!(process.lattice.provisional(), 0);
+        audit(&mut books, &process.lattice);
+    }
 }

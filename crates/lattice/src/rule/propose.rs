@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, Record, Ref, Shelf};
+use crate::{Acct, Amount, BlockId, Deed, Ref, Shelf};
 
 /// The content of a checkpoint that would count at once, and after which none of its blocks could flip.
 #[derive(Debug, Default)]
@@ -13,6 +13,10 @@ pub struct Proposal {
     pub heads: Vec<BlockId>,
     /// The blocks that they anchor, each after all that it needs.
     pub blocks: Vec<Ref>,
+    /// What each of those will then have done to its account's balance.
+    pub changes: Vec<i64>,
+    /// Whether it stops short of winners that could be anchored next.
+    pub is_partial: bool,
 }
 
 /// An account and a sequence number, and so a winner.
@@ -25,22 +29,30 @@ struct Choice {
     blocks: Vec<Ref>,
 }
 
+/// More blocks wait on each other than one checkpoint should hold.
+struct TooLarge;
+
 impl<S: Shelf> Lattice<S> {
     /// Proposes about `most` winners that are not anchored yet: the oldest, and before each what makes it final.
     ///
-    /// There are more only if they end in a knot, where each block needs all the others.
+    /// There are more only if they end in a knot, where each block needs all the others, and never over three
+    /// times as many. A knot that is larger is cut, by proposing one block that has lost so far.
     pub fn propose(&self, most: usize) -> Proposal {
         let winner = |account: Acct, seq: u32| self.of(account).chain.get(seq as usize).copied();
         let turn = |account, seq| winner(account, seq).map(|at| Reverse((self.order(at), account, seq)));
         let mut turns: BinaryHeap<_> =
             self.unanchored.iter().filter_map(|account| turn(*account, self.of(*account).anchored)).collect();
 
-        let mut choice = Choice::default();
-        while choice.blocks.len() < most
+        let (mut choice, mut is_stuck) = (Choice::default(), false);
+        while !is_stuck
+            && choice.blocks.len() < most
             && let Some(Reverse((_, account, seq))) = turns.pop()
         {
             turns.extend(turn(account, seq + 1));
-            self.choose(&mut choice, (account, seq), most);
+            is_stuck = self.choose(&mut choice, (account, seq), most).is_err();
+            if is_stuck && choice.blocks.is_empty() {
+                return self.cut_knot(self.of(account).chain[seq as usize]);
+            }
         }
 
         let Choice { heights, mut blocks } = choice;
@@ -48,14 +60,15 @@ impl<S: Shelf> Lattice<S> {
         let heads = heights.iter().filter_map(|(account, height)| winner(*account, height - 1));
         let mut heads: Vec<BlockId> = heads.map(|head| self.id(head)).collect();
         heads.sort_unstable();
-        Proposal { heads, blocks }
+        let changes = blocks.iter().map(|at| self.change(*at)).collect();
+        Proposal { heads, changes, is_partial: is_stuck || blocks.len() >= most, blocks }
     }
 
     /// Chooses what `goal` needs and then `goal`, unless `most` are chosen first.
     ///
     /// The claim of a lost send needs the winner of that fork, which may be younger, and may in turn need the claim.
     /// So this is Gabow's search for strongly connected components, which finds each knot after all that it needs.
-    fn choose(&self, choice: &mut Choice, goal: Place, most: usize) {
+    fn choose(&self, choice: &mut Choice, goal: Place, most: usize) -> Result<(), TooLarge> {
         enum Step {
             Enter(Place),
             Leave(usize),
@@ -74,6 +87,9 @@ impl<S: Shelf> Lattice<S> {
                     if let Some(&earlier) = index.get(&place) {
                         while knots.pop_if(|start| *start > earlier).is_some() {}
                         continue;
+                    }
+                    if entered.len() == most.saturating_mul(2) {
+                        return Err(TooLarge);
                     }
                     let at = self.of(account).chain[seq as usize];
                     let decider = self.source(at, &self.record(at)).and_then(|source| self.what_decides(source));
@@ -95,19 +111,51 @@ impl<S: Shelf> Lattice<S> {
                 Step::Leave(_) => {}
             }
         }
+        Ok(())
+    }
+
+    /// Anchors the start of the lost branch that `claim`, the oldest winner that is not anchored, is waiting on.
+    ///
+    /// One cheat can tie days of payments into a knot, by winning an old fork with a block that descends from them
+    /// all. The branch that was here first needs only older blocks, so it can be anchored alone, as it would have
+    /// been had the ledger kept up.
+    fn cut_knot(&self, claim: Ref) -> Proposal {
+        let mut at = claim;
+        while let Some(source) = self.source(at, &self.record(at)).filter(|source| !self.standing(*source).is_final) {
+            at = self.branch_of(source);
+        }
+        let record = self.record(at);
+        assert!(at != claim && record.seq == self.of(record.account).anchored, "all older winners are anchored");
+        let is_applied = match record.deed {
+            Deed::Open => true,
+            Deed::Mint { amount } => {
+                let unanchored = self.of(record.account).chain[record.seq as usize..].iter();
+                let mints = unanchored.filter(|at| matches!(self.record(**at).deed, Deed::Mint { .. }));
+                amount.cents() <= Amount::MOST - self.minted + mints.map(|at| self.change(*at) as u64).sum::<u64>()
+            }
+            Deed::Send { amount, .. } => amount.cents() <= self.of(record.account).final_balance,
+            Deed::Receive { .. } => self.offer(at, &record).is_some_and(|(send, _)| {
+                let stands = |at| self.standing(at).is_final && self.standing(at).verdict == Verdict::Applied;
+                stands(send) && !self.claims(send).any(stands)
+            }),
+        };
+        let change = if is_applied { self.worth(at, &record) } else { 0 };
+        Proposal { heads: vec![self.id(at)], blocks: vec![at], changes: vec![change], is_partial: true }
     }
 
     /// The place that must be anchored for this connected block to be final: its own, or that of the fork it lost.
-    fn what_decides(&self, mut at: Ref) -> Option<Place> {
-        if self.standing(at).is_final {
-            return None;
+    fn what_decides(&self, at: Ref) -> Option<Place> {
+        let decider = (!self.standing(at).is_final).then(|| self.record(self.branch_of(at)))?;
+        Some((decider.account, decider.seq))
+    }
+
+    /// The first block of the lost branch that this one is on, or the block itself if it is a winner.
+    fn branch_of(&self, mut at: Ref) -> Ref {
+        while let Some(prev) = self.prev(at, &self.record(at))
+            && self.standing(prev).verdict == Verdict::Lost
+        {
+            at = prev;
         }
-        loop {
-            let record @ Record { account, seq, .. } = self.record(at);
-            match self.prev(at, &record) {
-                Some(prev) if self.standing(prev).verdict == Verdict::Lost => at = prev,
-                _ => return Some((account, seq)),
-            }
-        }
+        at
     }
 }

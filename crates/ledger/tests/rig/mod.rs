@@ -2,6 +2,7 @@
 #![allow(dead_code, clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
@@ -13,6 +14,12 @@ use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNTS: u64 = 6;
 pub const PACE: Pace = Pace { interval: Duration::from_secs(1), most: 5, listen: Duration::ZERO };
+
+/// Each account's key and address, which are slow to derive.
+static KEYS: LazyLock<Vec<(SecretKey, Address)>> = LazyLock::new(|| {
+    let fixture = Fixture::new(1);
+    (0..ACCOUNTS).map(|account| (fixture.key(account), fixture.address(account))).collect()
+});
 
 /// Makes blocks at random: forks, overspending and bad claims among them.
 pub struct Economy {
@@ -36,7 +43,7 @@ impl Economy {
     pub fn grow(&mut self, runs: usize) {
         for _ in 0..runs {
             let account = self.rng.random_range(0..ACCOUNTS);
-            let address = self.fixture.address(account);
+            let address = KEYS[account as usize].1;
             let own: Vec<BlockId> = self.blocks.iter().map(|b| b.0).filter(|id| id.account == address).collect();
             let back = if self.rng.random_bool(0.3) { 6 } else { 1 };
             let mut prev = *own[own.len().saturating_sub(back)..].choose(&mut self.rng).unwrap();
@@ -52,13 +59,13 @@ impl Economy {
         let offers: Vec<_> = recent.filter(|b| matches!(b.1.body, Body::Send { to, .. } if to == address)).collect();
         match offers.choose(&mut self.rng) {
             Some(offer) if self.rng.random_bool(0.5) => Body::Receive { source: offer.0 },
-            _ => send(self.fixture.address(self.rng.random_range(0..ACCOUNTS)), self.rng.random_range(1..50)),
+            _ => send(KEYS[self.rng.random_range(0..ACCOUNTS) as usize].1, self.rng.random_range(1..50)),
         }
     }
 
     fn add(&mut self, account: u64, block: Block, signed: bool) -> BlockId {
         let id = self.fixture.network.id(&block);
-        let signature = signed.then(|| Proof::Signed(self.fixture.key(account).sign_block(&id)));
+        let signature = signed.then(|| Proof::Signed(KEYS[account as usize].0.sign_block(&id)));
         match self.blocks.iter_mut().find(|held| held.0 == id) {
             Some(held) => assert_eq!(held.1, block),
             None => self.blocks.push((id, block, signature)),
