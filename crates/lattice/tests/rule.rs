@@ -32,14 +32,28 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
     let (mut ledger, mut checkpoints) = (empty(fixture), Vec::new());
     let id = |block: &Block| fixture.network.id(block);
 
+    // Without money to begin with, most sends are unfunded, and few receives have anything to lose.
+    if rng.random_bool(0.7) {
+        let mut agency = Block::after(&id(&blocks[0]), mint(1000 * accounts));
+        for payee in 1..accounts as usize {
+            let grant = Block::after(&id(&agency), send(addresses[payee], 60));
+            blocks.extend([agency, Block::after(&id(&blocks[payee]), Body::Receive { source: id(&grant) })]);
+            agency = grant;
+        }
+        blocks.push(agency);
+    }
+    let settling = *[0.0, 0.03, 0.1].choose(rng).unwrap();
+
     for _ in 0..rng.random_range(5..70) {
         let account = *addresses.choose(rng).unwrap();
         let own: Vec<&Block> = blocks.iter().filter(|block| block.account == account).collect();
         let prev = id(if rng.random_bool(forking) { own.choose(rng) } else { own.last() }.unwrap());
         let cents = if huge { Amount::MOST / rng.random_range(1..4) } else { rng.random_range(1..20) };
         let paid = blocks.iter().filter(|block| matches!(block.body, Body::Send { to, .. } if to == account));
-        let body = match (rng.random_range(0..20), paid.choose(rng)) {
-            (0..8, _) if account == addresses[0] => mint(cents),
+        let mut unclaimed = paid.clone().filter(|paid| own.iter().all(|block| block.source_id() != Some(id(paid))));
+        let paid = if rng.random_bool(0.7) { unclaimed.next() } else { paid.choose(rng) };
+        let body = match (rng.random_range(0..20), paid) {
+            (0..3, _) if account == addresses[0] => mint(cents),
             (8, _) => Body::Receive { source: id(blocks.choose(rng).unwrap()) },
             (9, _) => Body::Receive { source: BlockId { hash: Hash(rng.random()), ..id(blocks.choose(rng).unwrap()) } },
             (10.., Some(paid)) => Body::Receive { source: id(paid) },
@@ -47,7 +61,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
         };
         blocks.push(Block::after(&prev, body));
 
-        if rng.random_bool(0.1) {
+        if rng.random_bool(settling) {
             for block in blocks.iter().filter(|_| rng.random_bool(0.7)) {
                 ledger.insert(&id(block), block, None);
             }
