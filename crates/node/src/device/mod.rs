@@ -86,7 +86,7 @@ impl<D: Disk> Device<D> {
                 wallet.record(&mut lattice, note);
             }
             lattice.settle();
-            owner = Some(Owner { wallet, diary, memory: recall::Memory::default() });
+            owner = Some(Owner { wallet, diary, memory: recall::Memory::new(lattice.shelf().is_caught_up()) });
         }
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),

@@ -10,20 +10,30 @@ use kestrel_sync::{Peer, Run};
 
 use super::{Device, Message};
 
-/// The first peer to answer may not be the one that knows best, so the others in range get this long to link up,
-const GATHER: Duration = Duration::from_secs(1);
-/// and this long to answer, and to back up what they say. A liar can hold the wallet up no longer.
+/// The first peer to answer may not be the one that knows best, and that one may have to dial us, which can take five
+/// seconds. An old disk looks like any other, so every start waits this long for links,
+const GATHER: Duration = Duration::from_secs(6);
+/// and this long if the disk is known to have forgotten something.
+const GATHER_AFTER_LOSS: Duration = Duration::from_secs(12);
+/// Peers then get this long to answer, and to back up what they say. A liar can hold the wallet up no longer.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(8);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 
 /// What the wallet has learned since it started.
-#[derive(Default)]
 pub(super) struct Memory {
+    gather_until: Duration,
     /// When a peer that could be expected to know was first seen to hold nothing of ours that we lack.
     confirmed_at: Option<Duration>,
     is_settled: bool,
     /// The highest block of ours that a peer has proved to exist.
     proven: Option<BlockId>,
+}
+
+impl Memory {
+    pub fn new(is_caught_up: bool) -> Self {
+        let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
+        Self { gather_until, confirmed_at: None, is_settled: false, proven: None }
+    }
 }
 
 /// What one peer has said.
@@ -57,13 +67,16 @@ impl<D: Disk> Device<D> {
         }
 
         let Some(owner) = self.owner.as_mut().filter(|owner| !owner.memory.is_settled) else { return };
+        if now < owner.memory.gather_until {
+            return;
+        }
         let talks = || self.neighbours.values().map(|neighbour| &neighbour.recall);
         let agrees =
             |talk: &Conversation| talk.has_answered && talk.head.is_none_or(|head| head.is_held(&self.lattice));
         if self.lattice.shelf().is_caught_up() && talks().any(|talk| talk.is_caught_up && agrees(talk)) {
             owner.memory.confirmed_at.get_or_insert(now);
         }
-        let unanimous = now >= GATHER && talks().all(agrees);
+        let unanimous = talks().all(agrees);
         owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
