@@ -28,6 +28,15 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
                  (SELECT hash FROM checkpoints WHERE number = 1), {change} FROM balances ORDER BY account LIMIT 1"
             )
         };
+        // Two postings in one statement.
+        let pair = |second_seq: &str, first: &str, second: &str| {
+            format!(
+                "INSERT INTO postings WITH one AS (SELECT * FROM balances ORDER BY account LIMIT 1),
+                 last AS (SELECT position, hash FROM postings ORDER BY position DESC LIMIT 1)
+                 SELECT position + 1, 1, account, height, hash, {first} FROM one, last UNION ALL
+                 SELECT position + 2, 1, account, {second_seq}, hash, {second} FROM one, last"
+            )
+        };
         let checkpoint = |number: &str, prev: &str| {
             format!(
                 "INSERT INTO checkpoints SELECT {number}, {prev}, hash, entry FROM checkpoints ORDER BY number DESC LIMIT 1"
@@ -35,6 +44,10 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
         };
         for (sql, complaint) in [
             (post("height - 1", "0"), "repeat or gap"),
+            (post("0", "0"), "repeat or gap"),
+            (pair("height", "0", "0"), "repeat or gap"),
+            (pair("height + 2", "0", "0"), "repeat or gap"),
+            (pair("height + 1", "-balance - 1", "1"), "overdraft"),
             (post("height + 1", "0"), "repeat or gap"),
             (post("height", "-balance - 1"), "overdraft"),
             (checkpoint("number", "prev"), "out of turn"),
@@ -52,6 +65,7 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
         let first = books.entry(1).unwrap();
         assert_eq!(books.append(&first), Err(BooksError::Overtaken));
         audit(&mut *books, &process.lattice);
+        assert_eq!(place.execute(&pair("height + 1", "-balance", "1")), Ok(()));
         assert_eq!(place.execute(&post("height", "-balance")), Ok(()));
         assert_eq!(place.execute(&checkpoint("number + 1", "hash")), Ok(()));
         let forged = books.tip().unwrap().number;

@@ -2,11 +2,14 @@
 
 mod folder;
 mod mirrored;
+mod postgres;
+mod primary;
 mod sqlite;
 
 pub use folder::{create, open};
 use kestrel_lattice::{BlockId, Hash, Lattice, Network, Shelf};
 pub use mirrored::Mirrored;
+pub use postgres::{Postgres, Replication};
 pub use sqlite::Sqlite;
 
 use crate::Entry;
@@ -82,6 +85,9 @@ pub enum BooksError {
     /// See the message.
     #[error("the books are corrupt: {0}")]
     Corrupt(String),
+    /// See the message.
+    #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
+    Unreplicated,
     /// Anything else, a broken constraint included.
     #[error("the books failed: {0}")]
     Failed(String),

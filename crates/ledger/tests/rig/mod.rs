@@ -164,6 +164,7 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
 /// A place for books, which any number of connections can be made to.
 pub enum Place {
     Sqlite(tempfile::TempDir),
+    Postgres(Schema),
 }
 
 impl Place {
@@ -171,22 +172,59 @@ impl Place {
     pub fn all(network: &Network) -> Vec<Self> {
         let dir = tempfile::tempdir().unwrap();
         create(dir.path(), network).unwrap();
-        vec![Self::Sqlite(dir)]
+        let schema = Schema::new().inspect(|schema| Postgres::create(&schema.url, network).unwrap());
+        std::iter::once(Self::Sqlite(dir)).chain(schema.map(Self::Postgres)).collect()
     }
 
     pub fn connect(&self) -> Box<dyn Books> {
         match self {
             Self::Sqlite(dir) => Box::new(Sqlite::in_folder(dir.path()).unwrap()),
+            Self::Postgres(schema) => Box::new(Postgres::open(&schema.url, Replication::Waived).unwrap()),
         }
     }
 
     /// Runs SQL behind the ledger's back.
     pub fn execute(&self, sql: &str) -> Result<(), String> {
         match self {
+            Self::Postgres(schema) => sql_on(&schema.url, sql).map(drop),
             Self::Sqlite(dir) => {
                 let connection = rusqlite::Connection::open(dir.path().join("books.sqlite")).unwrap();
                 connection.execute_batch(sql).map_err(|error| error.to_string())
             }
         }
     }
+}
+
+/// An empty schema in the database that `KESTREL_TEST_POSTGRES` names.
+pub struct Schema {
+    pub url: String,
+    name: String,
+}
+
+impl Schema {
+    pub fn new() -> Option<Self> {
+        let url = std::env::var("KESTREL_TEST_POSTGRES").ok().filter(|url| !url.is_empty())?;
+        let name = format!("test_{:x}", rand::random::<u64>());
+        sql_on(&url, &format!("CREATE SCHEMA {name}")).unwrap();
+        let joint = if url.contains('?') { '&' } else { '?' };
+        Some(Self { url: format!("{url}{joint}options=-csearch_path%3D{name}"), name })
+    }
+}
+
+impl Drop for Schema {
+    fn drop(&mut self) {
+        _ = sql_on(&self.url, &format!("DROP SCHEMA {} CASCADE", self.name));
+    }
+}
+
+/// Runs SQL on PostgreSQL, and counts the rows that it returns.
+pub fn sql_on(url: &str, sql: &str) -> Result<usize, String> {
+    let work = async {
+        let (client, connection) = tokio_postgres::connect(url, tokio_postgres::NoTls).await?;
+        tokio::spawn(connection);
+        client.simple_query(sql).await
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let messages = runtime.block_on(work).map_err(|error| format!("{error:?}"))?;
+    Ok(messages.iter().filter(|message| matches!(message, tokio_postgres::SimpleQueryMessage::Row(_))).count())
 }

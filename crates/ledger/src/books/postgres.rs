@@ -1,0 +1,177 @@
+//! Books in PostgreSQL, which several ledger processes may share, and which outlive any one machine.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Hash, Network, PublicKey};
+use tokio::runtime::{Builder, Runtime};
+use tokio_postgres::Row;
+
+use super::primary::{Primary, Servers};
+use super::{Books, BooksError, Posting, Tip};
+use crate::Entry;
+
+/// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+/// An unusually large entry gets longer, or else it could never be committed.
+const PER_BLOCK: Duration = Duration::from_micros(200);
+
+/// Whether a commit is safe before a standby has it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Replication {
+    /// It is not: nothing is committed while the primary has no synchronous standby to wait for.
+    Required,
+    /// The operator accepts that losing the server's disk can lose released checkpoints.
+    Waived,
+}
+
+/// Books in PostgreSQL. Its methods block, so call them outside any async runtime.
+pub struct Postgres {
+    session: Session,
+    network: Network,
+    replication: Replication,
+    /// The last tip known to be on a standby.
+    safe: Tip,
+}
+
+struct Session {
+    servers: Servers,
+    primary: Option<Primary>,
+    runtime: Runtime,
+}
+
+impl Postgres {
+    /// Makes a new, empty ledger in a database. Do this once in a network's life.
+    pub fn create(url: &str, network: &Network) -> Result<(), BooksError> {
+        Session::new(url)?.run(ANSWER_WITHIN, async |primary| {
+            primary.client.batch_execute(concat!("BEGIN;", include_str!("postgres.sql"))).await?;
+            let (agency, ledger) = (&network.agency().0[..], &network.ledger().0[..]);
+            primary.client.execute("INSERT INTO network VALUES ($1, $2)", &[&agency, &ledger]).await?;
+            primary.commit(false).await
+        })
+    }
+
+    /// Opens books that exist. The URL may name several servers; whichever is the primary at any time is used.
+    pub fn open(url: &str, replication: Replication) -> Result<Self, BooksError> {
+        let mut session = Session::new(url)?;
+        let network = session.run(ANSWER_WITHIN, async |primary| {
+            let row = primary.client.query_one("SELECT agency, ledger FROM network", &[]).await?;
+            if replication == Replication::Required && !primary.is_replicated().await? {
+                return Err(BooksError::Unreplicated);
+            }
+            Ok(Network::new(PublicKey(bytes(&row, 0)?), PublicKey(bytes(&row, 1)?)))
+        })?;
+        Ok(Self { session, network, replication, safe: Tip::default() })
+    }
+}
+
+impl Books for Postgres {
+    fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// A commit whose wait for the standby was cut short can be read, yet is lost if the primary dies. So a new tip
+    /// is followed by a write on the same server: the log is replicated in order, and confirming one confirms both.
+    fn tip(&mut self) -> Result<Tip, BooksError> {
+        self.safe = self.session.run(ANSWER_WITHIN, async |primary| {
+            let tip = tip(primary).await?;
+            if tip != self.safe {
+                primary.client.batch_execute("BEGIN; UPDATE network SET agency = agency").await?;
+                primary.commit(self.replication == Replication::Required).await?;
+            }
+            Ok(tip)
+        })?;
+        Ok(self.safe)
+    }
+
+    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            let select = "SELECT entry FROM checkpoints WHERE number = $1";
+            let row = primary.client.query_one(select, &[&(number as i64)]).await?;
+            Entry::decode(row.try_get(0)?, number, &self.network)
+        })
+    }
+
+    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+        let (checkpoint, new) = (entry.checkpoint(), entry.tip(&self.network));
+        let postings: Vec<Posting> = entry.postings(&self.network).collect();
+        let accounts: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.account.0[..]).collect();
+        let seqs: Vec<i64> = postings.iter().map(|posting| posting.id.seq.into()).collect();
+        let hashes: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.hash.0[..]).collect();
+        let changes: Vec<i64> = postings.iter().map(|posting| posting.change).collect();
+        let (number, encoded) = (checkpoint.number as i64, entry.encode());
+
+        let within = ANSWER_WITHIN + PER_BLOCK * entry.weight() as u32;
+        let is_added = self.session.run(within, async |primary| {
+            let client = &primary.client;
+            client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
+            if tip(primary).await? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
+                client.batch_execute("ROLLBACK").await?;
+                return Ok(false);
+            }
+            let insert = "INSERT INTO checkpoints VALUES ($1, $2, $3, $4)";
+            client.execute(insert, &[&number, &&checkpoint.prev.0[..], &&new.hash.0[..], &encoded]).await?;
+            let insert = "INSERT INTO postings
+                SELECT (SELECT coalesce(max(position), 0) FROM postings) + turn, $1, account, seq, hash, change
+                FROM unnest($2::bytea[], $3::bigint[], $4::bytea[], $5::bigint[])
+                WITH ORDINALITY AS posting (account, seq, hash, change, turn)";
+            client.execute(insert, &[&number, &accounts, &seqs, &hashes, &changes]).await?;
+            primary.commit(self.replication == Replication::Required).await.map(|()| true)
+        })?;
+        if !is_added {
+            return Err(BooksError::Overtaken);
+        }
+        self.safe = new;
+        Ok(())
+    }
+
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+        let posting = |row: &Row| {
+            let seq = row.try_get::<_, i64>(2)? as u32;
+            let id = BlockId { account: Address(bytes(row, 1)?), seq, hash: Hash(bytes(row, 3)?) };
+            Ok(Posting { checkpoint: row.try_get::<_, i64>(0)? as u64, id, change: row.try_get(4)? })
+        };
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            let select = "SELECT checkpoint, account, seq, hash, change FROM postings
+                WHERE position > $1 ORDER BY position LIMIT $2";
+            primary.client.query(select, &[&(skip as i64), &i64::from(most)]).await?.iter().map(posting).collect()
+        })
+    }
+}
+
+impl Session {
+    fn new(url: &str) -> Result<Self, BooksError> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { servers: Servers::parse(url)?, primary: None, runtime })
+    }
+
+    /// Does some work on the primary. Any failure ends the connection, so the next work looks for the primary again.
+    fn run<T>(
+        &mut self,
+        within: Duration,
+        work: impl AsyncFnOnce(&Primary) -> Result<T, BooksError>,
+    ) -> Result<T, BooksError> {
+        self.runtime.block_on(async {
+            let primary = match self.primary.take() {
+                Some(primary) => primary,
+                None => self.servers.primary().await?,
+            };
+            let result = tokio::time::timeout(within, work(&primary)).await;
+            let result = result.unwrap_or_else(|_| Err(BooksError::Failed("the primary did not answer".into())));
+            self.primary = result.is_ok().then_some(primary);
+            // Lets the socket close now, and with it any lock, since nothing drives it between calls.
+            tokio::task::yield_now().await;
+            result
+        })
+    }
+}
+
+async fn tip(primary: &Primary) -> Result<Tip, BooksError> {
+    let select = "SELECT number, hash FROM checkpoints ORDER BY number DESC LIMIT 1";
+    let Some(row) = primary.client.query_opt(select, &[]).await? else { return Ok(Tip::default()) };
+    Ok(Tip { number: row.try_get::<_, i64>(0)? as u64, hash: Hash(bytes(&row, 1)?) })
+}
+
+fn bytes(row: &Row, column: usize) -> Result<[u8; 32], BooksError> {
+    let bytes: &[u8] = row.try_get(column)?;
+    bytes.try_into().map_err(|_| BooksError::Corrupt("a hash or key is not 32 bytes long".into()))
+}

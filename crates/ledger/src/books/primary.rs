@@ -1,0 +1,148 @@
+//! A connection to whichever PostgreSQL server is the primary now.
+
+use std::error::Error;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
+use tokio_postgres::error::{Severity, SqlState};
+use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::BooksError;
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+
+/// A frozen process must not keep the other from its turn, and one that has given up must not queue for ever.
+/// Compiling a query costs more than it saves here.
+const SETTINGS: &str = "SET synchronous_commit = on; SET idle_in_transaction_session_timeout = '5s';
+    SET lock_timeout = '8s'; SET default_transaction_isolation = 'read committed'; SET jit = off";
+
+/// The servers that a URL names.
+pub struct Servers(Vec<Config>);
+
+/// A session on the primary. Dropping it closes the socket, even if the server never answers again.
+pub struct Primary {
+    pub client: Client,
+    warned: Arc<AtomicBool>,
+    driver: AbortHandle,
+}
+
+impl Servers {
+    pub fn parse(url: &str) -> Result<Self, BooksError> {
+        let all: Config = url.parse()?;
+        let servers = all.get_hosts().iter().enumerate().map(|(index, host)| {
+            let mut one = Config::new();
+            match host {
+                Host::Tcp(name) => one.host(name),
+                #[cfg(unix)]
+                Host::Unix(path) => one.host_path(path),
+            };
+            all.get_ports().get(index).or(all.get_ports().first()).map(|port| one.port(*port));
+            all.get_user().map(|user| one.user(user));
+            // A password in the environment does not show in a list of processes.
+            let password = all.get_password().map(Vec::from).or(std::env::var("PGPASSWORD").ok().map(Vec::from));
+            password.map(|password| one.password(password));
+            all.get_dbname().map(|name| one.dbname(name));
+            all.get_options().map(|options| one.options(options));
+            one.ssl_mode(all.get_ssl_mode()).channel_binding(all.get_channel_binding());
+            one.application_name("kestrel").target_session_attrs(TargetSessionAttrs::ReadWrite);
+            one
+        });
+        Ok(Self(servers.collect()))
+    }
+
+    /// Asks all at once, so that one that is frozen delays nothing.
+    pub async fn primary(&self) -> Result<Primary, BooksError> {
+        let attempt = |server: &Config| tokio::time::timeout(CONNECT_WITHIN, Primary::connect(server.clone()));
+        let mut attempts: JoinSet<_> = self.0.iter().map(attempt).collect();
+        let mut refusals = Vec::new();
+        while let Some(attempt) = attempts.join_next().await {
+            match attempt {
+                Ok(Ok(Ok(primary))) => return Ok(primary),
+                Ok(Ok(Err(error))) => refusals.push(describe(&*error)),
+                _ => refusals.push("no answer".into()),
+            }
+        }
+        Err(BooksError::Failed(format!("no server is the primary ({})", refusals.join("; "))))
+    }
+}
+
+impl Primary {
+    async fn connect(server: Config) -> Result<Self, Box<dyn Error + Send + Sync>> {
+        let primary = if server.get_ssl_mode() == SslMode::Require {
+            let (tls, _) = MakeRustlsConnect::with_native_certs().map_err(|_| "no trusted certificates were found")?;
+            Self::drive(server.connect(tls).await?)
+        } else {
+            Self::drive(server.connect(NoTls).await?)
+        };
+        primary.client.batch_execute(SETTINGS).await?;
+        Ok(primary)
+    }
+
+    fn drive<S, T>((client, mut connection): (Client, Connection<S, T>)) -> Self
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        T: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let warned = Arc::new(AtomicBool::new(false));
+        let flag = warned.clone();
+        let driver = tokio::spawn(async move {
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
+                if let AsyncMessage::Notice(notice) = message
+                    && notice.parsed_severity() == Some(Severity::Warning)
+                {
+                    tracing::warn!("PostgreSQL says: {notice}");
+                    flag.store(true, SeqCst);
+                }
+            }
+        });
+        Self { client, warned, driver: driver.abort_handle() }
+    }
+
+    /// Whether commits wait for a standby.
+    pub async fn is_replicated(&self) -> Result<bool, BooksError> {
+        let row = self.client.query_one("SELECT current_setting('synchronous_standby_names') <> ''", &[]).await?;
+        Ok(row.try_get(0)?)
+    }
+
+    /// Commits, and succeeds only if a standby confirmed it, where one is `required`.
+    pub async fn commit(&self, required: bool) -> Result<(), BooksError> {
+        if required && !self.is_replicated().await? {
+            return Err(BooksError::Unreplicated);
+        }
+        self.warned.store(false, SeqCst);
+        self.client.batch_execute("COMMIT").await?;
+        // A wait for the standby that is cancelled ends in success with a mere warning. One that is switched off
+        // ends in plain success. Asking again catches the second, and lets the driver deliver the first.
+        let is_replicated = self.is_replicated().await?;
+        if self.warned.load(SeqCst) {
+            return Err(BooksError::Failed("no standby confirmed the commit".into()));
+        }
+        if required && !is_replicated { Err(BooksError::Unreplicated) } else { Ok(()) }
+    }
+}
+
+impl Drop for Primary {
+    fn drop(&mut self) {
+        self.driver.abort();
+    }
+}
+
+impl From<tokio_postgres::Error> for BooksError {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match error.code() {
+            Some(&SqlState::UNDEFINED_TABLE) => Self::Missing("that database".into()),
+            Some(&SqlState::DUPLICATE_TABLE) => Self::Exists("that database".into()),
+            _ => Self::Failed(describe(&error)),
+        }
+    }
+}
+
+fn describe(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"))
+}

@@ -1,0 +1,75 @@
+//! What only PostgreSQL can get wrong. One test, because it changes the settings of the whole (throw-away) server.
+
+mod rig;
+
+use std::time::Duration;
+
+use kestrel_ledger::*;
+use rig::*;
+
+/// Names a standby that does not exist, so that every commit waits, until this is dropped.
+struct AbsentStandby<'a>(&'a str);
+
+impl<'a> AbsentStandby<'a> {
+    fn new(url: &'a str) -> Self {
+        set_standby(url, "absent");
+        Self(url)
+    }
+
+    /// Does `work` while cancelling every wait for the standby, as a timeout or an operator might.
+    fn cancelling<T: Send>(&self, work: impl FnOnce() -> T + Send) -> T {
+        std::thread::scope(|scope| {
+            let worker = scope.spawn(work);
+            while !worker.is_finished() {
+                _ = sql_on(self.0, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+            }
+            worker.join().expect("the work does not panic")
+        })
+    }
+}
+
+impl Drop for AbsentStandby<'_> {
+    fn drop(&mut self) {
+        set_standby(self.0, "");
+    }
+}
+
+fn set_standby(url: &str, name: &str) {
+    for sql in [&format!("ALTER SYSTEM SET synchronous_standby_names = '{name}'"), "SELECT pg_reload_conf()"] {
+        sql_on(url, sql).expect("the tests' user may change settings");
+    }
+    while sql_on(url, &format!("SELECT WHERE current_setting('synchronous_standby_names') = '{name}'")) != Ok(1) {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    // Commits start to wait only once the checkpointer has read the setting, which it does before any checkpoint.
+    sql_on(url, "CHECKPOINT").expect("the tests' user may ask for a checkpoint");
+}
+
+#[test]
+fn a_commit_that_no_standby_has_is_never_released() {
+    let Some(schema) = Schema::new() else { return };
+    let (url, economy) = (&schema.url, Economy::new(0));
+    let network = &economy.fixture.network;
+    assert!(matches!(Postgres::open(url, Replication::Waived), Err(BooksError::Missing(_))));
+    Postgres::create(url, network).unwrap();
+    assert!(matches!(Postgres::create(url, network), Err(BooksError::Exists(_))));
+    assert!(matches!(Postgres::open(url, Replication::Required), Err(BooksError::Unreplicated)));
+
+    let standby = AbsentStandby::new(url);
+    let [mut writer, mut reader] =
+        [(); 2].map(|()| (Process::new(&economy.fixture), Postgres::open(url, Replication::Required).unwrap()));
+    economy.show(&mut writer.0.lattice);
+    writer.0.step(&mut writer.1).unwrap();
+    let unconfirmed = Err(BooksError::Failed("no standby confirmed the commit".into()));
+    assert_eq!(standby.cancelling(|| writer.0.step(&mut writer.1)), unconfirmed);
+    assert_eq!(sql_on(url, "SELECT FROM checkpoints"), Ok(1), "the commit is there for anyone to read");
+    for (process, books) in [&mut writer, &mut reader] {
+        assert_eq!(standby.cancelling(|| process.step(books)), unconfirmed);
+    }
+
+    drop(standby);
+    for (process, books) in [&mut writer, &mut reader] {
+        assert_eq!(process.step(books), Err(BooksError::Unreplicated));
+        assert_eq!((process.settlement.state(), process.checkpoints()), (State::Unavailable, vec![]));
+    }
+}

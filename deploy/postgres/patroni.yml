@@ -1,0 +1,50 @@
+# One of the ledger's three database servers. Fill in each ${...}; README.md says how.
+scope: kestrel
+name: ${NAME}
+
+etcd3:
+  hosts: ${ETCD_HOSTS}
+
+restapi:
+  listen: ${ADDRESS}:8008
+  connect_address: ${ADDRESS}:8008
+  authentication: { username: patroni, password: "${ADMIN_PASSWORD}" }
+
+bootstrap:
+  dcs:
+    # A dead primary is replaced once its lease runs out. These are the shortest times that Patroni supports.
+    ttl: 20
+    loop_wait: 1
+    retry_timeout: 5
+    # A primary that has crashed is replaced at once, without waiting for it to recover.
+    primary_start_timeout: 0
+    # Every commit waits for a standby, and only that standby may be promoted.
+    synchronous_mode: true
+    # With no standby left, commits wait. Without this they would go on unreplicated.
+    synchronous_mode_strict: true
+    postgresql:
+      use_pg_rewind: true
+      parameters:
+        shared_buffers: 512MB
+        max_wal_size: 4GB
+        # A frozen standby is given up soon, so that commits wait for the other one.
+        wal_sender_timeout: 10s
+        wal_receiver_timeout: 10s
+        wal_retrieve_retry_interval: 1s
+        password_encryption: scram-sha-256
+  initdb: [data-checksums, { encoding: UTF8 }, { locale: C }]
+
+postgresql:
+  listen: ${ADDRESS}:5432
+  connect_address: ${ADDRESS}:5432
+  data_dir: ${FOLDER}/data
+  bin_dir: ${POSTGRES_BIN}
+  pgpass: ${FOLDER}/pgpass
+  parameters:
+    unix_socket_directories: ${FOLDER}
+  authentication:
+    superuser: { username: postgres, password: "${ADMIN_PASSWORD}" }
+    replication: { username: replicator, password: "${ADMIN_PASSWORD}" }
+  pg_hba:
+    - host all all ${SUBNET} scram-sha-256
+    - host replication replicator ${SUBNET} scram-sha-256
