@@ -7,11 +7,12 @@ find_postgres() {
 find_postgres
 
 # need PROGRAM PACKAGE: installs Debian's package unless the program is here.
-need() {
-    command -v "$1" >/dev/null && return
+need() { command -v "$1" >/dev/null || apt_install "$2"; }
+
+apt_install() {
     local sudo=; [ "$(id -u)" = 0 ] || sudo=sudo
-    echo "installing $2" >&2
-    { $sudo apt-get update -qq && $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qqy "$2"; } >&2
+    echo "installing $1" >&2
+    { $sudo apt-get update -qq && $sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qqy "$1"; } >&2
     find_postgres
 }
 

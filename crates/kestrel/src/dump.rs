@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use kestrel_lattice::{Acct, BlockId, Body, Lattice, MemoryShelf, Ref, Shelf};
-use kestrel_ledger::{Books, BooksError, Pace, Sqlite};
+use kestrel_ledger::{BooksError, Pace};
 use kestrel_store::{Folder, Log};
 
-pub fn run(data: &Path) -> Result<()> {
+pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
     let logged = Log::inspect(&mut folder).map(|(network, log)| {
         if log.dropped() > 0 {
@@ -16,8 +16,10 @@ pub fn run(data: &Path) -> Result<()> {
         }
         Lattice::new(network, log)
     });
-    let mut books = match Sqlite::in_folder(data) {
-        Err(BooksError::Missing(_)) => return print(&logged.with_context(|| data.display().to_string())?),
+    let mut books = match crate::ledger::read(Some(data), database) {
+        Err(BooksError::Missing(_)) if database.is_none() => {
+            return print(&logged.with_context(|| data.display().to_string())?);
+        }
         books => books?,
     };
     // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
@@ -28,7 +30,7 @@ pub fn run(data: &Path) -> Result<()> {
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
-    while kestrel_ledger::catch_up(&mut books, &mut whole, Pace::ALONE.most)? {}
+    while kestrel_ledger::catch_up(&mut *books, &mut whole, Pace::ALONE.most)? {}
     print(&whole)
 }
 

@@ -2,15 +2,19 @@
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Books, Posting, Sqlite};
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_lattice::Network;
+use kestrel_ledger::{Books, BooksError, Pace, Postgres, Posting, Replication, Sqlite};
 use kestrel_node::files;
 use kestrel_store::Folder;
 
 use crate::DeviceArgs;
 
 const PAGE: u32 = 50_000;
+/// A ledger that starts while the database has no primary waits this long for one.
+const FAILOVER_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,25 +23,87 @@ pub struct Args {
     /// Keep a second copy of the books in this folder, which should be on another disk
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
+    /// Keep the books in PostgreSQL instead: postgres://USER@HOST1,HOST2,HOST3/NAME, with PGPASSWORD if need be
+    #[arg(long, value_name = "URL", conflicts_with = "mirror")]
+    database: Option<String>,
+    /// Use that database even if its commits wait for no standby
+    #[arg(long, requires = "database")]
+    unreplicated: bool,
 }
 
-pub fn run(Args { device, mirror }: Args) -> Result<()> {
+/// Where the books are.
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Place {
+    /// The ledger's data folder, for books in SQLite
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The URL of books in PostgreSQL
+    #[arg(long, value_name = "URL")]
+    database: Option<String>,
+}
+
+pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> {
     let (network, key) = (files::read_network(&device.network)?, files::read_identity(&device.key)?.key);
     ensure!(key.public() == *network.ledger(), "{} is not the key of this network's ledger", device.key.display());
     // Opening the books may repair them, which must not happen under a process that is using them.
     if device.data.exists() {
         Folder::lock(&device.data).with_context(|| device.data.display().to_string())?;
     }
-    let (books, pace) = kestrel_ledger::open(&device.data, mirror.as_deref(), &network)?;
+    let (books, pace) = match database {
+        None => kestrel_ledger::open(&device.data, mirror.as_deref(), &network)?,
+        Some(url) => {
+            let has_own = !matches!(Sqlite::in_folder(&device.data), Err(BooksError::Missing(_)));
+            ensure!(
+                !has_own,
+                "{} has books of its own, and a network must have only one ledger",
+                device.data.display()
+            );
+            open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, &network)?
+        }
+    };
     Ok(kestrel_ledger::run(&device.config(Vec::new()), key, books, pace)?)
 }
 
-pub fn create(network: &Path, data: &Path) -> Result<()> {
-    Ok(kestrel_ledger::create(data, &files::read_network(network)?)?)
+fn open_database(url: &str, replication: Replication, network: &Network) -> Result<(Box<dyn Books + Send>, Pace)> {
+    let deadline = Instant::now() + FAILOVER_WITHIN;
+    let books = loop {
+        match Postgres::open(url, replication) {
+            Err(error @ BooksError::Failed(_)) if Instant::now() < deadline => tracing::warn!("{error}; trying again"),
+            opened => break opened?,
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    };
+    ensure!(books.network() == network, BooksError::Foreign("that database".into()));
+    if replication == Replication::Required {
+        return Ok((Box::new(books), Pace::REDUNDANT));
+    }
+    tracing::warn!(
+        "commits need no standby (--unreplicated): if the database goes back in time, only a gateway can tell"
+    );
+    Ok((Box::new(books), Pace::ALONE))
 }
 
-pub fn postings(data: &Path) -> Result<()> {
-    let mut books = Sqlite::in_folder(data)?;
+pub fn create(network: &Path, place: &Place) -> Result<()> {
+    let network = files::read_network(network)?;
+    let created = match (&place.database, &place.data) {
+        (Some(url), None) => Postgres::create(url, &network),
+        (None, Some(dir)) => kestrel_ledger::create(dir, &network),
+        _ => bail!("a ledger is in one place: give either --data or --database"),
+    };
+    Ok(created?)
+}
+
+/// Opens books only to read them.
+pub fn read(data: Option<&Path>, database: Option<&str>) -> Result<Box<dyn Books>, BooksError> {
+    Ok(match database {
+        Some(url) => Box::new(Postgres::open(url, Replication::Waived)?),
+        None => Box::new(Sqlite::in_folder(data.expect("the command line names a folder or a database"))?),
+    })
+}
+
+pub fn postings(place: &Place) -> Result<()> {
+    let mut books = read(place.data.as_deref(), place.database.as_deref())?;
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "checkpoint,account,seq,id,change")?;
     let mut printed = 0;

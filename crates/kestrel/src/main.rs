@@ -40,16 +40,11 @@ enum Command {
         /// The network's public keys
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
-        /// The folder to keep its books in
-        #[arg(long, value_name = "DIR")]
-        data: PathBuf,
+        #[command(flatten)]
+        books: ledger::Place,
     },
-    /// Print a stopped ledger's postings as CSV, in the order applied
-    Postings {
-        /// The ledger's data folder, or its mirror
-        #[arg(long, value_name = "DIR")]
-        data: PathBuf,
-    },
+    /// Print a ledger's postings as CSV, in the order applied
+    Postings(ledger::Place),
     /// Start a whole mesh of processes, load it, and check the promises
     Sim(kestrel_sim::Args),
     /// Sign a trace of payments into a test network
@@ -59,6 +54,9 @@ enum Command {
         /// The node's data folder
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
+        /// If it is a ledger whose books are in PostgreSQL, their URL
+        #[arg(long, value_name = "URL")]
+        database: Option<String>,
     },
 }
 
@@ -103,10 +101,10 @@ fn run(command: Command) -> Result<()> {
     match command {
         Command::Node { device, peer, ledger } => Ok(Node::start(&device.config([peer, ledger].concat()))?.run()?),
         Command::Ledger(args) => ledger::run(args),
-        Command::CreateLedger { network, data } => ledger::create(&network, &data),
-        Command::Postings { data } => ledger::postings(&data),
+        Command::CreateLedger { network, books } => ledger::create(&network, &books),
+        Command::Postings(books) => ledger::postings(&books),
         Command::Sim(args) => kestrel_sim::run(args),
         Command::Forge(args) => forge::run(&args),
-        Command::Dump { data } => dump::run(&data),
+        Command::Dump { data, database } => dump::run(&data, database.as_deref()),
     }
 }

@@ -46,11 +46,13 @@ impl Keeper {
 
     fn settle(mut self, pace: Pace) -> Result<(), Stopped> {
         let mut settlement = Settlement::new(self.key.clone(), pace, self.started.elapsed());
+        let mut logged = settlement.state();
         loop {
-            let before = settlement.state();
             (settlement, _) = self.step(settlement)?;
-            match settlement.state() {
-                state if state == before => {}
+            // With a second process at work, there is a little to restore every second.
+            let state = Some(settlement.state()).filter(|state| *state != State::Restoring).unwrap_or(logged);
+            match state {
+                _ if state == std::mem::replace(&mut logged, state) => {}
                 State::Schism(number) => {
                     tracing::error!(number, "ALARM: two checkpoints have one number; signing no more")
                 }

@@ -35,9 +35,9 @@ pub enum State {
     Listening,
     /// It anchors whatever wins.
     Signing,
-    /// Its books hold checkpoints that do not count here yet.
+    /// It is reading checkpoints from its books, which an earlier process or a second one wrote.
     Restoring,
-    /// It has been shown checkpoints that its books lack.
+    /// It has been shown checkpoints, and has since read its books and not found them.
     Behind,
     /// Its books do not answer.
     Unavailable,
@@ -71,6 +71,8 @@ pub struct Settlement {
     tip: Option<Tip>,
     /// The last checkpoint that counted here when the books were last read.
     counted_at_read: u64,
+    /// The last that was held here then, whether or not it counted.
+    shown_at_read: u64,
     away: Option<Away>,
     /// Unanchored blocks that are in the books with their past, so that a long lost branch is written only once.
     kept: BTreeSet<Ref>,
@@ -95,6 +97,7 @@ impl Settlement {
             due: now,
             tip: None,
             counted_at_read: 0,
+            shown_at_read: 0,
             away: None,
             kept: BTreeSet::new(),
             heights: Heights::default(),
@@ -122,7 +125,6 @@ impl Settlement {
         match self.state {
             State::Schism(_) => None,
             State::Signing => self.sign(lattice, tip).or_else(|| Some(self.read(lattice))),
-            // A second process on these books may have written it since, so adopt only what a read did not find.
             State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip),
             _ => Some(self.read(lattice)),
         }
@@ -169,10 +171,10 @@ impl Settlement {
         let counted = lattice.last_checkpoint().0;
         if let Some(number) = lattice.schism().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
             State::Schism(number)
-        } else if tip.number > counted {
-            State::Restoring
-        } else if tip.number < counted || lattice.pending_checkpoints().next().is_some() {
+        } else if tip.number < self.shown_at_read {
             State::Behind
+        } else if tip.number != counted || lattice.pending_checkpoints().next().is_some() {
+            State::Restoring
         } else if now < self.listen_until {
             State::Listening
         } else {
@@ -182,6 +184,7 @@ impl Settlement {
 
     fn read<S: Shelf>(&mut self, lattice: &Lattice<S>) -> Errand {
         self.counted_at_read = lattice.last_checkpoint().0;
+        self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
         self.away = Some(Away::default());
         Errand(Task::Read { after: self.counted_at_read, most: self.pace.most })
     }

@@ -1,0 +1,233 @@
+//! Real ledger processes come back with old, empty and corrupt disks.
+//!
+//! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+const SIDES: u16 = 7;
+
+struct Valley {
+    root: tempfile::TempDir,
+    host: String,
+}
+
+/// A process, which is killed when this is dropped.
+struct Running {
+    child: Child,
+    data: PathBuf,
+    address: String,
+}
+
+impl Valley {
+    fn forge() -> Self {
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let valley = Self { root: tempfile::tempdir().unwrap(), host };
+        let mut trace = String::from("time,side,payer,payee,amount,received\n");
+        trace.extend((1..=2 * SIDES).map(|account| format!("0,all,0,{account},1000,1\n")));
+        trace.extend(
+            (1..=SIDES).flat_map(|side| (1..5).map(move |n| format!("{n},s{side},{side},{},{n},1\n", side + SIDES))),
+        );
+        fs::write(valley.path("trace.csv"), trace).unwrap();
+        let keys: Vec<String> = (1..=SIDES).map(|side| side.to_string()).collect();
+        valley.output(&format!("forge trace.csv net --keys {}", keys.join(","))).unwrap();
+        valley
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.root.path().join(name)
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        command.current_dir(&self.root).args(line.split_whitespace());
+        command
+    }
+
+    fn output(&self, line: &str) -> Result<String, String> {
+        let output = self.command(line).output().unwrap();
+        let text = |bytes| String::from_utf8(bytes).unwrap();
+        if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+    }
+
+    fn flags(&self, key: &str, data: &str, port: u16) -> String {
+        let address = format!("{}:{port}", self.host);
+        format!("--network net/network.json --key net/keys/{key}.key --data {data} --listen {address} --api {address}")
+    }
+
+    fn start(&self, line: &str, key: &str, data: &str, port: u16) -> Running {
+        let log = fs::File::create(self.path(&format!("{port}.log"))).unwrap();
+        let child = self.command(&format!("{line} {}", self.flags(key, data, port))).stderr(log).spawn().unwrap();
+        Running { child, data: self.path(data), address: format!("{}:{port}", self.host) }
+    }
+
+    fn ledger(&self, flags: &str) -> Running {
+        self.start(&format!("ledger {flags}"), "ledger", "net/ledger", 9000)
+    }
+
+    fn gateway(&self, side: u16) -> Running {
+        let line = format!("node --ledger {0}:9000 --ledger {0}:9100", self.host);
+        self.start(&line, &side.to_string(), &format!("net/s{side}"), 9000 + side)
+    }
+
+    fn ledger_log(&self) -> String {
+        fs::read_to_string(self.path("9000.log")).unwrap()
+    }
+
+    fn copy(&self, from: &str, to: &str) {
+        _ = fs::remove_dir_all(self.path(to));
+        assert!(Command::new("cp").arg("-R").args([self.path(from), self.path(to)]).status().unwrap().success());
+    }
+}
+
+impl Running {
+    fn status(&self) -> Option<Value> {
+        let token = fs::read_to_string(self.data.join("api-token")).ok()?;
+        let (mut stream, mut answer) = (TcpStream::connect(&self.address).ok()?, String::new());
+        write!(stream, "GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim()).ok()?;
+        stream.read_to_string(&mut answer).ok()?;
+        serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "waited too long");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Waits until all hold the same blocks and all are final. Returns the last checkpoint's number.
+fn settled(nodes: &[&Running]) -> Value {
+    wait_for(|| {
+        let views = nodes.iter().map(|node| node.status()).collect::<Option<Vec<_>>>()?;
+        assert!(views.iter().all(|view| view["schism"].is_null() && view["settlement"] != "schism"), "{views:?}");
+        let agrees = |view: &Value| view["provisional"] == 0 && view["digest"] == views[0]["digest"];
+        views.iter().all(agrees).then(|| views[0]["checkpoint"].clone())
+    })
+}
+
+#[test]
+fn with_a_mirror_the_books_alone_make_up_for_any_one_bad_disk() {
+    let faults: [fn(&Valley); 6] = [
+        |valley| valley.copy("old-ledger", "net/ledger"),
+        |valley| valley.copy("old-mirror", "mirror"),
+        |valley| fs::remove_file(valley.path("net/ledger/blocks.log")).unwrap(),
+        |valley| {
+            let mut log = fs::read(valley.path("net/ledger/blocks.log")).unwrap();
+            let middle = log.len() / 2;
+            log[middle] ^= 1;
+            fs::write(valley.path("net/ledger/blocks.log"), log).unwrap();
+        },
+        |valley| fs::remove_dir_all(valley.path("net/ledger")).unwrap(),
+        |valley| fs::remove_dir_all(valley.path("mirror")).unwrap(),
+    ];
+    let valley = Valley::forge();
+    valley.copy("net/ledger", "mirror");
+    valley.copy("net/ledger", "old-ledger");
+    valley.copy("net/ledger", "old-mirror");
+    let mut released = settled(&[&valley.ledger("--mirror mirror"), &valley.gateway(1)]);
+    for (fault, side) in faults.iter().zip(2..) {
+        let before = valley.output("postings --data net/ledger").unwrap();
+        fault(&valley);
+        // No gateway that knows any checkpoint is running.
+        let ledger = valley.ledger("--mirror mirror");
+        assert_eq!(wait_for(|| ledger.status())["checkpoint"], released, "it catches up before it answers");
+        released = settled(&[&ledger, &valley.gateway(side)]);
+        drop(ledger);
+        let after = valley.output("postings --data net/ledger").unwrap();
+        assert!(after.starts_with(&before) && after.lines().count() == before.lines().count() + 8);
+        assert_eq!(valley.output("postings --data mirror"), Ok(after));
+    }
+    let ledger = valley.ledger("--mirror mirror");
+    let gateways: Vec<Running> = (1..=SIDES).map(|side| valley.gateway(side)).collect();
+    assert_eq!(settled(&gateways.iter().chain([&ledger]).collect::<Vec<_>>()), released);
+    drop(ledger);
+
+    let dump = |data| valley.output(&format!("dump --data {data}")).unwrap().lines().map(String::from).collect();
+    let [main, mirror]: [std::collections::BTreeSet<String>; 2] = ["net/ledger", "mirror"].map(dump);
+    assert_eq!(main, mirror, "books with no log beside them dump the same");
+}
+
+#[test]
+fn without_a_mirror_a_ledger_says_so_and_learns_from_a_gateway_what_it_forgot() {
+    let valley = Valley::forge();
+    valley.copy("net/ledger", "old");
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    assert!(valley.ledger_log().contains("no mirror"));
+    let before = valley.output("postings --data net/ledger").unwrap();
+
+    valley.copy("old", "net/ledger");
+    let (knowing, ledger) = (valley.gateway(1), valley.ledger(""));
+    settled(&[&ledger, &knowing]);
+    settled(&[&ledger, &knowing, &valley.gateway(2)]);
+    assert!(valley.ledger_log().contains("checkpoints that the books lack"));
+    let after = valley.output("postings --data net/ledger").unwrap();
+    assert!(before.lines().all(|posting| after.lines().any(|kept| kept == posting)));
+    assert_eq!(after.lines().count(), before.lines().count() + 8);
+}
+
+#[test]
+fn a_ledger_is_never_made_by_accident() {
+    let valley = Valley::forge();
+    let refusal =
+        |line: &str, key, data| valley.output(&format!("{line} {}", valley.flags(key, data, 9001))).unwrap_err();
+    fs::create_dir(valley.path("empty")).unwrap();
+    for (line, data) in [("ledger", "missing"), ("ledger", "empty"), ("ledger --mirror missing", "empty")] {
+        assert!(refusal(line, "ledger", data).contains("there is no ledger"));
+    }
+    assert!(!valley.path("missing").exists());
+    assert!(refusal("ledger", "1", "net/ledger").contains("not the key of this network's ledger"));
+    assert!(refusal("ledger --database postgres://x", "ledger", "net/ledger").contains("only one ledger"));
+    let create = "create-ledger --network net/network.json --data empty";
+    assert!(valley.output(create).is_ok() && valley.output(create).unwrap_err().contains("already"));
+    let ledger = valley.ledger("");
+    wait_for(|| ledger.status());
+    assert!(refusal("ledger", "ledger", "net/ledger").contains("in use"));
+}
+
+#[test]
+fn two_ledgers_share_one_database_and_either_may_die() {
+    let Some(server) = std::env::var("KESTREL_TEST_POSTGRES").ok().filter(|url| !url.is_empty()) else { return };
+    let schema = format!("test_{:x}", rand::random::<u64>());
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (client, connection) = tokio_postgres::connect(&server, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute(&format!("CREATE SCHEMA {schema}")).await.unwrap();
+    });
+    let joint = if server.contains('?') { '&' } else { '?' };
+    let (valley, database) = (Valley::forge(), format!("--database {server}{joint}options=-csearch_path%3D{schema}"));
+    let refusal = || valley.output(&format!("ledger {database} {}", valley.flags("ledger", "a", 9000))).unwrap_err();
+    assert!(refusal().contains("there is no ledger"));
+    valley.output(&format!("create-ledger --network net/network.json {database}")).unwrap();
+    assert!(refusal().contains("waits for no standby"));
+
+    let ledger = |data, port| valley.start(&format!("ledger --unreplicated {database}"), "ledger", data, port);
+    let (a, b, one, two) = (ledger("a", 9000), ledger("b", 9100), valley.gateway(1), valley.gateway(2));
+    settled(&[&a, &b, &one, &two]);
+    drop(a);
+    settled(&[&b, &one, &valley.gateway(3)]);
+    drop((b, one, two));
+    settled(&[&ledger("new", 9000), &valley.gateway(4)]);
+    let postings = valley.output(&format!("postings {database}")).unwrap();
+    let dump = valley.output(&format!("dump --data a {database}")).unwrap();
+    assert_eq!(postings.lines().count(), dump.lines().count());
+    assert_eq!(dump.lines().count(), valley.output("dump --data net/all").unwrap().lines().count() + 4 * 8);
+}
