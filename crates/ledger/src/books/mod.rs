@@ -88,6 +88,9 @@ pub enum BooksError {
     /// See the message.
     #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
     Unreplicated,
+    /// See the message.
+    #[error("not a PostgreSQL URL such as postgres://USER@HOST1,HOST2/NAME")]
+    BadUrl,
     /// Anything else, a broken constraint included.
     #[error("the books failed: {0}")]
     Failed(String),

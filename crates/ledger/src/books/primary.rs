@@ -34,7 +34,7 @@ pub struct Primary {
 
 impl Servers {
     pub fn parse(url: &str) -> Result<Self, BooksError> {
-        let all: Config = url.parse()?;
+        let all = url.parse::<Config>().ok().filter(|all| !all.get_hosts().is_empty()).ok_or(BooksError::BadUrl)?;
         let servers = all.get_hosts().iter().enumerate().map(|(index, host)| {
             let mut one = Config::new();
             match host {

@@ -119,10 +119,11 @@ fn tip(connection: &Connection) -> Result<Tip, BooksError> {
 
 impl From<rusqlite::Error> for BooksError {
     fn from(error: rusqlite::Error) -> Self {
-        match error.sqlite_error_code() {
-            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => Self::Corrupt(error.to_string()),
-            _ => Self::Failed(error.to_string()),
-        }
+        use rusqlite::Error::{FromSqlConversionFailure, InvalidColumnType, QueryReturnedNoRows};
+        let is_corrupt =
+            matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+                || matches!(error, FromSqlConversionFailure(..) | InvalidColumnType(..) | QueryReturnedNoRows);
+        if is_corrupt { Self::Corrupt(error.to_string()) } else { Self::Failed(error.to_string()) }
     }
 }
 
