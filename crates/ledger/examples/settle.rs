@@ -50,7 +50,7 @@ impl Valley {
         // Settlement checks no voucher, so made-up keys cost it the same as real ones.
         let agency = fixture.enrolment(0);
         for account in 0..accounts {
-            let key = if account == 0 { agency.key } else { PublicKey(valley.rng.random()) };
+            let key = if account == 0 { agency.key } else { PublicKey(std::array::from_fn(|_| valley.rng.random())) };
             let head = valley.insert(&Block::open(Enrolment { key, ..agency.clone() }));
             valley.heads.push(head);
         }

@@ -171,7 +171,7 @@ async fn tip(primary: &Primary) -> Result<Tip, BooksError> {
     Ok(Tip { number: row.try_get::<_, i64>(0)? as u64, hash: Hash(bytes(&row, 1)?) })
 }
 
-fn bytes(row: &Row, column: usize) -> Result<[u8; 32], BooksError> {
+fn bytes<const N: usize>(row: &Row, column: usize) -> Result<[u8; N], BooksError> {
     let bytes: &[u8] = row.try_get(column)?;
-    bytes.try_into().map_err(|_| BooksError::Corrupt("a hash or key is not 32 bytes long".into()))
+    bytes.try_into().map_err(|_| BooksError::Corrupt("a hash or key has the wrong length".into()))
 }
