@@ -1,12 +1,14 @@
 //! What only one wallet knows: what it signed, for which request, and who witnessed it.
 //!
 //! No peer can give that back, so each note is written twice, and reading skips over damage instead of stopping.
+//! But a power cut can drop one note and keep the next, which may depend on it. So notes are numbered, each says how
+//! many were synced when it was written, and a gap among those that nothing says were synced ends the diary.
 
 use std::io;
 
 use kestrel_lattice::Address;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::{Disk, File};
 
@@ -15,44 +17,66 @@ const MARK: [u8; 2] = [0xd1, 0xa7];
 /// A file of notes, each framed by a mark, its length and its CRC.
 pub struct Diary<F> {
     file: F,
-    unsynced: bool,
+    written: u32,
+    synced: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Page<T> {
+    number: u32,
+    synced: u32,
+    note: T,
 }
 
 impl<F: File> Diary<F> {
     /// Opens or starts an account's diary, and reads it. Each account has its own, so a folder can change hands.
     pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, owner: &Address) -> io::Result<(Self, Vec<T>)> {
-        let file = disk.open(&format!("wallet-{owner}.log"))?;
-        let (mut rest, mut notes) = (file.bytes(), Vec::new());
+        let mut file = disk.open(&format!("wallet-{owner}.log"))?;
+        let (mut rest, mut pages) = (file.bytes(), Vec::new());
         while !rest.is_empty() {
             match unframe(rest) {
-                Some((note, after)) => {
-                    notes.push(note);
+                Some((page, after)) => {
+                    let page: Page<T> = postcard::from_bytes(page).map_err(io::Error::other)?;
+                    pages.push((page, file.bytes().len() - after.len()));
                     rest = after;
                 }
                 None => rest = &rest[1..],
             }
         }
-        notes.dedup();
-        let notes = notes.into_iter().map(postcard::from_bytes).collect::<Result<_, _>>().map_err(io::Error::other)?;
+
+        let synced = pages.iter().map(|(page, _)| page.synced).max().unwrap_or(0);
+        let (mut notes, mut written, mut len) = (Vec::new(), 0, 0);
+        for (page, end) in pages {
+            if page.number > written.max(synced) {
+                file.truncate(len)?;
+                break;
+            }
+            if page.number >= written {
+                written = page.number + 1;
+                notes.push(page.note);
+            }
+            len = end;
+        }
         // What a killed process wrote may still be only in the page cache.
-        let mut diary = Self { unsynced: !file.bytes().is_empty(), file };
+        let mut diary = Self { file, written, synced: 0 };
         diary.sync()?;
         Ok((diary, notes))
     }
 
     /// Adds a note. After an error it was not added, and never will be.
     pub fn write(&mut self, note: &impl Serialize) -> io::Result<()> {
-        let note = postcard::to_stdvec(note).map_err(io::Error::other)?;
+        let page = Page { number: self.written, synced: self.synced, note };
+        let note = postcard::to_stdvec(&page).map_err(io::Error::other)?;
         let len = u16::try_from(note.len()).map_err(io::Error::other)?;
         let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&note).to_le_bytes(), &note].concat();
         self.file.append(&frame.repeat(2))?;
-        self.unsynced = true;
+        self.written += 1;
         Ok(())
     }
 
     /// Makes every note durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.unsynced) { self.file.sync() } else { Ok(()) }
+        if std::mem::replace(&mut self.synced, self.written) < self.written { self.file.sync() } else { Ok(()) }
     }
 }
 

@@ -101,6 +101,22 @@ fn a_diary_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
 }
 
 #[test]
+fn a_diary_ends_at_a_hole_unless_it_had_been_synced() {
+    for (is_synced, left) in [(false, vec![1, 4]), (true, vec![1, 3, 4])] {
+        let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+        let (mut diary, _) = Diary::open::<u8>(&mut disk, &owner).unwrap();
+        for note in [1u8, 2, 3] {
+            diary.write(&note).unwrap();
+            is_synced.then(|| diary.sync().unwrap());
+        }
+        let third = size(&disk) / 3;
+        disk.tamper(|_, bytes, _| bytes[third..2 * third].fill(0));
+        Diary::open::<u8>(&mut disk, &owner).unwrap().0.write(&4u8).unwrap();
+        assert_eq!(Diary::open::<u8>(&mut disk, &owner).unwrap().1, left);
+    }
+}
+
+#[test]
 fn a_real_folder_serves_one_process_and_one_network() {
     let (fixture, scratch) = (Fixture::new(1), tempfile::tempdir().unwrap());
     let mut folder = Folder::create(&scratch.path().join("data")).unwrap();

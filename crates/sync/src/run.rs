@@ -1,8 +1,8 @@
 //! Consecutive blocks of one account, whole, under one signature.
 
 use kestrel_lattice::{
-    Acct, Address, Batch, Block, BlockId, Body, Domain, Hash, Inadmissible, Lattice, PublicKey, Ref, Seal, Shelf,
-    Warrant,
+    Acct, Address, Batch, Block, BlockId, Body, Domain, Hash, Inadmissible, Lattice, PublicKey, Ref, Seal, SecretKey,
+    Shelf, Warrant,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,6 +57,15 @@ struct Unsigned<'a> {
 impl Run {
     /// The blocks from sequence number `from` towards `head`, as far as a proof held here can vouch for.
     pub fn towards(lattice: &Lattice<impl Shelf>, head: Ref, from: u32) -> Option<Self> {
+        Self::path(lattice, head, from, None)
+    }
+
+    /// [`Run::towards`] for the account's owner, who can sign again a block that came back without its signature.
+    pub fn own(lattice: &Lattice<impl Shelf>, head: Ref, from: u32, key: &SecretKey) -> Option<Self> {
+        Self::path(lattice, head, from, Some(key))
+    }
+
+    fn path(lattice: &Lattice<impl Shelf>, head: Ref, from: u32, key: Option<&SecretKey>) -> Option<Self> {
         let record = lattice.record(head);
         let (winners, from) = (lattice.winners(record.account), from.min(record.seq) as usize);
         let (mut branch, mut end) = (Vec::new(), record.seq as usize + 1);
@@ -69,7 +78,8 @@ impl Run {
         let path: Vec<Ref> = trunk.iter().chain(branch.iter().rev()).copied().take(LONGEST).collect();
 
         let usual = path.len().min(USUAL_LENGTH);
-        let proved = (0..usual).rev().chain(usual..path.len()).find(|last| lattice.proof(path[*last]).is_some());
+        let can_prove = |last: &usize| key.is_some() || lattice.proof(path[*last]).is_some();
+        let proved = (0..usual).rev().chain(usual..path.len()).find(can_prove);
         let last = proved.or((record.seq == 0).then_some(0))?;
         let Block { account, seq, prev, .. } = lattice.block(path[0]);
         Some(Self {
@@ -77,7 +87,10 @@ impl Run {
             seq,
             prev,
             bodies: path[..=last].iter().map(|at| lattice.block(*at).body).collect(),
-            warrant: lattice.warrant(path[last]),
+            warrant: match (key, lattice.signed(path[last])) {
+                (Some(key), None) => Some(Warrant::Signed(key.sign_block(&lattice.id(path[last])))),
+                _ => lattice.warrant(path[last]),
+            },
         })
     }
 

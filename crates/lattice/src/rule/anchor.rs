@@ -66,6 +66,11 @@ impl<S: Shelf> Lattice<S> {
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
 
+    /// The checkpoint that names an account's last anchored block.
+    pub fn last_anchor(&self, account: Acct) -> Option<Checkpoint> {
+        self.checkpoints_numbered(self.of(account).anchored_by.into()).next()
+    }
+
     /// The numbers and hashes of the checkpoints that are held and do not count, in order.
     pub fn pending_checkpoints(&self) -> impl DoubleEndedIterator<Item = (u64, Hash)> {
         self.checkpoints.pending.keys().copied()
@@ -208,6 +213,7 @@ impl<S: Shelf> Lattice<S> {
             self.elect(account);
         }
         self.of_mut(account).anchored = to;
+        self.of_mut(account).anchored_by = self.checkpoints.counted.len() as u32 + 1;
         if self.of(account).chain.len() == to as usize {
             self.unanchored.remove(&account);
         }

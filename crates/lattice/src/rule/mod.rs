@@ -52,6 +52,8 @@ struct Account {
     chain: Vec<Ref>,
     /// How many of them are anchored.
     anchored: u32,
+    /// The number of the checkpoint that anchored the last of those.
+    anchored_by: u32,
     /// How many of them `balance` reflects.
     effected: u32,
     /// Wide, because until the lattice settles it may count money that is about to be rejected.

@@ -1,5 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
+use kestrel_lattice::Checkpoint;
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, merge, swarm};
@@ -15,21 +16,30 @@ pub enum Message {
     KeepFrom(u32),
     /// They are on my disk.
     Receipt(Receipt),
-    /// What do you hold of my account?
-    Recall,
+    /// What do you hold of my account? I hold a chain this long.
+    Recall(u32),
     /// The answer.
     Recalled {
         /// Whether I have caught up since I was last empty. If not, my not knowing of a block means nothing.
         caught_up: bool,
         /// Your highest head, if I hold any block of yours.
         head: Option<Item>,
-        /// That block under your own signature, if I have it.
-        evidence: Option<Run>,
+        /// Why you should believe me, if it is beyond your chain.
+        evidence: Option<Evidence>,
     },
     /// The live path.
     Gossip(gossip::Message),
     /// Catching up in bulk.
     Merge(merge::Message),
+}
+
+/// Shows a wallet that it signed a block which it has forgotten.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// The block, under the wallet's own signature.
+    Signed(Run),
+    /// A checkpoint that names it, since settled blocks travel without their signatures.
+    Anchored(Checkpoint),
 }
 
 impl Message {
@@ -46,7 +56,9 @@ impl Message {
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall | Self::Recalled { .. } => Lane::Urgent,
+            Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
+                Lane::Urgent
+            }
             Self::Gossip(gossip::Message::Want(_)) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,

@@ -46,7 +46,10 @@ pub struct Device<D: Disk> {
     actions: Vec<Action>,
     /// Receipts, which may leave only if the next commit succeeds.
     promises: Vec<Action>,
-    must_sync: bool,
+    /// The blocks below this are durable in the log, or are this wallet's own and in its diary.
+    grounded: u32,
+    /// A sync that failed. The next flush reports it, and lets nothing out.
+    failure: Option<io::Error>,
     storage_full: bool,
     alarmed: bool,
     settlement: Option<&'static str>,
@@ -58,6 +61,9 @@ struct Owner<D: Disk> {
     wallet: Wallet,
     diary: Diary<D::File>,
     memory: recall::Memory,
+    last_signed: Option<BlockId>,
+    /// Whether a block has been signed since the diary was last synced.
+    has_signed: bool,
 }
 
 struct Neighbour {
@@ -75,18 +81,17 @@ impl<D: Disk> Device<D> {
         seed: [u8; 32],
     ) -> Result<Self, kestrel_store::Error> {
         let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
-        let (mut owner, mut must_sync) = (None, false);
+        let mut owner = None;
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
             let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
             let (diary, notes) = Diary::open(&mut disk, &identity.address())?;
-            // A block that was signed just before a kill may be in the diary, and its past only in the page cache.
-            must_sync = !notes.is_empty();
             for note in notes {
                 wallet.record(&mut lattice, note);
             }
             lattice.settle();
-            owner = Some(Owner { wallet, diary, memory: recall::Memory::new(lattice.shelf().is_caught_up()) });
+            let memory = recall::Memory::new(lattice.shelf().is_caught_up());
+            owner = Some(Owner { wallet, diary, memory, last_signed: None, has_signed: false });
         }
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
@@ -99,7 +104,8 @@ impl<D: Disk> Device<D> {
             now: Duration::ZERO,
             actions: Vec::new(),
             promises: Vec::new(),
-            must_sync,
+            grounded: 0,
+            failure: None,
             storage_full: false,
             alarmed: false,
             settlement: None,
@@ -147,14 +153,13 @@ impl<D: Disk> Device<D> {
         self.seek_witnesses(now);
         self.watch_for_schism();
 
-        if self.commit() {
-            self.must_sync |= !self.promises.is_empty();
+        self.commit();
+        if !self.storage_full && !self.promises.is_empty() {
+            self.sync_log();
             self.actions.append(&mut self.promises);
         }
         self.promises.clear();
-        if std::mem::take(&mut self.must_sync) {
-            self.sync()?;
-        }
+        self.failure.take().map_or(Ok(()), Err)?;
         let gossip = self.gossip.poll(&self.lattice, now).into_iter();
         self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
         Ok(std::mem::take(&mut self.actions))
@@ -218,7 +223,7 @@ impl<D: Disk> Device<D> {
             Message::Keep(run) => self.keep(peer, &run)?,
             Message::KeepFrom(seq) => self.resend_from(peer, seq),
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
-            Message::Recall => self.answer_recall(peer),
+            Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())
             }
@@ -241,14 +246,27 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Writes the log, and says whether that worked.
-    fn commit(&mut self) -> bool {
+    /// Writes the log, once the diary is sure of every block in it that was signed here.
+    fn commit(&mut self) {
+        if let Some(owner) = self.owner.as_mut().filter(|owner| owner.has_signed) {
+            owner.has_signed = false;
+            self.failure = self.failure.take().or(owner.diary.sync().err());
+        }
+        if self.failure.is_some() {
+            return;
+        }
         let failure = self.lattice.shelf_mut().commit().err();
         if let Some(error) = failure.as_ref().filter(|_| !self.storage_full) {
             tracing::error!("cannot write the log, so taking no more blocks for now: {error}");
         }
         self.storage_full = failure.is_some();
-        !self.storage_full
+    }
+
+    fn sync_log(&mut self) {
+        self.failure = self.failure.take().or(self.lattice.shelf_mut().sync().err());
+        if !self.storage_full {
+            self.grounded = self.lattice.len();
+        }
     }
 
     fn send(&mut self, peer: Peer, message: Message) {

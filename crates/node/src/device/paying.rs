@@ -1,6 +1,6 @@
 //! Signing: payments when a client asks, and receives by itself.
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Body};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_wallet::{Note, Order, Refusal};
@@ -42,16 +42,24 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Writes the block's past and then the block. The next flush syncs both before any byte of it leaves.
+    /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
+    /// the block's past, its note in the diary, and the block in the log. Otherwise recovery could find a receive
+    /// without its send, or a payment without the key that stops a retry from paying again.
     fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
         let Note::Signed { block, .. } = &note else { unreachable!("the wallet proposes only blocks") };
         let id = self.lattice.network().id(block);
-        let past_written = self.commit();
+        let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
+        let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
+        if !extends_last && self.grounded < self.lattice.len() {
+            self.commit();
+            self.sync_log();
+        }
         let owner = self.owner.as_mut().expect("only a wallet signs");
-        if !past_written || owner.diary.write(&note).is_err() {
+        if self.storage_full || self.failure.is_some() || owner.diary.write(&note).is_err() {
             return Err(Refusal::StorageFull);
         }
-        self.must_sync = true;
+        (owner.last_signed, owner.has_signed) = (Some(id), true);
+        self.grounded += u32::from(self.grounded == self.lattice.len());
         owner.wallet.record(&mut self.lattice, note);
         self.lattice.settle();
         let at = self.lattice.find(&id).expect("a new block follows a held one");

@@ -8,6 +8,7 @@ use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
 
+use super::message::Evidence;
 use super::{Device, Message};
 
 /// The first peer to answer may not be the one that knows best, and that one may have to dial us, which can take five
@@ -18,6 +19,8 @@ const GATHER_AFTER_LOSS: Duration = Duration::from_secs(12);
 /// Peers then get this long to answer, and to back up what they say. A liar can hold the wallet up no longer.
 const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(8);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
+/// A checkpoint with more heads than this is too large to be evidence.
+const MOST_HEADS: usize = 20_000;
 
 /// What the wallet has learned since it started.
 pub(super) struct Memory {
@@ -56,13 +59,14 @@ impl<D: Disk> Device<D> {
     }
 
     pub(super) fn recall(&mut self, now: Duration) {
+        let height = self.owner.as_ref().map_or(0, |owner| self.lattice.winners(owner.wallet.account()).len() as u32);
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.recall;
             if !talk.is_caught_up
                 && talk.asked_at.is_none_or(|at| now >= at + ASK_AGAIN * (1 + u32::from(talk.has_answered)))
             {
                 talk.asked_at = Some(now);
-                self.actions.push(super::Action::Send(peer, Message::Recall));
+                self.actions.push(super::Action::Send(peer, Message::Recall(height)));
             }
         }
 
@@ -80,21 +84,43 @@ impl<D: Disk> Device<D> {
         owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
-    pub(super) fn answer_recall(&mut self, peer: Peer) {
+    pub(super) fn answer_recall(&mut self, peer: Peer, height: u32) {
         let lattice = &self.lattice;
         let head = lattice.account(&self.neighbours[&peer].key.address()).and_then(|account| {
             let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
+        let evidence = head.filter(|at| lattice.record(*at).seq >= height.max(1)).and_then(|at| {
+            let anchor = || lattice.last_anchor(lattice.record(at).account).filter(|it| it.heads.len() <= MOST_HEADS);
+            Run::towards(lattice, at, u32::MAX).map(Evidence::Signed).or_else(|| anchor().map(Evidence::Anchored))
+        });
         let answer = Message::Recalled {
             caught_up: lattice.shelf().is_caught_up(),
             head: head.map(|at| Item::head(lattice, at)),
-            evidence: head.and_then(|at| Run::towards(lattice, at, u32::MAX)).filter(|run| run.seq > 0),
+            evidence,
         };
         self.send(peer, answer);
     }
 
-    pub(super) fn take_recalled(&mut self, peer: Peer, caught_up: bool, head: Option<Item>, evidence: Option<&Run>) {
+    pub(super) fn take_recalled(
+        &mut self,
+        peer: Peer,
+        caught_up: bool,
+        head: Option<Item>,
+        evidence: Option<&Evidence>,
+    ) {
+        // Answers can overtake each other, and one that comes late may know more.
+        if let Some((owner, evidence)) = self.owner.as_mut().zip(evidence) {
+            let (key, me) = (self.identity.key.public(), self.identity.address());
+            let proven = match evidence {
+                Evidence::Signed(run) => run.signed_by(&self.lattice, &key),
+                Evidence::Anchored(checkpoint) => {
+                    let head = checkpoint.heads.iter().find(|head| head.account == me);
+                    head.copied().filter(|_| checkpoint.is_authentic(self.lattice.network()))
+                }
+            };
+            owner.memory.proven = owner.memory.proven.max(proven);
+        }
         let Some(neighbour) = self.neighbours.get_mut(&peer).filter(|neighbour| !neighbour.recall.is_caught_up) else {
             return;
         };
@@ -103,9 +129,5 @@ impl<D: Disk> Device<D> {
             .witness
             .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
         self.gossip.offer(&self.lattice, peer, head);
-        if let Some(owner) = &mut self.owner {
-            let proven = evidence.and_then(|run| run.signed_by(&self.lattice, &self.identity.key.public()));
-            owner.memory.proven = owner.memory.proven.max(proven);
-        }
     }
 }

@@ -43,7 +43,8 @@ impl<D: Disk> Device<D> {
                 talk.asked = Some((newest, now));
                 let from = if talk.is_behind { talk.height } else { talk.height.max(seq.saturating_sub(SPARE_BLOCKS)) };
                 self.actions.extend(
-                    Run::towards(&self.lattice, newest, from).map(|run| Action::Send(peer, Message::Keep(run))),
+                    Run::own(&self.lattice, newest, from, &self.identity.key)
+                        .map(|run| Action::Send(peer, Message::Keep(run))),
                 );
             }
         }
