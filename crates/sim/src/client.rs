@@ -114,5 +114,8 @@ where
 
 /// Sleeps for some seconds, or not at all if they are negative.
 pub(crate) async fn sleep(seconds: f64) {
-    tokio::time::sleep(Duration::from_secs_f64(seconds.max(0.0))).await;
+    // Even an empty sleep waits for the timer's next tick, and a load that is behind would never catch up.
+    if seconds > 0.0 {
+        tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
+    }
 }

@@ -10,25 +10,34 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
 
+/// More processes than this run at a lower priority, or they would starve the threads that carry their links.
+const CROWD: usize = 200;
+
 /// Starts the `kestrel` binary, always in a process group whose leader kills the group when we are gone.
 ///
 /// The leader waits on a pipe that only we hold. The kernel closes it however we end, so SIGKILL is covered too.
 pub(crate) struct Launcher {
     binary: PathBuf,
     leader: Child,
+    is_crowd: bool,
 }
 
 impl Launcher {
-    pub fn new(binary: &Path) -> Result<Self> {
+    pub fn new(binary: &Path, processes: usize) -> Result<Self> {
         // A group with a paused member gets SIGHUP when its parent dies, which must not end the leader first.
         let script = "trap '' HUP INT TERM; read line; kill -s KILL 0";
         let mut leader = Command::new("/bin/sh");
         leader.args(["-c", script]).process_group(0).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Ok(Self { binary: binary.to_owned(), leader: leader.spawn().context("starting /bin/sh")? })
+        Ok(Self {
+            binary: binary.to_owned(),
+            is_crowd: processes > CROWD,
+            leader: leader.spawn().context("starting /bin/sh")?,
+        })
     }
 
     pub fn command(&self, subcommand: &str) -> Command {
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(if self.is_crowd { Path::new("nice") } else { &self.binary });
+        command.args(self.is_crowd.then_some(&self.binary));
         command.arg(subcommand).process_group(self.leader.id() as i32).stdin(Stdio::null());
         command
     }

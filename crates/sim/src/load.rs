@@ -19,6 +19,8 @@ use crate::scenario::Load;
 const LOCAL_SHARE: f64 = 0.8;
 /// For each payment, the chance of a mistake or a repeated request as well.
 const MISTAKE_SHARE: f64 = 0.1;
+/// Watching for "final" must not itself be a load.
+const MOST_POLLS_A_SECOND: f64 = 2000.0;
 const QUESTIONS_A_SECOND: f64 = 30.0;
 
 /// A payment that was answered.
@@ -92,13 +94,14 @@ impl People {
         while watchers.try_join_next().is_some() {}
         watchers.spawn(async move {
             let (began, mut standing) = (mesh.history.now(), paid.standing);
+            let shortest = (mesh.plan.nodes.len() as f64 / MOST_POLLS_A_SECOND).clamp(0.1, 2.0);
             let _turn = turn.lock().await;
             while paid.saved || mesh.disks_lost(payer) == disk {
                 standing = mesh.payment_since(payer, &paid.id, Some(standing)).await.unwrap_or(standing);
                 if standing.is_final {
                     break;
                 }
-                sleep(((mesh.history.now() - began) / 20.0).clamp(0.1, 1.0)).await;
+                sleep(((mesh.history.now() - began) / 20.0).clamp(shortest, 2.0)).await;
             }
         });
     }

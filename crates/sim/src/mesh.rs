@@ -84,7 +84,7 @@ impl Mesh {
         for part in ["data", "logs", "dumps"] {
             fs::create_dir(folder.join(part))?;
         }
-        let launcher = Launcher::new(binary)?;
+        let launcher = Launcher::new(binary, plan.nodes.len())?;
         let addresses = forge(&launcher, folder, &plan, grant)?;
         let sockets = host::free_addresses(plan.nodes.len())?;
         let links: Vec<_> = plan.links.iter().map(|link| (sockets[link.ends[1]], link.profile)).collect();
@@ -406,9 +406,9 @@ impl Mesh {
 impl Drop for Mesh {
     fn drop(&mut self) {
         // The launcher would end them too, but nobody would wait for them.
-        for mut child in self.devices.iter().filter_map(|device| locked(&device.process).take()) {
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+        let mut children: Vec<_> = self.devices.iter().filter_map(|device| locked(&device.process).take()).collect();
+        children.iter_mut().for_each(|child| drop(child.kill()));
+        children.iter_mut().for_each(|child| drop(child.wait()));
     }
 }
 

@@ -37,6 +37,8 @@ pub(crate) struct Report {
     in_range_misses: usize,
     final_p50_s: f64,
     final_p99_s: f64,
+    /// How long after it was due a first try left. This part of every time above is the driver's, not the mesh's.
+    sent_late_p99_s: f64,
     links: usize,
     link_bytes_per_payment: f64,
     busiest_link_bytes_per_payment: f64,
@@ -45,6 +47,7 @@ pub(crate) struct Report {
 #[derive(Default)]
 struct Timed<'a> {
     due: f64,
+    sent: f64,
     id: Option<&'a str>,
     saved: Option<f64>,
     refused: bool,
@@ -82,7 +85,11 @@ impl Report {
         let (mut payments, mut final_at) = (BTreeMap::<_, Timed>::new(), BTreeMap::new());
         for (entry, pay) in record.pays() {
             let Some(due) = pay.order.due else { continue };
-            let payment = payments.entry((&*entry.node, &pay.order.key)).or_insert(Timed { due, ..Timed::default() });
+            let payment = payments.entry((&*entry.node, &pay.order.key)).or_insert(Timed {
+                due,
+                sent: pay.call.sent,
+                ..Timed::default()
+            });
             payment.refused |= pay.call.status == 422;
             if let Some(paid) = &pay.call.told {
                 payment.id = Some(&paid.id);
@@ -96,7 +103,8 @@ impl Report {
         let first = payments.values().map(|payment| payment.due).fold(f64::INFINITY, f64::min);
         let (mut minutes, mut in_range, mut finals) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         self.payments = payments.len();
-        for ((node, _), Timed { due, id, saved, refused }) in payments {
+        self.sent_late_p99_s = quantile(&Vec::from_iter(payments.values().map(|timed| timed.sent - timed.due)), 0.99);
+        for ((node, _), Timed { due, id, saved, refused, .. }) in payments {
             if refused {
                 self.refused += 1;
                 continue;
@@ -156,6 +164,7 @@ impl fmt::Display for Report {
                 "Pay to final on the payer's phone: median {} s, p99 {} s.",
                 self.final_p50_s, self.final_p99_s
             )?;
+            writeln!(out, "Of those times, the driver's own lateness: p99 {} s.", self.sent_late_p99_s)?;
             let Self { links, link_bytes_per_payment: all, busiest_link_bytes_per_payment: busiest, .. } = self;
             writeln!(out, "Bytes a payment: {all} over all {links} links, {busiest} one way on the busiest.")?;
         }
