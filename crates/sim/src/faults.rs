@@ -114,6 +114,7 @@ fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
         Action::LoseSender => "loses its disk right after \"saved\"",
         Action::LoseWitness => "loses its witness's disk right after \"saved\"",
         Action::ReturnInHaste => "is wiped, and returns to neighbours of whom one knows better",
+        Action::RollBackInHaste => "is rolled back, and returns to neighbours of whom one knows better",
         Action::PayAlone => "pays alone",
         Action::DoubleSpend => "spends the same money twice",
         Action::AnchorHigher => "spends twice, and the higher hash is anchored",
@@ -146,7 +147,11 @@ async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Result<()> {
         }
         Action::LoseSender => return mesh.lose_after_saved(node, true).await,
         Action::LoseWitness => return mesh.lose_after_saved(node, false).await,
-        Action::ReturnInHaste => return mesh.return_in_haste(node, fault.lasts).await,
+        Action::ReturnInHaste => return mesh.return_in_haste(node, fault.lasts, None).await,
+        Action::RollBackInHaste => {
+            let old = block_in_place(|| mesh.back_up(node, disk))?;
+            return mesh.return_in_haste(node, fault.lasts, Some(&old)).await;
+        }
         Action::PayAlone => return mesh.pay_alone(node, fault.lasts).await,
         Action::AnchorHigher => return mesh.anchor_higher(node).await,
         Action::DoubleSpend => {

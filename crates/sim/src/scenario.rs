@@ -19,6 +19,7 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("higher-hash", include_str!("../../../scenarios/higher-hash.toml")),
     ("forgetful", include_str!("../../../scenarios/forgetful.toml")),
     ("hasty", include_str!("../../../scenarios/hasty.toml")),
+    ("hasty-old", include_str!("../../../scenarios/hasty-old.toml")),
     ("hasty-lossy", include_str!("../../../scenarios/hasty-lossy.toml")),
     ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
     ("chaos", include_str!("../../../scenarios/chaos.toml")),
@@ -172,6 +173,8 @@ pub enum Action {
     LoseWitness,
     /// Leave a phone with one neighbour and pay; then wipe it, and at once let it meet all, of whom one knows better.
     ReturnInHaste,
+    /// The same, but with the disk that it had before the cut.
+    RollBackInHaste,
     /// Cut a phone off and pay on it.
     PayAlone,
     /// A cheat spends all on both phones, and both payees spend it onward.
@@ -248,7 +251,11 @@ impl Fault {
             Action::DoubleSpend | Action::AnchorHigher => {
                 ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
             }
-            Action::LoseSender | Action::LoseWitness | Action::ReturnInHaste | Action::PayAlone => {
+            Action::LoseSender
+            | Action::LoseWitness
+            | Action::ReturnInHaste
+            | Action::RollBackInHaste
+            | Action::PayAlone => {
                 ensure!(nodes.iter().all(|&node| plan.nodes[node].is_honest_phone()), "the target must be phones");
             }
             _ => {}

@@ -1,5 +1,7 @@
 //! Faults that take several steps: double spends, and disks that are destroyed at the worst moment.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, ensure};
 use tokio::task::block_in_place;
 
@@ -115,15 +117,15 @@ impl Mesh {
         outcome.map(drop)
     }
 
-    /// Leaves a phone with one witness for these seconds, pays, wipes the phone, and at once heals all and pays again.
+    /// Leaves a phone with one witness for these seconds, pays, gives it an empty or old disk, heals all and pays again.
     ///
     /// Every neighbour is in reach, and only the witness knows of the first payment. To believe another is to fork.
-    pub async fn return_in_haste(&self, phone: usize, seconds: f64) -> Result<()> {
+    pub async fn return_in_haste(&self, phone: usize, seconds: f64, old: Option<&Path>) -> Result<()> {
         let witness = self.honest_neighbour(phone)?;
         let cut = self.cut_off(&[phone, witness]);
         sleep(seconds).await;
         self.pay_saved(phone, witness, 4242).await?;
-        block_in_place(|| self.replace_disk(phone, Disk::Main, None))?;
+        block_in_place(|| self.replace_disk(phone, Disk::Main, old))?;
         self.heal(cut);
         block_in_place(|| self.restart(phone))?;
         self.pay_saved(phone, witness, 2424).await.map(drop)
