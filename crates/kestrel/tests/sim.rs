@@ -145,6 +145,11 @@ fn a_wiped_wallet_hears_the_one_neighbour_that_knows_better() {
     holds("hasty", &[("disks_lost", 1), ("forked_accounts", 0)]);
 }
 
+#[test]
+fn a_rolled_back_wallet_hears_the_one_neighbour_that_knows_better() {
+    holds("hasty-old", &[("disks_lost", 1), ("forked_accounts", 0)]);
+}
+
 /// No design outlives the loss of both copies, so this run must fail, and for that reason.
 #[test]
 fn the_check_sees_a_real_loss() {

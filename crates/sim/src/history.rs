@@ -218,6 +218,8 @@ pub struct Status {
     pub provisional: usize,
     /// Equal on nodes that agree.
     pub digest: String,
+    /// Beyond the contract: whether its wallet has caught up. A run's clock starts only when all have.
+    pub may_sign: Option<bool>,
 }
 
 /// Writes a history as it happens, so that an interrupted run leaves one too.

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use tokio::task::JoinSet;
 
 use crate::client::sleep;
-use crate::history::{Event, Status};
+use crate::history::Event;
 use crate::mesh::Mesh;
 use crate::plan::Role;
 
@@ -37,10 +37,12 @@ impl Mesh {
         Ok(())
     }
 
-    async fn agreed(self: &Arc<Self>) -> Result<Status> {
+    async fn agreed(self: &Arc<Self>) -> Result<(usize, String)> {
         let (all, mut views) = (self.plan.all(|_| true), BTreeMap::<_, Vec<&str>>::new());
         for (node, call) in self.ask_each(all, |mesh, node| async move { mesh.status(node).await }).await {
             let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
+            let is_ready = told.may_sign != Some(false) || !self.plan.nodes[node].is_honest_phone();
+            ensure!(is_ready, "{} may not sign yet", self.name(node));
             views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
         }
         let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
@@ -49,7 +51,7 @@ impl Mesh {
         });
         let shown = shown.collect::<Vec<_>>().join("; ");
         match views.pop_first() {
-            Some(((blocks, 0, digest), _)) if views.is_empty() => Ok(Status { blocks, provisional: 0, digest }),
+            Some(((blocks, 0, digest), _)) if views.is_empty() => Ok((blocks, digest)),
             _ => bail!(shown),
         }
     }

@@ -121,7 +121,7 @@ impl Story<'_> {
     /// Waits until every device holds all of these payments, and all tell one digest.
     async fn await_agreement(&self, payments: &[Branch]) -> Result<()> {
         let agreed = || async {
-            let ask = |mesh: Arc<Mesh>, node| async move { mesh.status(node).await.told };
+            let ask = |mesh: Arc<Mesh>, node| async move { mesh.status(node).await.told.map(|told| told.digest) };
             let views: Vec<_> = self.mesh.ask_each(self.devices.clone(), ask).await.into_values().collect();
             views.iter().all(|view| view.is_some() && *view == views[0]).then_some(())?;
             for payment in payments {
