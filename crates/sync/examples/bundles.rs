@@ -1,4 +1,4 @@
-//! What bundles cost on a trace, stage by stage, with no link and no disk.
+//! What bundles cost on a trace, stage by stage, with no link.
 //!
 //! `cargo run --release --example bundles -- TRACE.csv a:b b:c ...` has side a pack for b, then b for c, and so on.
 //! Side `all` holds only the shared history. `--settled` has the ledger anchor each side's payments once a second.
@@ -9,12 +9,13 @@ use std::error::Error;
 use std::time::Instant;
 
 use kestrel_lattice::fixture::{Fixture, mint};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Lattice, MemoryShelf, Proof, Ref, SecretKey, Shelf};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Lattice, Network, Proof, Ref, SecretKey, Shelf};
+use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_sync::Lack;
 use kestrel_sync::bundle::{Checked, Decoded, Draft};
 use rayon::prelude::*;
 
-type Device = Lattice<MemoryShelf>;
+type Device = Lattice<Log<MappedFile>>;
 /// Time, payer, payee, amount, and whether it was received.
 type Row = [u64; 5];
 
@@ -99,7 +100,7 @@ fn timed<T>(stage: &str, work: impl FnOnce() -> T) -> T {
 /// One side's device. Only its heads are signed, since a bundle carries no other signature.
 fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], settled: bool, garble: usize) -> Device {
     let network = &fixture.network;
-    let mut unsigned = Lattice::new(network.clone(), MemoryShelf::default());
+    let mut unsigned = empty(network);
     let opens: Vec<Block> =
         keys.par_iter().map(|key| Block::open(network.enrol(&keys[0], None, key.public()))).collect();
     let mut heads: Vec<BlockId> = opens.iter().map(|open| network.id(open)).collect();
@@ -136,11 +137,18 @@ fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], set
         Proof::Signed(signed)
     };
     let proofs: Vec<_> = keys.par_iter().enumerate().map(sign).collect();
-    let mut device = Lattice::new(network.clone(), MemoryShelf::default());
+    let mut device = empty(network);
     for at in (0..unsigned.shelf().blocks()).map(Ref) {
         let (id, Acct(account)) = (unsigned.id(at), unsigned.record(at).account);
         device.insert(&id, &unsigned.block(at), (heads[account as usize] == id).then(|| &proofs[account as usize]));
     }
     device.settle();
     device
+}
+
+/// Its log outlives its folder's name.
+fn empty(network: &Network) -> Device {
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let log = Folder::lock(folder.path()).and_then(|mut folder| Log::open(&mut folder, network));
+    Lattice::new(network.clone(), log.expect("a new log"))
 }

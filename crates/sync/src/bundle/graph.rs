@@ -185,13 +185,14 @@ impl Hashed {
     }
 
     /// Follows a lane until it needs a step of another, then follows that one as far as is needed, and so on.
+    /// A lane also goes further while it needs nothing, since each change of lane misses the processor's caches.
     fn walk(&mut self) -> Result<(), Error> {
         let (mut stack, mut stacked) = (Vec::new(), vec![false; self.lanes.len()]);
         for first in 0..self.lanes.len() {
             stack.push((first, self.lanes[first].end));
             while let Some(&(lane, until)) = stack.last() {
                 let cursor = &self.lanes[lane];
-                stacked[lane] = cursor.next < until;
+                stacked[lane] = cursor.next < cursor.end;
                 if !stacked[lane] {
                     stack.pop();
                     continue;
@@ -203,6 +204,10 @@ impl Hashed {
                     (self.lanes[lane].next <= step).then_some((lane, step + 1))
                 };
                 match base.and_then(unhashed).or_else(|| unhashed(cursor.source(&self.graph)?)) {
+                    Some(_) if cursor.next >= until => {
+                        stacked[lane] = false;
+                        stack.pop();
+                    }
                     Some((other, _)) if stacked[other] => return Err(Error::Corrupt),
                     Some(need) => stack.push(need),
                     None => {
