@@ -1,15 +1,15 @@
 //! What bundles cost on a trace, stage by stage, with no link.
 //!
-//! `cargo run --release --example bundles -- TRACE.csv a:b b:c ...` has side a pack for b, then b for c, and so on.
-//! Side `all` holds only the shared history. `--settled` has the ledger anchor each side's payments once a second.
-//! `--garble=N` spoils the share of every Nth account.
+//! `cargo run --release --example bundles -- TRACE.csv a+100 b+40 a:b b:c` has side a make all its payments and b the
+//! first 40% of its own; then a packs for b, and b for c. A side that makes no payments holds the shared history.
+//! `--settled` has a ledger anchor them once a second. `--garble=N` spoils the share of every Nth account.
 
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::Instant;
 
 use kestrel_lattice::fixture::{Fixture, mint};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Lattice, Network, Proof, Ref, SecretKey, Shelf};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, Proof, Ref, SecretKey};
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_sync::Lack;
 use kestrel_sync::bundle::{Checked, Decoded, Draft};
@@ -19,31 +19,42 @@ type Device = Lattice<Log<MappedFile>>;
 /// Time, payer, payee, amount, and whether it was received.
 type Row = [u64; 5];
 
+struct Economy {
+    fixture: Fixture,
+    keys: Vec<SecretKey>,
+    opens: Vec<Block>,
+    rows: BTreeMap<String, Vec<Row>>,
+    settled: bool,
+    garble: usize,
+}
+
+struct Side {
+    device: Device,
+    /// Where each account signs next on this side.
+    heads: Vec<BlockId>,
+    percent_played: usize,
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let args: Vec<String> = std::env::args().skip(1).collect();
-    let mut sides: BTreeMap<String, Vec<Row>> = BTreeMap::new();
-    for line in std::fs::read_to_string(args.first().ok_or("name a trace")?)?.lines().skip(1) {
-        let [time, side, payer, payee, amount, received] = line.split(',').collect::<Vec<_>>()[..] else { continue };
-        let row = [time.parse()?, payer.parse()?, payee.parse()?, amount.parse()?, received.parse()?];
-        sides.entry(side.into()).or_default().push(row);
-    }
-    let fixture = Fixture::new(1);
-    let last = sides.values().flatten().map(|row| row[1].max(row[2])).max().ok_or("an empty trace")?;
-    let keys: Vec<SecretKey> = (0..=last).into_par_iter().map(|number| fixture.key(number)).collect();
-    let shared = sides.insert("all".into(), Vec::new()).unwrap_or_default();
-    sides.retain(|name, _| args.iter().any(|arg| arg.split(':').any(|side| side == name)));
-    let settled = args.iter().any(|arg| arg == "--settled");
-    let garble = args.iter().find_map(|arg| arg.strip_prefix("--garble=")).map_or(Ok(usize::MAX), str::parse)?;
-    let mut devices: BTreeMap<String, Device> = sides
-        .into_par_iter()
-        .map(|(name, rows)| (name, forge(&fixture, &keys, &shared, &rows, settled, garble)))
-        .collect();
-
-    for (from, to) in args.iter().filter_map(|arg| arg.split_once(':')) {
-        let mut peer = devices.remove(to).ok_or("no such side")?;
-        print!("{from}:{to}");
-        send(devices.get(from).ok_or("no such side")?, &mut peer)?;
-        devices.insert(to.into(), peer);
+    let (economy, mut sides) = (Economy::read(&args)?, BTreeMap::new());
+    for arg in args.iter().skip(1) {
+        let mut take = |name: &str| sides.remove(name).map_or_else(|| economy.side(), Ok);
+        if let Some((name, percent)) = arg.split_once('+') {
+            let (mut side, rows) = (take(name)?, economy.rows.get(name).ok_or("no such side")?);
+            let from = rows.len() * side.percent_played / 100;
+            side.percent_played = (side.percent_played + percent.parse::<usize>()?).min(100);
+            let rows = &rows[from..rows.len() * side.percent_played / 100];
+            for rows in rows.chunk_by(|a, b| !economy.settled || a[0] == b[0]) {
+                economy.play(&mut side, rows)?;
+            }
+            sides.insert(name, side);
+        } else if let Some((from, to)) = arg.split_once(':') {
+            let (packer, mut peer) = (take(from)?, take(to)?);
+            print!("{arg}");
+            send(&packer.device, &mut peer.device)?;
+            sides.extend([(from, packer), (to, peer)]);
+        }
     }
     Ok(())
 }
@@ -97,58 +108,69 @@ fn timed<T>(stage: &str, work: impl FnOnce() -> T) -> T {
     done
 }
 
-/// One side's device. Only its heads are signed, since a bundle carries no other signature.
-fn forge(fixture: &Fixture, keys: &[SecretKey], shared: &[Row], own: &[Row], settled: bool, garble: usize) -> Device {
-    let network = &fixture.network;
-    let mut unsigned = empty(network);
-    let opens: Vec<Block> =
-        keys.par_iter().map(|key| Block::open(network.enrol(&keys[0], None, key.public()))).collect();
-    let mut heads: Vec<BlockId> = opens.iter().map(|open| network.id(open)).collect();
-    heads.iter().zip(&opens).for_each(|(id, open)| _ = unsigned.insert(id, open, None));
-    let mut extend = |device: &mut Device, account: u64, body: Body| {
-        let block = Block::after(&heads[account as usize], body);
-        heads[account as usize] = network.id(&block);
-        device.insert(&heads[account as usize], &block, None);
-        heads[account as usize]
-    };
-    extend(&mut unsigned, 0, mint(1 << 60));
-    for second in shared.chunk_by(|_, _| true).chain(own.chunk_by(|a, b| a[0] == b[0])) {
-        for &[time, payer, payee, cents, received] in second {
-            let (to, amount) = (opens[payee as usize].account, cents.try_into().expect("an amount"));
-            let source = extend(&mut unsigned, payer, Body::Send { to, amount, minute: (time / 60) as u32 });
+impl Economy {
+    fn read(args: &[String]) -> Result<Self, Box<dyn Error>> {
+        let mut rows = BTreeMap::from([("all".to_owned(), Vec::new())]);
+        for line in std::fs::read_to_string(args.first().ok_or("name a trace")?)?.lines().skip(1) {
+            let [time, side, payer, payee, amount, received] = line.split(',').collect::<Vec<_>>()[..] else {
+                continue;
+            };
+            let row: Row = [time.parse()?, payer.parse()?, payee.parse()?, amount.parse()?, received.parse()?];
+            rows.entry(side.into()).or_default().push(row);
+        }
+        let fixture = Fixture::new(1);
+        let last = rows.values().flatten().map(|row| row[1].max(row[2])).max().ok_or("an empty trace")?;
+        let keys: Vec<SecretKey> = (0..=last).into_par_iter().map(|number| fixture.key(number)).collect();
+        let opens = keys.par_iter().map(|key| Block::open(fixture.vouch(key))).collect();
+        let garble = args.iter().find_map(|arg| arg.strip_prefix("--garble=")).map_or(Ok(usize::MAX), str::parse)?;
+        Ok(Self { fixture, keys, opens, rows, settled: args.iter().any(|arg| arg == "--settled"), garble })
+    }
+
+    /// A side with the shared history. Its log outlives its folder's name.
+    fn side(&self) -> Result<Side, Box<dyn Error>> {
+        let (network, folder) = (&self.fixture.network, tempfile::tempdir()?);
+        let mut device = Lattice::new(network.clone(), Log::open(&mut Folder::lock(folder.path())?, network)?);
+        let mut heads: Vec<BlockId> = self.opens.iter().map(|open| network.id(open)).collect();
+        heads.iter().zip(&self.opens).for_each(|(id, open)| _ = device.insert(id, open, None));
+        let money = Block::after(&heads[0], mint(1 << 60));
+        heads[0] = network.id(&money);
+        device.insert(&heads[0], &money, None);
+        let mut side = Side { device, heads, percent_played: 0 };
+        self.play(&mut side, &self.rows["all"]).map(|()| side)
+    }
+
+    /// Only the heads are signed, and not in the shared history, since no bundle carries any other signature.
+    fn play(&self, Side { device, heads, .. }: &mut Side, rows: &[Row]) -> Result<(), Box<dyn Error>> {
+        let (network, mut blocks) = (&self.fixture.network, Vec::new());
+        let mut extend = |account: u64, body: Body| {
+            let block = Block::after(&heads[account as usize], body);
+            heads[account as usize] = network.id(&block);
+            blocks.push((account as usize, heads[account as usize], block));
+            heads[account as usize]
+        };
+        for &[time, payer, payee, cents, received] in rows {
+            let (to, amount) = (self.opens[payee as usize].account, cents.try_into()?);
+            let source = extend(payer, Body::Send { to, amount, minute: (time / 60) as u32 });
             if received == 1 {
-                extend(&mut unsigned, payee, Body::Receive { source });
+                extend(payee, Body::Receive { source });
             }
         }
-        if settled {
-            let ((number, prev), heads) = (unsigned.last_checkpoint(), unsigned.propose(usize::MAX).heads);
-            unsigned.insert_checkpoint(&Checkpoint::sign(network, &fixture.ledger, number + 1, prev, heads));
-            unsigned.settle();
+        let signs = !self.settled && !std::ptr::eq(rows, &self.rows["all"][..]);
+        let prove = |&(account, id, _): &(usize, BlockId, Block)| {
+            let mut signed = (signs && heads[account] == id).then(|| self.keys[account].sign_block(&id))?;
+            if account % self.garble == self.garble - 1 {
+                signed.share = self.keys[0].sign_block(&id).share;
+            }
+            Some(Proof::Signed(signed))
+        };
+        let proofs: Vec<_> = blocks.par_iter().with_min_len(256).map(prove).collect();
+        blocks.iter().zip(proofs).for_each(|((_, id, block), proof)| _ = device.insert(id, block, proof.as_ref()));
+        device.settle();
+        while self.settled && device.provisional() > 0 {
+            let ((number, prev), heads) = (device.last_checkpoint(), device.propose(1 << 17).heads);
+            device.insert_checkpoint(&Checkpoint::sign(network, &self.fixture.ledger, number + 1, prev, heads));
+            device.settle();
         }
+        Ok(())
     }
-    if settled {
-        return unsigned;
-    }
-    let sign = |(account, key): (usize, &SecretKey)| {
-        let mut signed = key.sign_block(&heads[account]);
-        if account % garble == garble - 1 {
-            signed.share = keys[0].sign_block(&heads[account]).share;
-        }
-        Proof::Signed(signed)
-    };
-    let proofs: Vec<_> = keys.par_iter().enumerate().map(sign).collect();
-    let mut device = empty(network);
-    for at in (0..unsigned.shelf().blocks()).map(Ref) {
-        let (id, Acct(account)) = (unsigned.id(at), unsigned.record(at).account);
-        device.insert(&id, &unsigned.block(at), (heads[account as usize] == id).then(|| &proofs[account as usize]));
-    }
-    device.settle();
-    device
-}
-
-/// Its log outlives its folder's name.
-fn empty(network: &Network) -> Device {
-    let folder = tempfile::tempdir().expect("a temporary folder");
-    let log = Folder::lock(folder.path()).and_then(|mut folder| Log::open(&mut folder, network));
-    Lattice::new(network.clone(), log.expect("a new log"))
 }
