@@ -4,11 +4,12 @@
 mod rig;
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Checkpoint, Hash};
+use kestrel_lattice::{Acct, Checkpoint, Hash, Ref};
 use kestrel_node::Message;
 use kestrel_sync::merge::{self, Delivery, Word};
 use kestrel_sync::swarm;
@@ -168,4 +169,55 @@ fn two_checkpoints_with_one_number_reach_everybody() {
     mesh.until(|mesh| mesh.now.as_secs() > 30);
     mesh.join(1, 2, SLOW);
     mesh.until(|mesh| mesh.phones.iter().all(|phone| phone.lattice().schism() == Some(1)));
+}
+
+#[test]
+fn garbled_shares_are_mended_along_a_chain_of_relays_and_no_bodies_cross_twice() {
+    for payments in [300, 15_000] {
+        let mut valley = SHARED.trade(0..205, payments);
+        let traders: BTreeSet<u64> = valley.blocks.iter().rev().step_by(2).take(4).map(|(who, ..)| *who).collect();
+        let bytes = [vec![], Vec::from_iter(traders)].map(|garbled| {
+            valley.garbled = Some(garbled);
+            let mut mesh = Mesh::new(&[Some(&valley), Some(&SHARED), Some(&SHARED)]);
+            let mut has_lost_one = false;
+            mesh.meddler = Box::new(move |_, message| match message {
+                Message::Merge(merge::Message::Mend(_, Some(_))) if !std::mem::replace(&mut has_lost_one, true) => {
+                    vec![]
+                }
+                message => vec![message],
+            });
+            mesh.join(0, 1, SLOW);
+            mesh.join(1, 2, SLOW);
+            mesh.until(|mesh| mesh.agrees());
+            let lattice = mesh.phones[2].lattice();
+            let signed = (SHARED.blocks.len() as u32..lattice.len()).filter_map(|at| lattice.signed(Ref(at))).count();
+            assert_eq!(Some(signed), valley.garbled.as_ref().map(Vec::len));
+            mesh.bytes_to(2)
+        });
+        assert!(bytes[1] < bytes[0] + 2_000, "{bytes:?}");
+    }
+}
+
+#[test]
+fn a_neighbour_that_answers_a_plea_falsely_does_not_spoil_the_bundle() {
+    let mut valley = VALLEYS[0].clone();
+    valley.garbled = Some(vec![11]);
+    let mut mesh = Mesh::new(&[Some(&valley), Some(&SHARED), Some(&valley)]);
+    let liar = Rc::new(Cell::new(None));
+    let first_to_answer = liar.clone();
+    mesh.meddler = Box::new(move |from, message| match message {
+        Message::Merge(merge::Message::Mend(_, Some(_))) if first_to_answer.get().is_none_or(|liar| liar == from) => {
+            first_to_answer.set(Some(from));
+            let mut bytes = message.encode();
+            *bytes.last_mut().unwrap() ^= 1;
+            vec![Message::decode(&bytes).unwrap()]
+        }
+        message => vec![message],
+    });
+    mesh.join(0, 1, SLOW);
+    mesh.join(2, 1, SLOW);
+    mesh.until(|_| liar.get().is_some());
+    let before = mesh.bytes_to(1);
+    mesh.until(|mesh| mesh.agrees());
+    assert!(mesh.bytes_to(1) < before + 2_000);
 }

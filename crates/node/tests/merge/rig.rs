@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Hash, Proof, Signed};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Hash, Proof, SecretKey, Share, Signed};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
@@ -23,12 +23,14 @@ pub struct History {
     fixture: Fixture,
     pub blocks: Vec<(u64, BlockId, Block)>,
     heads: BTreeMap<u64, BlockId>,
+    /// If set, heads carry shares, and these people's are garbled.
+    pub garbled: Option<Vec<u64>>,
 }
 
 impl History {
     /// Everybody is enrolled and rich.
     pub fn shared() -> Self {
-        let mut history = Self { fixture: Fixture::new(1), blocks: Vec::new(), heads: BTreeMap::new() };
+        let mut history = Self { fixture: Fixture::new(1), blocks: Vec::new(), heads: BTreeMap::new(), garbled: None };
         (0..PEOPLE).for_each(|who| _ = history.push(who, history.fixture.open(who)));
         history.sign(0, mint(1 << 62));
         (1..PEOPLE).for_each(|who| history.pay(0, who, 1 << 52));
@@ -45,6 +47,11 @@ impl History {
             history.pay(person(0), person(1), 1 + (roll(2) >> 20));
         }
         history
+    }
+
+    fn share(&self, who: u64, id: &BlockId, keys: &[SecretKey]) -> Option<Share> {
+        let garbled = self.garbled.as_ref().filter(|_| self.heads[&who] == *id)?;
+        keys[if garbled.contains(&who) { 0 } else { who as usize }].sign_block(id).share
     }
 
     fn pay(&mut self, payer: u64, payee: u64, cents: u64) {
@@ -102,7 +109,14 @@ impl Mesh {
             device.admit(|lattice| {
                 for (who, id, block) in history.iter().flat_map(|history| &history.blocks) {
                     let signature = keys[*who as usize].sign(Domain::Block, &id.hash);
-                    lattice.insert(id, block, Some(&Proof::Signed(Signed { signature, share: None })));
+                    lattice.insert(
+                        id,
+                        block,
+                        Some(&Proof::Signed(Signed {
+                            signature,
+                            share: history.and_then(|history| history.share(*who, id, &keys)),
+                        })),
+                    );
                 }
                 lattice.shelf_mut().set_caught_up(history.is_some());
             });

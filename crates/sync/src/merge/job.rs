@@ -2,8 +2,9 @@
 
 use kestrel_lattice::{Enrolment, Network, SecretKey};
 
+use super::plead::Case;
 use crate::Peer;
-use crate::bundle::{Checked, Decoded, Draft, Error, Resolved, Verified};
+use crate::bundle::{Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
 use crate::swarm::{Name, Parcel, Sample};
 
 /// A bundle of up to this many bytes is sent as one message: five seconds of a radio link.
@@ -50,13 +51,18 @@ pub(super) enum Work {
     Pack(Errand, Draft, Sample, Box<Packer>),
     Decode(Origin, Vec<u8>),
     Verify(Origin, usize, Resolved),
+    Inquire(Peer, u32, Inquiry),
+    Mend(Case, Peer, Mend),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Product {
     Packed(Errand, Packed),
     Decoded(Origin, Result<Decoded, Error>),
-    Verified(Origin, usize, Result<Verified, Error>),
+    Checked(Origin, usize, Result<Checked, Error>),
+    Concluded(Peer, u32, Mend),
+    /// The peer's answer was false.
+    Unmended(Case, Peer),
 }
 
 pub(super) enum Packed {
@@ -79,14 +85,12 @@ impl Job {
                 Product::Packed(errand, packed)
             }
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
-            Work::Verify(origin, blocks, resolved) => Product::Verified(
-                origin,
-                blocks,
-                resolved.verify().and_then(|checked| match checked {
-                    Checked::Verified(verified) => Ok(verified),
-                    Checked::Doubted(_) => Err(Error::Unproved),
-                }),
-            ),
+            Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
+            Work::Inquire(peer, number, inquiry) => Product::Concluded(peer, number, inquiry.conclude()),
+            Work::Mend(mut case, peer, mend) => match case.doubted.mend(mend) {
+                Ok(()) => Product::Checked(case.origin, case.blocks, Ok(case.doubted.review())),
+                Err(_) => Product::Unmended(case, peer),
+            },
         }))
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::swarm::{self, Name};
-use crate::{Run, difference};
+use crate::{Run, bundle, difference};
 
 /// Any of these may be lost, repeated or overtaken.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,10 @@ pub enum Message {
     Forks(Vec<Run>),
     /// About large bundles.
     Swarm(swarm::Message),
+    /// Some seals of a bundle do not hold. The number tells this plea from others.
+    Plea(u32, bundle::Plea),
+    /// The answer, unless those heads are not held here.
+    Mend(u32, Option<bundle::Mend>),
 }
 
 /// Sent when it changes, and now and then.

@@ -9,6 +9,7 @@
 //! | `neighbour` | when to begin a talk |
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
+//! | `plead` | what follows when a seal does not hold |
 //! | `job` | what runs on other threads |
 
 mod get;
@@ -16,6 +17,7 @@ mod give;
 mod job;
 mod message;
 mod neighbour;
+mod plead;
 mod talk;
 
 use std::collections::BTreeMap;
@@ -26,8 +28,10 @@ use job::{Packer, Product, Promise, Work};
 use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
 pub use message::{Delivery, Message, Pulse, Word};
 use neighbour::{Neighbour, Us};
+use plead::{Case, Pleas};
 use talk::{Getting, Giving, Offer, Stage, Talk};
 
+use crate::bundle::Checked;
 use crate::difference::{self, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
@@ -77,6 +81,7 @@ pub struct Merge<D> {
     /// The large bundle that each peer last answered with.
     promised: BTreeMap<Peer, (Name, Promise)>,
     turn: Option<get::Turn>,
+    pleas: Pleas,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
     has_room: bool,
@@ -107,6 +112,7 @@ impl<D: Depot> Merge<D> {
             swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice)),
             promised: BTreeMap::new(),
             turn: None,
+            pleas: Pleas::default(),
             is_labouring: false,
             has_room: true,
             admitted_len: 0,
@@ -166,6 +172,8 @@ impl<D: Depot> Merge<D> {
             Message::Word { .. } | Message::Again(..) => {}
             Message::Forks(runs) if self.has_room => take_forks(lattice, gossip, peer, &runs)?,
             Message::Forks(_) => {}
+            Message::Plea(number, plea) => self.take_plea(lattice, peer, number, &plea),
+            Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
             Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
         }
         Ok(())
@@ -187,10 +195,15 @@ impl<D: Depot> Merge<D> {
                     Err(error) => self.refuse(now, lattice, origin, error),
                 }
             }
-            Product::Verified(origin, blocks, Ok(verified)) => {
+            Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
                 self.admit(now, lattice, gossip, origin, (blocks, verified))
             }
-            Product::Verified(origin, _, Err(error)) => self.refuse(now, lattice, origin, error),
+            Product::Checked(origin, blocks, Ok(Checked::Doubted(doubted))) => {
+                self.pleas.open(Case::new(now, origin, blocks, doubted))
+            }
+            Product::Checked(origin, _, Err(error)) => self.refuse(now, lattice, origin, error),
+            Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
+            Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
         }
     }
 
@@ -209,6 +222,7 @@ impl<D: Depot> Merge<D> {
         }
         self.collect_swarm();
         self.unpack();
+        self.plead(now, lattice);
         let digest = lattice.digest().0.into_iter().zip(u64::from(lattice.len()).to_le_bytes()).map(|(a, b)| a ^ b);
         let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
