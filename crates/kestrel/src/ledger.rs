@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::Network;
 use kestrel_ledger::{Books, BooksError, Pace, Postgres, Posting, Replication, Sqlite};
+use kestrel_node::api::Site;
 use kestrel_node::files;
 use kestrel_store::Folder;
 
@@ -44,25 +45,26 @@ pub struct Place {
 }
 
 pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> {
-    let (network, key) = (files::read_network(&device.network)?, files::read_identity(&device.key)?.key);
-    ensure!(key.public() == *network.ledger(), "{} is not the key of this network's ledger", device.key.display());
+    let config = device.config(Vec::new())?;
+    let network = &config.network;
+    ensure!(config.identity.key.public() == *network.ledger(), "that is not the key of this network's ledger");
     // Opening the books may repair them, which must not happen under a process that is using them.
-    if device.data.exists() {
-        Folder::lock(&device.data).with_context(|| device.data.display().to_string())?;
+    if config.data.exists() {
+        Folder::lock(&config.data).with_context(|| config.data.display().to_string())?;
     }
     let (books, pace) = match database {
-        None => kestrel_ledger::open(&device.data, mirror.as_deref(), &network)?,
+        None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
-            let has_own = !matches!(Sqlite::in_folder(&device.data), Err(BooksError::Missing(_)));
+            let has_own = !matches!(Sqlite::in_folder(&config.data), Err(BooksError::Missing(_)));
             ensure!(
                 !has_own,
                 "{} has books of its own, and a network must have only one ledger",
-                device.data.display()
+                config.data.display()
             );
-            open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, &network)?
+            open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
         }
     };
-    Ok(kestrel_ledger::run(&device.config(Vec::new()), key, books, pace)?)
+    Ok(kestrel_ledger::run(&config, books, pace, |_| Site::default())?)
 }
 
 fn open_database(url: &str, replication: Replication, network: &Network) -> Result<(Box<dyn Books + Send>, Pace)> {

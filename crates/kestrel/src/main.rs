@@ -1,16 +1,21 @@
 //! The command line: parse, call, print.
 
+mod client;
+mod config;
 mod dump;
 mod forge;
+mod key;
 mod ledger;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
-use clap::{Args, Parser, Subcommand};
-use kestrel_node::{Config, Node};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, CommandFactory, Parser, Subcommand};
+use kestrel_node::{Config, Node, files};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 /// An offline payment mesh for flood relief.
 #[derive(Parser)]
@@ -18,6 +23,9 @@ use kestrel_node::{Config, Node};
 struct Cli {
     #[command(subcommand)]
     command: Command,
+    /// A TOML file of defaults for any command's flags, such as `data = "/var/lib/kestrel"`
+    #[arg(long, global = true, env = "KESTREL_CONFIG", value_name = "FILE", display_order = 100)]
+    config: Option<PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -33,6 +41,11 @@ enum Command {
         #[arg(long, value_name = "HOST:PORT")]
         ledger: Vec<String>,
     },
+    #[command(flatten)]
+    Client(client::Command),
+    /// Make, back up or restore a key
+    #[command(subcommand)]
+    Key(key::Command),
     /// Run the settlement ledger
     Ledger(ledger::Args),
     /// Make a network's ledger. Do this once only: a second would sign every checkpoint's number again
@@ -58,6 +71,8 @@ enum Command {
         #[arg(long, value_name = "URL")]
         database: Option<String>,
     },
+    /// Print the script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Args)]
@@ -65,30 +80,28 @@ struct DeviceArgs {
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
-    /// This device's key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[command(flatten)]
+    key: key::Args,
     /// Where it keeps its blocks
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// The UDP address for links to other nodes
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// The TCP address for the HTTP API
-    #[arg(long, value_name = "IP:PORT")]
+    /// The TCP address for the page and the HTTP API, which are not encrypted
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7780")]
     api: SocketAddr,
 }
 
 impl DeviceArgs {
-    fn config(self, dial: Vec<String>) -> Config {
+    fn config(self, dial: Vec<String>) -> Result<Config> {
         let Self { network, key, data, listen, api } = self;
-        Config { network, key, data, listen, api, dial }
+        Ok(Config { network: files::read_network(&network)?, identity: key.open()?, data, listen, api, dial })
     }
 }
 
 fn main() -> ExitCode {
-    tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false).init();
-    match run(Cli::parse().command) {
+    match start_logging().and_then(|()| config::parse::<Cli>()).and_then(|cli| run(cli.command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("kestrel: {error:#}");
@@ -99,7 +112,13 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Node { device, peer, ledger } => Ok(Node::start(&device.config([peer, ledger].concat()))?.run()?),
+        Command::Node { device, peer, ledger } => run_node(&device.config([peer, ledger].concat())?),
+        Command::Client(command) => client::run(command),
+        Command::Key(command) => key::run(command),
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "kestrel", &mut std::io::stdout());
+            Ok(())
+        }
         Command::Ledger(args) => ledger::run(args),
         Command::CreateLedger { network, books } => ledger::create(&network, &books),
         Command::Postings(books) => ledger::postings(&books),
@@ -107,4 +126,24 @@ fn run(command: Command) -> Result<()> {
         Command::Forge(args) => forge::run(&args),
         Command::Dump { data, database } => dump::run(&data, database.as_deref()),
     }
+}
+
+fn run_node(config: &Config) -> Result<()> {
+    ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
+    let node = Node::start(config)?;
+    let wallet = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
+    client::offer_page(&config.data)?;
+    Ok(node.run(wallet)?)
+}
+
+/// The level comes from `KESTREL_LOG`, or else `RUST_LOG`: `debug`, say, or `warn,kestrel_link=trace`.
+fn start_logging() -> Result<()> {
+    let asked = ["KESTREL_LOG", "RUST_LOG"].iter().find_map(|name| std::env::var(name).ok().filter(|v| !v.is_empty()));
+    let levels = match asked {
+        Some(text) => text.parse().with_context(|| format!("`{text}` is no log level: try `debug`"))?,
+        None => Targets::new().with_default(LevelFilter::INFO),
+    };
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).with_target(false);
+    tracing_subscriber::registry().with(lines).with(levels).init();
+    Ok(())
 }

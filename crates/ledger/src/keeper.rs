@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::SecretKey;
+use kestrel_node::api::Site;
 use kestrel_node::{Config, Handle, Node, Stopped};
 
 use crate::{Books, Pace, Settlement, State};
@@ -10,18 +11,19 @@ use crate::{Books, Pace, Settlement, State};
 /// Serves until SIGTERM, Ctrl-C or a failure of the disk. `key` is the ledger's, as is the one that `config` names.
 pub fn run(
     config: &Config,
-    key: SecretKey,
     books: Box<dyn Books + Send>,
     pace: Pace,
+    site: impl FnOnce(Handle) -> Site,
 ) -> Result<(), kestrel_node::Error> {
     let node = Node::start(config)?;
+    let (key, site) = (config.identity.key.clone(), site(node.handle()));
     let mut keeper = Keeper { handle: node.handle(), books, key, started: Instant::now(), complaint: None };
     if keeper.restore(pace).is_err() {
-        return node.run();
+        return node.run(site);
     }
     // Nobody waits for this thread: it may be waiting for a database, and a crash at any step is harmless.
     std::thread::Builder::new().name("books".into()).spawn(move || keeper.settle(pace))?;
-    node.run()
+    node.run(site)
 }
 
 struct Keeper {

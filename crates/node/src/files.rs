@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kestrel_lattice::{Network, SecretKey};
+use kestrel_lattice::{Enrolment, Network, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
-use serde::de::DeserializeOwned;
+use kestrel_wallet::safekeeping::Secret;
 use serde::{Deserialize, Serialize};
 
 /// A file that cannot be used.
@@ -20,49 +21,78 @@ pub struct BadFile {
 
 #[derive(Serialize, Deserialize)]
 struct NetworkFile {
-    agency: String,
-    ledger: String,
+    #[serde(with = "in_hex")]
+    agency: PublicKey,
+    #[serde(with = "in_hex")]
+    ledger: PublicKey,
 }
 
+/// A key file. Only its secret is ever locked, so a kiosk can enrol it without the passphrase.
 #[derive(Serialize, Deserialize)]
-struct KeyFile {
+pub struct KeyFile {
     /// For people to read.
     address: String,
-    secret: String,
-    enrolment: Option<String>,
+    /// The public half.
+    #[serde(with = "in_hex")]
+    pub public: PublicKey,
+    /// Its voucher, once it has one.
+    #[serde(with = "in_hex")]
+    pub enrolment: Option<Enrolment>,
+    #[serde(with = "in_hex")]
+    secret: Secret,
+}
+
+impl KeyFile {
+    /// The file of this identity, under a passphrase if one is given.
+    pub fn new(identity: &Identity, passphrase: Option<&str>) -> Self {
+        Self {
+            address: identity.address().to_string(),
+            public: identity.key.public(),
+            enrolment: identity.enrolment.clone(),
+            secret: Secret::keep(&identity.key, passphrase, rand::random()),
+        }
+    }
+
+    /// Reads one.
+    pub fn read(path: &Path) -> Result<Self, BadFile> {
+        at(path, || {
+            let file = serde_json::from_slice(&fs::read(path)?)?;
+            if fs::metadata(path)?.permissions().mode() & 0o077 != 0 {
+                tracing::warn!("others may read the key in {0}: run `chmod 600 {0}`", path.display());
+            }
+            Ok(file)
+        })
+    }
+
+    /// Writes it so that only its owner can read it.
+    pub fn write(&self, path: &Path) -> Result<(), BadFile> {
+        at(path, || replace(path, 0o600, &serde_json::to_vec_pretty(self)?))
+    }
+
+    /// Whether [`KeyFile::open`] needs a passphrase.
+    pub fn is_locked(&self) -> bool {
+        matches!(self.secret, Secret::Locked { .. })
+    }
+
+    /// The identity in it, unless the passphrase is wrong or the file is damaged.
+    pub fn open(&self, passphrase: &str) -> Option<Identity> {
+        let key = self.secret.open(passphrase).filter(|key| key.public() == self.public)?;
+        Some(Identity { key, enrolment: self.enrolment.clone() })
+    }
 }
 
 /// Reads `network.json`.
 pub fn read_network(path: &Path) -> Result<Network, BadFile> {
     at(path, || {
         let file: NetworkFile = serde_json::from_slice(&fs::read(path)?)?;
-        Ok(Network::new(from_hex(&file.agency)?, from_hex(&file.ledger)?))
+        Ok(Network::new(file.agency, file.ledger))
     })
 }
 
 /// Writes `network.json`.
 pub fn write_network(path: &Path, network: &Network) -> Result<(), BadFile> {
-    let file = NetworkFile { agency: to_hex(network.agency()), ledger: to_hex(network.ledger()) };
+    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger() };
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
-}
-
-/// Reads a key file.
-pub fn read_identity(path: &Path) -> Result<Identity, BadFile> {
-    at(path, || {
-        let file: KeyFile = serde_json::from_slice(&fs::read(path)?)?;
-        let enrolment = file.enrolment.as_deref().map(from_hex).transpose()?;
-        Ok(Identity { key: SecretKey::from_seed(from_hex(&file.secret)?), enrolment })
-    })
-}
-
-/// Writes a key file that only its owner can read.
-pub fn write_identity(path: &Path, identity: &Identity) -> Result<(), BadFile> {
-    let file = KeyFile {
-        address: identity.address().to_string(),
-        secret: to_hex(&identity.key.seed()),
-        enrolment: identity.enrolment.as_ref().map(to_hex),
-    };
-    at(path, || replace(path, 0o600, &serde_json::to_vec_pretty(&file)?))
 }
 
 /// Writes `api-token`, and returns its text. A token that this key made is kept, so that clients outlive a restart;
@@ -78,24 +108,48 @@ pub(crate) fn write_token(data: &Path, key: &SecretKey) -> Result<String, BadFil
     at(&path, || replace(&path, 0o600, token.as_bytes())).map(|()| token)
 }
 
-/// A reader sees the old file or the new one, never a part.
-fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
+/// Writes `api-address`, by which commands find a running node.
+pub(crate) fn write_api_address(data: &Path, mut address: SocketAddr) -> Result<(), BadFile> {
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+    }
+    let path = data.join("api-address");
+    at(&path, || fs::write(&path, address.to_string()))
+}
+
+/// The address and the token of the API of the node that last ran in this folder.
+pub fn read_api(data: &Path) -> Result<(String, String), BadFile> {
+    let read = |name| at(&data.join(name), || fs::read_to_string(data.join(name)));
+    Ok((read("api-address")?, read("api-token")?))
+}
+
+/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one.
+pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("draft");
-    let mut file = fs::File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+    // A draft that is already there would keep its own mode.
+    _ = fs::remove_file(&draft);
+    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
     file.write_all(bytes)?;
     file.sync_data()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
 fn at<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> Result<T, BadFile> {
     work().map_err(|cause| BadFile { path: path.into(), cause })
 }
 
-fn to_hex(value: &impl Serialize) -> String {
-    hex::encode(postcard::to_stdvec(value).expect("plain data always serialises"))
-}
+/// A field as the hex of its postcard.
+mod in_hex {
+    use serde::de::{DeserializeOwned, Error};
+    use serde::{Deserializer, Serialize, Serializer};
 
-fn from_hex<T: DeserializeOwned>(text: &str) -> io::Result<T> {
-    let value = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
-    value.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "a key in it is malformed"))
+    pub fn serialize<S: Serializer>(value: &impl Serialize, out: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(postcard::to_stdvec(value).expect("plain data always serialises"), out)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(input: D) -> Result<T, D::Error> {
+        let bytes: Option<Vec<u8>> = hex::deserialize(input).ok();
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or(D::Error::custom("a key in it is malformed"))
+    }
 }

@@ -3,10 +3,10 @@
 //! [`Device`] is the whole protocol as a state machine, with no sockets, threads or clock. [`Node`] is the shell that
 //! runs one on a real disk, real links and an HTTP API. A gateway is a node that dials the ledger.
 
-mod api;
+pub mod api;
 mod device;
 pub mod files;
 mod shell;
 
 pub use device::{Action, Device, Message};
-pub use shell::{Config, Error, Handle, Node, Stopped};
+pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};

@@ -26,7 +26,7 @@ impl Identity {
     /// Says that `link_key` speaks for this identity.
     pub fn credential(&self, network: &Network, link_key: &[u8]) -> Credential {
         Credential {
-            enrolment: self.enrolment.clone(),
+            bearer: self.enrolment.clone().map_or(Bearer::Ledger, |enrolment| Bearer::Enrolled(enrolment.into())),
             signature: self.key.sign(Domain::Handshake, &network.subject(link_key)),
         }
     }
@@ -35,17 +35,38 @@ impl Identity {
 /// Proof of an enrolled key. It stands alone, so a node that holds no block can check it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Credential {
-    enrolment: Option<Enrolment>,
+    bearer: Bearer,
     signature: Signature,
 }
 
+#[derive(Debug, Clone, Serialize, Deserialize)]
+enum Bearer {
+    Ledger,
+    Enrolled(Box<Enrolment>),
+    /// A key from a recovery phrase. Its voucher was lost with the phone.
+    Returning(PublicKey),
+}
+
 impl Credential {
+    /// Says that `link_key` speaks for `key`, whose voucher only others still have.
+    pub fn returning(key: &SecretKey, network: &Network, link_key: &[u8]) -> Self {
+        let signature = key.sign(Domain::Handshake, &network.subject(link_key));
+        Self { bearer: Bearer::Returning(key.public()), signature }
+    }
+
     /// The enrolled key, or the ledger's, that vouches for `link_key`.
     pub fn check(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
-        let key = match &self.enrolment {
-            Some(enrolment) => network.enrols(enrolment).then_some(enrolment.key)?,
-            None => *network.ledger(),
+        let key = match &self.bearer {
+            Bearer::Ledger => *network.ledger(),
+            Bearer::Enrolled(enrolment) => network.enrols(enrolment).then_some(enrolment.key)?,
+            Bearer::Returning(_) => return None,
         };
+        key.signed(Domain::Handshake, &network.subject(link_key), &self.signature).then_some(key)
+    }
+
+    /// The key that vouches for `link_key` and says that it is enrolled. Whether it is, the caller must find out.
+    pub fn check_returning(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
+        let Bearer::Returning(key) = self.bearer else { return None };
         key.signed(Domain::Handshake, &network.subject(link_key), &self.signature).then_some(key)
     }
 }

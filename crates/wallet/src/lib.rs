@@ -3,8 +3,10 @@
 //! A [`Wallet`] only ever proposes a [`Note`]. Its caller makes the note durable, and then lets the wallet
 //! [`Wallet::record`] it; a restart records the same notes again. So nothing is signed that a crash can forget.
 
+pub mod history;
 mod identity;
 mod receipt;
+pub mod safekeeping;
 mod wallet;
 
 pub use identity::{Credential, Identity};

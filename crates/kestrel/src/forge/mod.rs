@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Lattice, Network, Proof, SecretKey};
-use kestrel_node::files;
+use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_wallet::Identity;
 use rayon::prelude::*;
@@ -147,10 +147,11 @@ fn money_needed(trace: &Trace) -> Result<Option<Amount>> {
 
 fn write_keys(dir: &Path, fixture: &Fixture, accounts: &[u64]) -> Result<()> {
     files::write_network(&dir.join("network.json"), &fixture.network)?;
-    files::write_identity(&dir.join("keys/ledger.key"), &Identity { key: fixture.ledger.clone(), enrolment: None })?;
+    KeyFile::new(&Identity { key: fixture.ledger.clone(), enrolment: None }, None)
+        .write(&dir.join("keys/ledger.key"))?;
     for &n in accounts {
         let identity = Identity { key: fixture.key(n), enrolment: Some(fixture.enrolment(n)) };
-        files::write_identity(&dir.join(format!("keys/{n}.key")), &identity)?;
+        KeyFile::new(&identity, None).write(&dir.join(format!("keys/{n}.key")))?;
     }
     Ok(())
 }

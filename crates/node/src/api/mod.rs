@@ -1,44 +1,64 @@
 //! The HTTP API. Handlers parse, ask the device, and print.
+//!
+//! Other crates add their routes and pages as a [`Site`], and get the same guard, errors and description.
 
+mod describe;
+mod guard;
+mod metrics;
 mod payments;
 mod problem;
 mod reports;
 
-use axum::Router;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::Response;
-use axum::routing::{get, post};
+use std::io;
+
+use axum::extract::DefaultBodyLimit;
+use axum::routing::get;
 use axum::serve::ListenerExt;
-use problem::Problem;
+use axum::{Json, Router, middleware};
+pub use problem::Problem;
 use tokio::net::TcpListener;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
 
 use crate::Handle;
 
 const LARGEST_BODY: usize = 16 << 10;
 
-pub async fn serve(listener: TcpListener, handle: Handle, token: String) -> std::io::Result<()> {
-    let routes = Router::new()
-        .route("/v1/status", get(reports::status))
-        .route("/v1/accounts/{address}", get(reports::account))
-        .route("/v1/payments", post(payments::pay))
-        .route("/v1/payments/{id}", get(payments::look_up))
-        .route_layer(middleware::from_fn_with_state(blake3::hash(token.as_bytes()), authorise))
-        .layer(DefaultBodyLimit::max(LARGEST_BODY))
-        .with_state(handle);
-    axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes).await
+/// What is served on one HTTP port.
+#[derive(Default)]
+pub struct Site {
+    /// Calls that need the token. `/openapi.json` describes them.
+    pub calls: OpenApiRouter,
+    /// What anybody may fetch, so nothing about anybody's money: pages, and their scripts.
+    pub open: Router,
 }
 
-/// Compares hashes, whose equality takes constant time.
-async fn authorise(State(token): State<blake3::Hash>, request: Request, next: Next) -> Result<Response, Problem> {
-    let offered =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if offered.is_none_or(|offered| blake3::hash(offered) != token) {
-        return Err(Problem::new(
-            StatusCode::UNAUTHORIZED,
-            "send `Authorization: Bearer` and the text of the node's api-token file",
-        ));
+impl Site {
+    /// The routes of both.
+    pub fn merge(self, other: Self) -> Self {
+        Self { calls: self.calls.merge(other.calls), open: self.open.merge(other.open) }
     }
-    Ok(next.run(request).await)
+
+    /// Serves for ever.
+    pub async fn serve(self, listener: TcpListener, token: &str) -> io::Result<()> {
+        let (calls, description) = self.calls.split_for_parts();
+        let description = get(move || std::future::ready(Json(describe::complete(description.clone()))));
+        let routes = calls
+            .route_layer(middleware::from_fn_with_state(blake3::hash(token.as_bytes()), guard::authorise))
+            .merge(self.open)
+            .route("/openapi.json", description)
+            .layer(DefaultBodyLimit::max(LARGEST_BODY))
+            .layer(middleware::from_fn_with_state(listener.local_addr()?.ip().is_loopback(), guard::surround));
+        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes).await
+    }
+}
+
+/// What every node answers.
+pub(crate) fn of_node(handle: Handle) -> Site {
+    let calls = OpenApiRouter::new()
+        .routes(routes!(reports::status))
+        .routes(routes!(reports::account))
+        .routes(routes!(payments::pay))
+        .routes(routes!(payments::look_up));
+    metrics::measure(calls.with_state(handle.clone()), handle)
 }

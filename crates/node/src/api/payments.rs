@@ -10,6 +10,7 @@ use kestrel_lattice::{BadText, BlockId, Body, Hash, Standing, Verdict};
 use kestrel_store::Folder;
 use kestrel_wallet::Order;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::Problem;
 use crate::{Device, Handle};
@@ -17,23 +18,42 @@ use crate::{Device, Handle};
 /// After this long with no witness, the client is told that its payment is not saved yet.
 const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 
-#[derive(Deserialize)]
+#[derive(Deserialize, ToSchema)]
+#[schema(as = Order)]
 struct Request {
+    /// The payee's address.
     to: String,
+    /// In cents.
+    #[schema(value_type = u64, minimum = 1)]
     amount: serde_json::Value,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Payment {
+    /// `ADDRESS.SEQ.HASH`.
     id: String,
-    /// Known only to the payer's device.
+    /// Whether a second device has it on its disk. Known only to the payer's device.
     #[serde(skip_serializing_if = "Option::is_none")]
     saved: Option<bool>,
+    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`.
     verdict: &'static str,
+    /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
     is_final: bool,
 }
 
+/// Pay from this device's account
+#[utoipa::path(post, path = "/v1/payments", request_body = Request,
+    params(("Idempotency-Key" = String, Header, description = "One key never signs two payments, across crashes too")),
+    responses(
+        (status = 201, description = "Saved", body = Payment),
+        (status = 202, description = "Signed, and not saved within 2 s. It cannot be taken back", body = Payment),
+        (status = 400, description = "No idempotency key, or no JSON"),
+        (status = 422, description = "Nothing was signed: see `code`"),
+        (status = 503, description = "The wallet may not sign yet"),
+        (status = 507, description = "The disk is full"),
+    ),
+)]
 pub async fn pay(
     State(handle): State<Handle>,
     headers: HeaderMap,
@@ -51,6 +71,12 @@ pub async fn pay(
     Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
 }
 
+/// How any payment stands
+#[utoipa::path(get, path = "/v1/payments/{id}", responses(
+    (status = 200, description = "It is held here", body = Payment),
+    (status = 404, description = "It is not held here"),
+    (status = 422, description = "That is no block id"),
+))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| {

@@ -1,48 +1,72 @@
 //! Errors as RFC 9457 problems.
 
+use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kestrel_lattice::BadText;
 use kestrel_wallet::Refusal;
+use serde::Serialize;
+use utoipa::ToSchema;
 
 use crate::Stopped;
 
+pub(super) const MEDIA_TYPE: &str = "application/problem+json";
+
+/// What went wrong, as in RFC 9457.
+#[derive(Debug, Serialize, ToSchema)]
 pub struct Problem {
-    status: StatusCode,
+    /// The name of the HTTP status.
+    title: &'static str,
+    status: u16,
+    /// What happened and what to do, in English.
     detail: String,
+    /// For programs, where one status has several causes: `not-ready`, `storage-full`, `key-reused`, `unknown-payee`,
+    /// `too-little`, `bad-address`, `bad-id` or `bad-amount`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<&'static str>,
 }
 
 impl Problem {
+    /// A problem with an HTTP status, and words for a person.
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
-        Self { status, detail: detail.to_string() }
+        let title = status.canonical_reason().unwrap_or_default();
+        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None }
+    }
+
+    /// Names the cause, so that a page can say it in another language.
+    pub fn code(self, code: &'static str) -> Self {
+        Self { code: Some(code), ..self }
     }
 }
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        let body = serde_json::json!({
-            "title": self.status.canonical_reason(),
-            "status": self.status.as_u16(),
-            "detail": self.detail,
-        });
-        (self.status, [(header::CONTENT_TYPE, "application/problem+json")], body.to_string()).into_response()
+        let status = StatusCode::from_u16(self.status).expect("it was made from a status");
+        (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response()
     }
 }
 
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
-        let status = match refusal {
-            Refusal::NotReady => StatusCode::SERVICE_UNAVAILABLE,
-            Refusal::StorageFull => StatusCode::INSUFFICIENT_STORAGE,
-            Refusal::KeyReused | Refusal::UnknownPayee | Refusal::TooLittle { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        let (status, code) = match refusal {
+            Refusal::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
+            Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
+            Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
+            Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
+            Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
         };
-        Self::new(status, refusal)
+        Self::new(status, refusal).code(code)
     }
 }
 
 impl From<BadText> for Problem {
     fn from(bad: BadText) -> Self {
-        Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad)
+        let code = match bad {
+            BadText::Address => "bad-address",
+            BadText::BlockId => "bad-id",
+            BadText::Amount => "bad-amount",
+        };
+        Self::new(StatusCode::UNPROCESSABLE_ENTITY, bad).code(code)
     }
 }
 

@@ -5,19 +5,27 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_lattice::Address;
 use serde::Serialize;
+use utoipa::ToSchema;
 
 use super::Problem;
 use crate::Handle;
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Status {
     address: String,
+    /// Blocks held, checkpoints aside.
     blocks: u32,
+    /// Those that are not final.
     provisional: u32,
+    /// Those whose past is not all held.
     waiting: usize,
+    /// Equal on two nodes that agree.
     digest: String,
+    /// The number of the last checkpoint that counts.
     checkpoint: u64,
+    /// Links that are up.
     peers: usize,
+    /// Whether it has once had all that a peer had.
     caught_up: bool,
     may_sign: bool,
     storage_full: bool,
@@ -31,7 +39,7 @@ pub struct Status {
     settlement: Option<&'static str>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct Merge {
     bytes_held: u64,
     bytes_total: u64,
@@ -39,13 +47,18 @@ struct Merge {
     seconds_left: Option<u64>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct Account {
+    /// In cents, after all its winners.
     balance: u64,
+    /// In cents, after its anchored blocks.
     final_balance: u64,
+    /// Whether it has signed two blocks with one sequence number.
     forked: bool,
 }
 
+/// What this node holds
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Cheap to poll", body = Status)))]
 pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
     let status = handle.with(|device| {
         let lattice = device.lattice();
@@ -73,6 +86,13 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
     Ok(Json(status.await?))
 }
 
+/// Any account's balance
+#[utoipa::path(get, path = "/v1/accounts/{address}", responses(
+    (status = 200, description = "As far as this node knows", body = Account),
+    (status = 404, description = "No such account is known here"),
+    (status = 422, description = "That is no address"),
+    (status = 503, description = "This node has not caught up"),
+))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
     let address: Address = address.parse()?;
     let account = handle.with(move |device| {

@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::Checkpoint;
+use kestrel_lattice::{Checkpoint, Enrolment};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, merge, swarm};
@@ -27,6 +27,10 @@ pub enum Message {
         /// Why you should believe me, if it is beyond your chain.
         evidence: Option<Evidence>,
     },
+    /// I have lost my voucher: give me the one in my `open`.
+    WantVoucher,
+    /// The answer.
+    Voucher(Box<Enrolment>),
     /// The live path.
     Gossip(gossip::Message),
     /// Catching up in bulk.
@@ -59,6 +63,7 @@ impl Message {
             Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
                 Lane::Urgent
             }
+            Self::WantVoucher | Self::Voucher(_) => Lane::Urgent,
             Self::Gossip(gossip::Message::Want(_)) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,

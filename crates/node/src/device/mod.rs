@@ -223,6 +223,8 @@ impl<D: Disk> Device<D> {
             Message::Keep(run) => self.keep(peer, &run)?,
             Message::KeepFrom(seq) => self.resend_from(peer, seq),
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
+            Message::WantVoucher => self.return_voucher(peer),
+            Message::Voucher(_) => {}
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())

@@ -28,6 +28,18 @@ impl<D: Disk> Device<D> {
         self.owner.as_ref()?.wallet.is_saved(id)
     }
 
+    /// How many of this wallet's payments have no witness yet.
+    pub fn unsaved(&self) -> usize {
+        self.owner.as_ref().map_or(0, |owner| owner.wallet.unsaved().len())
+    }
+
+    /// Makes durable all the blocks held, and says whether that worked.
+    pub fn keep_all(&mut self) -> bool {
+        self.commit();
+        self.sync_log();
+        !self.storage_full && self.failure.is_none()
+    }
+
     pub(super) fn claim(&mut self) {
         if let Some(owner) = &mut self.owner {
             owner.wallet.place(&mut self.lattice);

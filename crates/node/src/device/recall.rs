@@ -84,6 +84,13 @@ impl<D: Disk> Device<D> {
         owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
+    pub(super) fn return_voucher(&mut self, peer: Peer) {
+        let account = self.lattice.account(&self.neighbours[&peer].key.address());
+        if let Some(enrolment) = account.and_then(|account| self.lattice.enrolment(account)) {
+            self.send(peer, Message::Voucher(enrolment.into()));
+        }
+    }
+
     pub(super) fn answer_recall(&mut self, peer: Peer, height: u32) {
         let lattice = &self.lattice;
         let head = lattice.account(&self.neighbours[&peer].key.address()).and_then(|account| {

@@ -3,9 +3,12 @@
 use kestrel_lattice::{Network, PublicKey};
 use kestrel_wallet::{Credential, Identity};
 
+use super::restore::Returning;
+
 pub struct Enrolled {
     pub network: Network,
     pub identity: Identity,
+    pub returning: Returning,
 }
 
 impl kestrel_link::Gate for Enrolled {
@@ -16,6 +19,8 @@ impl kestrel_link::Gate for Enrolled {
     }
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
-        postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
+        let credential: Credential = postcard::from_bytes(proof).ok()?;
+        let returning = || credential.check_returning(&self.network, link_key).filter(|key| self.returning.admits(key));
+        credential.check(&self.network, link_key).or_else(returning)
     }
 }

@@ -2,6 +2,7 @@
 
 mod drive;
 mod gate;
+mod restore;
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,8 +10,11 @@ use std::path::PathBuf;
 use std::thread::JoinHandle;
 
 pub use drive::{Handle, Stopped};
+use kestrel_lattice::Network;
 use kestrel_link::Links;
 use kestrel_store::Folder;
+use kestrel_wallet::Identity;
+pub use restore::fetch_voucher;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -19,12 +23,12 @@ use crate::files::{self, BadFile};
 use crate::{Device, api};
 
 /// How to run a node.
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct Config {
-    /// The network's file.
-    pub network: PathBuf,
-    /// This device's key file.
-    pub key: PathBuf,
+    /// The network.
+    pub network: Network,
+    /// This device's key.
+    pub identity: Identity,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
     /// The UDP address for links.
@@ -42,8 +46,8 @@ pub enum Error {
     #[error(transparent)]
     File(#[from] BadFile),
     /// See the message.
-    #[error("{}: that key is not enrolled in this network", .0.display())]
-    NotEnrolled(PathBuf),
+    #[error("that key is not enrolled in this network: a kiosk must enrol it first")]
+    NotEnrolled,
     /// See the message.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
@@ -76,9 +80,9 @@ impl Node {
         let _inside = runtime.enter();
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
 
-        let (network, identity) = (files::read_network(&config.network)?, files::read_identity(&config.key)?);
+        let (network, identity) = (config.network.clone(), config.identity.clone());
         if !identity.belongs_to(&network) {
-            return Err(Error::NotEnrolled(config.key.clone()));
+            return Err(Error::NotEnrolled);
         }
         let device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
@@ -88,9 +92,12 @@ impl Node {
 
         let listener =
             runtime.block_on(TcpListener::bind(config.api)).map_err(|error| Error::Api(config.api, error))?;
-        let (links, events) = Links::start(config.listen, gate::Enrolled { network, identity })?;
+        files::write_api_address(&config.data, listener.local_addr()?)?;
+        let (returning, look_ups) = restore::Returning::new();
+        let (links, events) = Links::start(config.listen, gate::Enrolled { network, identity, returning })?;
         config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
         let (handle, device) = drive::spawn(device, links.clone(), events)?;
+        runtime.spawn(look_ups.run(handle.clone()));
         Ok(Self { runtime, handle, device, links, listener, token, signals })
     }
 
@@ -99,12 +106,12 @@ impl Node {
         self.handle.clone()
     }
 
-    /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk.
-    pub fn run(self) -> Result<(), Error> {
+    /// Serves until SIGTERM, Ctrl-C, [`Handle::stop`] or a failure of the disk. `more` is served beside its own API.
+    pub fn run(self, more: api::Site) -> Result<(), Error> {
         let Self { runtime, handle, device, links, listener, token, signals: [mut terminate, mut interrupt] } = self;
         runtime.block_on(async {
             tokio::select! {
-                served = api::serve(listener, handle.clone(), token) => served?,
+                served = api::of_node(handle.clone()).merge(more).serve(listener, &token) => served?,
                 () = handle.stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}

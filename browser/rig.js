@@ -1,0 +1,159 @@
+// Real `kestrel` processes and real Chromium, for a test. Everything that a rig starts ends with its test.
+//
+// KESTREL names the binary, CHROMIUM the browser, and SCREENSHOTS a folder in which `shot` leaves pictures.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { randomInt, randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { delimiter, join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+
+export const KESTREL = resolve(process.env.KESTREL ?? new URL("../target/debug/kestrel", import.meta.url).pathname);
+export const PHONE = { viewport: { width: 360, height: 720 }, deviceScaleFactor: 2, isMobile: true, hasTouch: true };
+const PATIENCE_MS = 60_000;
+
+export class Rig {
+  dir = mkdtempSync(join(tmpdir(), "kestrel-browser-"));
+  /** Whatever a page threw, or the browser refused it under its security policy. It fails the test. */
+  errors = [];
+  #processes = [];
+  #browser;
+  #flags;
+
+  /** `flags` are for Chromium. */
+  constructor(test, flags = []) {
+    this.#flags = flags;
+    test.after(async () => {
+      await (await this.#browser)?.close();
+      await Promise.all(this.#processes.map((child) => end(child, "SIGKILL")));
+      rmSync(this.dir, { recursive: true });
+      assert.deepEqual(this.errors, []);
+    });
+  }
+
+  /** Runs a command in the rig's folder to its end, and returns what it printed. */
+  run(words, input = "") {
+    return execFileSync(KESTREL, words.split(" "), { cwd: this.dir, input, encoding: "utf8", stdio: "pipe" }).trim();
+  }
+
+  /** Starts a command that keeps running. */
+  spawn(words, stdio = "ignore") {
+    const child = spawn(KESTREL, words.split(" "), { cwd: this.dir, stdio });
+    this.#processes.push(child);
+    return child;
+  }
+
+  /** Forges a network in `net` from rows of `time,side,payer,payee,amount,received`, with keys for these accounts. */
+  forge(rows, keys) {
+    writeFileSync(join(this.dir, "trace.csv"), ["time,side,payer,payee,amount,received", ...rows, ""].join("\n"));
+    this.run(`forge trace.csv net --keys ${keys}`);
+  }
+
+  /** Starts a phone with a forged account's key, on a copy of one side's blocks, or with `side: null` on none. */
+  phone(account, { side = "all", peers = [], key = `net/keys/${account}.key` } = {}) {
+    const data = `phone-${account}-${this.#processes.length}`;
+    if (side) cpSync(join(this.dir, "net", side), join(this.dir, data), { recursive: true });
+    return new Node(this, `node --network net/network.json --key ${key}`, data).start(peers);
+  }
+
+  /** Starts the forged ledger. A phone that has it among its `peers` is a gateway. */
+  ledger() {
+    return new Node(this, "ledger --network net/network.json --key net/keys/ledger.key", "net/ledger").start();
+  }
+
+  /** Opens a link in a browser of its own, which is a phone's unless `options` say otherwise. */
+  async open(link, options = PHONE) {
+    this.#browser ??= chromium.launch({ executablePath: findChromium(), args: this.#flags });
+    const page = await (await (await this.#browser).newContext({ locale: "en-GB", ...options })).newPage();
+    page.setDefaultTimeout(PATIENCE_MS);
+    page.on("pageerror", (error) => this.errors.push(error.stack));
+    page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && this.errors.push(line.text()));
+    await page.goto(link);
+    return page;
+  }
+}
+
+/** A phone or a ledger. */
+export class Node {
+  // A loopback address of its own, so that no other test can have its port.
+  at = `127.${randomInt(1, 255)}.${randomInt(256)}.${randomInt(1, 255)}:${randomInt(20_000, 30_000)}`;
+
+  constructor(rig, command, data) {
+    Object.assign(this, { rig, command, data, isLedger: command.startsWith("ledger") });
+  }
+
+  async start(peers = []) {
+    const dial = peers.map((peer) => ` --${peer.isLedger ? "ledger" : "peer"} ${peer.at}`).join("");
+    this.process = this.rig.spawn(`${this.command} --data ${this.data} --listen ${this.at} --api ${this.at}${dial}`);
+    this.address = (await until(() => this.call("status"))).address;
+    return this;
+  }
+
+  stop(signal = "SIGTERM") {
+    return end(this.process, signal);
+  }
+
+  /** The link to its page. */
+  get link() {
+    return this.rig.run(`page --data ${this.data}`);
+  }
+
+  get token() {
+    return readFileSync(join(this.rig.dir, this.data, "api-token"), "utf8");
+  }
+
+  /** Calls `/v1/PATH`, with POST if there is a body, and throws unless that succeeds. */
+  async call(path, body, headers) {
+    const response = await fetch(`http://${this.at}/v1/${path}`, {
+      method: body ? "POST" : "GET",
+      headers: { Authorization: `Bearer ${this.token}`, "Content-Type": "application/json", ...headers },
+      body: JSON.stringify(body),
+    });
+    assert.ok(response.ok, `${path}: ${await response.clone().text()}`);
+    return response.json();
+  }
+
+  /** Pays as soon as it may. */
+  pay(payee, amount) {
+    const key = { "Idempotency-Key": randomUUID() };
+    return until(() => this.call("payments", { to: payee.address, amount }, key));
+  }
+
+  /** Waits until it may sign. */
+  ready() {
+    return until(async () => (await this.call("status")).may_sign);
+  }
+}
+
+/** Asks until the answer is truthy, and returns it. */
+export async function until(ask) {
+  let failure;
+  for (const deadline = Date.now() + PATIENCE_MS; Date.now() < deadline; await sleep(50)) {
+    const answer = await Promise.resolve().then(ask).catch((error) => void (failure = error));
+    if (answer) return answer;
+  }
+  throw failure ?? new Error(`it never happened: ${ask}`);
+}
+
+/** Checks that nothing sticks out sideways, and leaves a screenshot if they are wanted. */
+export async function shot(page, name) {
+  const spare = await page.evaluate(() => document.documentElement.clientWidth - document.documentElement.scrollWidth);
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+  assert.ok(spare >= 0, `${name} is wider than the screen`);
+}
+
+async function end(child, signal) {
+  if (child.exitCode !== null || child.signalCode !== null) return;
+  child.kill(signal);
+  await once(child, "exit");
+}
+
+function findChromium() {
+  const names = ["chromium", "chromium-browser", "google-chrome"];
+  const places = process.env.PATH.split(delimiter).flatMap((folder) => names.map((name) => join(folder, name)));
+  return process.env.CHROMIUM ?? places.find(existsSync) ?? assert.fail("Chromium is not on the PATH: run .ci/browser");
+}

@@ -1,0 +1,262 @@
+// The wallet's main paths, as a resident and a stallholder take them.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { PHONE, Rig, shot, until } from "./rig.js";
+
+const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+const GRANTS = [1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`);
+
+const tap = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).tap();
+const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const paymentsMade = async (phone) => (await phone.call("history?direction=out")).payments;
+
+/** A resident, and a stall that she is near. With a ledger, their grants are final. */
+async function market(t, { withLedger = false, flags } = {}) {
+  const rig = new Rig(t, flags);
+  rig.forge(GRANTS, [1, 2, 3]);
+  const ledger = withLedger && (await rig.ledger());
+  const stall = await rig.phone(2, { peers: ledger ? [ledger] : [] });
+  const resident = await rig.phone(1, { peers: [stall] });
+  await Promise.all([stall.ready(), resident.ready()]);
+  if (ledger) await until(async () => (await resident.call("status")).provisional === 0);
+  return { rig, stall, resident, ledger };
+}
+
+async function ask(page, amount) {
+  await tap(page, "Get paid");
+  await page.getByLabel("How much?").fill(amount);
+  await tap(page, "Show my code");
+  await page.locator(".qr").waitFor();
+}
+
+async function toConfirm(page, payee, amount) {
+  await tap(page, /^Pay$/);
+  await page.getByLabel("Or paste a code").fill(payee.address);
+  await tap(page, "Next");
+  await page.getByLabel("How much?").fill(amount);
+  await tap(page, "Next");
+  await page.locator("button.sign:enabled").waitFor();
+}
+
+describe("the wallet", { concurrency: 3 }, () => {
+  test("a photo of a request pays once, is judged at the stall, and becomes final", async (t) => {
+    const { rig, stall, resident, ledger } = await market(t, { withLedger: true });
+    await ledger.stop();
+    const [till, purse] = await Promise.all([rig.open(stall.link), rig.open(resident.link)]);
+    await sees(purse, ".part.final", "50.00");
+    assert.doesNotMatch(purse.url(), /token/);
+
+    await ask(till, "12.5");
+    await shot(till, "request");
+    await tap(purse, /^Pay$/);
+    await tap(purse, "Scan a code");
+    await purse.locator("input[type=file]").setInputFiles({ name: "a.jpg", mimeType: "image/jpeg", buffer: await till.screenshot({ type: "jpeg", quality: 40 }) });
+    await sees(purse, "button.sign:enabled", "12.50");
+    await shot(purse, "confirm");
+    assert.deepEqual(await paymentsMade(resident), [], "nothing is signed before she confirms");
+
+    // Both taps get through, as they would if the first had not yet disabled the button.
+    const confirmScreen = purse.url();
+    await purse.locator("button.sign").evaluate((button) => [1, 2].forEach(() => button.dispatchEvent(new Event("click"))));
+    await sees(purse, ".banner", "Provisional");
+    await shot(purse, "paid");
+    await sees(till, ".banner.accept", "12.50");
+    await sees(till, ".gauge", /12\.50.* of .*100\.00/);
+    await shot(till, "hand-it-over");
+    assert.equal(await till.locator(".mark").innerText(), await purse.locator(".mark").innerText());
+    await purse.goto(confirmScreen);
+    await purse.locator("button.sign").tap();
+    await purse.getByLabel("Your name for them").fill("Amina’s rice");
+    assert.equal((await paymentsMade(resident)).length, 1);
+
+    await tap(purse, "Done");
+    await sees(purse, ".part.final", "37.50");
+    await sees(purse, ".history li.provisional", "Amina’s rice");
+    await tap(till, "Back");
+    await sees(till, ".part.provisional", "12.50");
+    await shot(till, "home");
+    await ledger.start();
+    await sees(purse, ".history li.out", "Final");
+    await sees(till, ".part.final", "62.50");
+    await tap(purse, /^Pay$/);
+    await sees(purse, ".payees", "Amina’s rice");
+    await shot(purse, "pay");
+    await tap(purse, "Amina’s rice");
+    await purse.getByLabel("How much?").fill("37.51");
+    await tap(purse, "Next");
+    await sees(purse, "[role=alert]", "You have only");
+  });
+
+  test("the live camera reads a request", async (t) => {
+    const rig = new Rig(t);
+    const film = join(rig.dir, "camera.mjpeg");
+    const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream", `--use-file-for-fake-video-capture=${film}`];
+    const { rig: filming, stall, resident } = await market(t, { flags });
+    const till = await rig.open(stall.link, { viewport: { width: 480, height: 720 } , hasTouch: true });
+    await ask(till, "3");
+    writeFileSync(film, await till.screenshot({ type: "jpeg" }));
+    const purse = await filming.open(resident.link);
+    await tap(purse, /^Pay$/);
+    await tap(purse, "Scan a code");
+    await sees(purse, "button.sign", "3.00");
+  });
+
+  test("the stall is warned of a wrong amount and of her limit, and is told nothing by a dead node", async (t) => {
+    const { rig, stall, resident } = await market(t, { withLedger: false });
+    const till = await rig.open(stall.link);
+    await ask(till, "20");
+    await resident.pay(stall, 200);
+    await sees(till, ".banner.risky", "2.00");
+    await sees(till, ".checks", /You asked for .*20\.00/);
+
+    await till.locator(".gauge").tap();
+    await till.getByLabel("Most provisional money to hold").fill("60");
+    await tap(till, "Save");
+    await sees(till, ".gauge.good", /52\.00.* of .*60\.00/);
+    for (const [amount, cents, advice] of [["8", 800, "accept"], ["0,01", 1, "risky"]]) {
+      await tap(till, "Next customer");
+      await till.getByLabel("How much?").fill(amount);
+      await tap(till, "Show my code");
+      await resident.pay(stall, cents);
+      await sees(till, `.banner.${advice}`);
+    }
+    await sees(till, ".gauge.care", "Over your limit");
+    await shot(till, "over-limit");
+
+    await stall.stop("SIGKILL");
+    await sees(till, ".banner", "Cannot tell now");
+    await shot(till, "no-answer");
+    await stall.start();
+    await sees(till, ".gauge.care", /60\.01.* of .*60\.00/);
+  });
+
+  test("a payment with no witness is sending, and one whose answer is lost is not paid twice", async (t) => {
+    const { rig, stall, resident } = await market(t);
+    const purse = await rig.open(resident.link);
+    await toConfirm(purse, stall, "4");
+    await purse.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await purse.locator("button.sign").tap();
+    await sees(purse, "[role=alert]", "No answer came");
+    await purse.goto(resident.link.split("#")[0]);
+    await sees(purse, ".note", "got no answer");
+    await toConfirm(purse, stall, "4");
+    await purse.locator("button.sign").tap();
+    await tap(purse, "Done");
+    assert.equal((await paymentsMade(resident)).length, 1);
+
+    await stall.stop();
+    await toConfirm(purse, stall, "5");
+    await purse.locator("button.sign").tap();
+    await sees(purse, ".banner", "Sending");
+    await shot(purse, "sending");
+    await tap(purse, "Done");
+    await toConfirm(purse, stall, "5");
+    await sees(purse, ".note.care", "still sending");
+    await tap(purse, "Cancel");
+    await rig.phone(3, { peers: [resident] });
+    await sees(purse, ".history li.out .stage", "Saved");
+    await stall.start();
+    await purse.locator(".history li.saved").waitFor({ state: "detached" });
+  });
+
+  test("a double spend flips on the loser's screen, and paying again comes with a warning", async (t) => {
+    // Account 1 pays all that it has to 2 in the east and to 3 in the west. Each passes that on, to 4 and to 5.
+    const rig = new Rig(t);
+    const rows = [["east", 1, 2], ["east", 2, 4], ["west", 1, 3], ["west", 3, 5]].map((row) => `${TODAY},${row},5000,1`);
+    rig.forge([GRANTS[0], ...rows, `${TODAY},east,0,6,1,1`], [2, 3, 4, 5]);
+    const stalls = [await rig.phone(2, { side: "east" }), await rig.phone(3, { side: "west" })];
+    const pages = await Promise.all(stalls.map((stall) => rig.open(stall.link)));
+    for (const page of pages) await sees(page, ".history li.in", "Provisional");
+
+    await rig.phone(4, { side: "east", peers: stalls });
+    const isRejected = async (stall) => (await stall.call("history?stage=rejected")).payments.length === 2;
+    const loser = await until(async () => ((await isRejected(stalls[0])) ? [0] : (await isRejected(stalls[1])) && [1]));
+    const [lost, won] = [pages[loser[0]], pages[1 - loser[0]]];
+    await sees(lost, "#flips", /Your .*50\.00.* was rejected.*you had too little. This can still change/);
+    await tap(lost, "OK");
+    await sees(lost, "#flips", "The payer spent the same money twice");
+    await shot(lost, "flip");
+    await lost.reload();
+    await tap(lost, "See it");
+    await sees(lost, ".banner.refuse", "Do not hand over");
+    await lost.locator(".flip").waitFor({ state: "detached" });
+    await shot(lost, "rejected");
+
+    const [{ with: payee }] = await paymentsMade(stalls[loser[0]]);
+    await tap(lost, "Done");
+    await tap(lost, /^Pay$/);
+    await lost.getByLabel("Or paste a code").fill(`kestrel:${payee}?amount=5000`);
+    await tap(lost, "Next");
+    await sees(lost, ".note.care", "you will have paid twice");
+    await shot(lost, "pay-again");
+
+    await won.locator(".history li.in a").tap();
+    await sees(won, ".banner.risky");
+    await sees(won, ".checks .care", "This payer has spent money twice");
+    await shot(won, "forked");
+    assert.equal(await won.locator(".flip").count(), 0);
+  });
+
+  test("a restored phone shows no balance and signs nothing until it has caught up", async (t) => {
+    const { rig, stall, resident } = await market(t);
+    for (let cents = 1; cents <= 25; cents++) await resident.pay(stall, cents);
+    const phrase = rig.run("key phrase --key net/keys/1.key");
+    await resident.stop("SIGKILL");
+    rig.run(`key restore --network net/network.json --key found.key --peer ${stall.at}`, phrase);
+    const found = await rig.phone(1, { side: null, key: "found.key" });
+    const purse = await rig.open(found.link);
+    await sees(purse, "#notices", "You cannot pay yet");
+    assert.equal(await purse.locator(".total").innerText(), "…");
+    await shot(purse, "restored");
+
+    await found.stop();
+    await found.start([stall]);
+    await sees(purse, ".total", "46.75");
+    await tap(purse, "Show older");
+    await sees(purse, ".history", "Relief agency");
+    assert.equal(await purse.locator(".history li").count(), 26);
+    await found.pay(stall, 1);
+    assert.equal((await stall.call(`accounts/${found.address}`)).forked, false);
+  });
+
+  test("in Arabic the page runs from the right, and takes Arabic digits", async (t) => {
+    const { rig, stall, resident } = await market(t);
+    await stall.pay(resident, 725);
+    const till = await rig.open(stall.link, { ...PHONE, viewport: { width: 320, height: 640 } });
+    await tap(till, "العربية");
+    await sees(till, ".history li.out", "مؤقت");
+    const [pay, request] = await Promise.all(["ادفع", "استلم"].map((name) => till.getByRole("link", { name }).boundingBox()));
+    assert.ok(pay.x > request.x);
+    await shot(till, "home-arabic");
+    await tap(till, "استلم");
+    await till.getByLabel("كم المبلغ؟").fill("١٢٫٥");
+    await tap(till, "اعرض رمزي");
+    await sees(till, ".request", "amount=1250");
+    await resident.pay(stall, 1250);
+    await sees(till, ".banner.accept", "سلّم البضاعة");
+    await shot(till, "hand-it-over-arabic");
+  });
+
+  test("another site's page cannot spend, even with the token, and a page without it is locked", async (t) => {
+    const { rig, stall, resident } = await market(t);
+    const site = createServer((_, answer) => answer.end("<p>Free rice")).listen(0, "127.0.0.1");
+    t.after(() => site.close());
+    await once(site, "listening");
+    const page = await rig.open(resident.link);
+    await sees(page, ".total", "50.00");
+    await page.goto(`http://127.0.0.1:${site.address().port}/`);
+    const outcomes = await page.evaluate(([url, token, to]) => {
+      const headers = { Authorization: `Bearer ${token}`, "Idempotency-Key": "theft" };
+      const order = { method: "POST", headers, body: JSON.stringify({ to, amount: 1 }), credentials: "include" };
+      return Promise.allSettled(["cors", "no-cors"].map((mode) => fetch(url, { ...order, mode }))).then((all) => all.map(({ status }) => status));
+    }, [`http://${resident.at}/v1/payments`, resident.token, stall.address]);
+    assert.deepEqual(outcomes, ["rejected", "rejected"]);
+    assert.deepEqual(await paymentsMade(resident), []);
+    await sees(await rig.open(`http://${resident.at}/`), "#notices", "This page is locked");
+  });
+});

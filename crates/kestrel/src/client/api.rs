@@ -1,0 +1,58 @@
+//! Calling the node that runs in a data folder.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kestrel_node::files;
+use reqwest::Method;
+use reqwest::blocking::{Client, RequestBuilder};
+use serde_json::Value;
+
+/// A running node's HTTP API.
+pub struct Api {
+    data: PathBuf,
+    address: String,
+    token: String,
+    http: Client,
+}
+
+/// An error that the node answered with. Any other error leaves open whether it acted.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0["detail"].as_str().unwrap_or("the node gave no reason"))]
+pub struct Problem(pub Value);
+
+impl Api {
+    /// Finds the node by the files that it wrote at its start.
+    pub fn of(data: &Path) -> Result<Self> {
+        let advice =
+            || format!("no node has run in {}: start one with `kestrel node`, or check --data", data.display());
+        let (address, token) = files::read_api(data).with_context(advice)?;
+        let http = Client::builder().no_proxy().timeout(Duration::from_secs(60)).build()?;
+        Ok(Self { data: data.into(), address, token, http })
+    }
+
+    /// The link that opens its page.
+    pub fn page(&self) -> String {
+        kestrel_web::link(&self.address, &self.token)
+    }
+
+    /// Gets `/v1/PATH`.
+    pub fn get(&self, path: &str) -> Result<Value> {
+        self.send(self.request(Method::GET, path))
+    }
+
+    /// Starts a call of `/v1/PATH`, for [`Api::send`].
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("http://{}/v1/{path}", self.address)).bearer_auth(&self.token)
+    }
+
+    /// Makes a call, and reads its JSON.
+    pub fn send(&self, request: RequestBuilder) -> Result<Value> {
+        let silent =
+            || format!("the node of {} does not answer at {}: is it running?", self.data.display(), self.address);
+        let answer = request.send().ok().with_context(silent)?;
+        let (status, body) = (answer.status(), answer.json().ok().with_context(silent)?);
+        if status.is_success() { Ok(body) } else { Err(Problem(body).into()) }
+    }
+}

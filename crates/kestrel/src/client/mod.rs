@@ -1,0 +1,179 @@
+//! `kestrel pay`, `balance`, `history`, `status` and `page`: a running node, from a terminal or a script.
+
+pub mod api;
+pub mod words;
+
+use std::io::{IsTerminal, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use api::{Api, Problem};
+use kestrel_lattice::Amount;
+use kestrel_web::wallet::Request;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+/// A wallet that has just started needs a moment before it may sign.
+const WAIT_UNTIL_READY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Pay from a running node's account
+    Pay(Pay),
+    /// Show a running node's money, final and provisional
+    Balance(Target),
+    /// List a running node's payments, newest first
+    History {
+        #[command(flatten)]
+        node: Target,
+        /// How many to list
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        last: usize,
+        /// List them all
+        #[arg(long, conflicts_with = "last")]
+        all: bool,
+    },
+    /// Show how a running node is doing
+    Status(Target),
+    /// Print the link to a running node's page. Whoever has it can spend
+    Page {
+        /// The node's data folder
+        #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
+        data: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// The node's data folder
+    #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
+    data: PathBuf,
+    /// Print JSON, as the HTTP API gives it
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Pay {
+    /// An address, or the text of a request's QR code
+    to: Request,
+    /// How much, in whole cents: 1250 pays 12.50. A request may say so itself
+    #[arg(value_parser = cents)]
+    cents: Option<Amount>,
+    /// Any text that names this payment. Running the command again with it never pays twice
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<String>,
+    /// Do not ask first. Only a terminal is ever asked
+    #[arg(long, short)]
+    yes: bool,
+    #[command(flatten)]
+    node: Target,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Pay(order) => order.node.show(|api| pay(api, &order), words::paid),
+        Command::Balance(node) => node.show(balance, words::balance),
+        Command::History { node, last, all } => {
+            node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
+        }
+        Command::Status(node) => node.show(|api| api.get("status"), words::status),
+        Command::Page { data } => print(&Api::of(&data)?.page()),
+    }
+}
+
+/// Tells a person who has just started a node where its page is. A log must not hold the token.
+pub fn offer_page(data: &Path) -> Result<()> {
+    if std::io::stderr().is_terminal() {
+        eprintln!("Its page: {}", Api::of(data)?.page());
+    }
+    Ok(())
+}
+
+impl Target {
+    fn show(&self, ask: impl FnOnce(&Api) -> Result<Value>, say: fn(&Value) -> String) -> Result<()> {
+        match Api::of(&self.data).and_then(|api| ask(&api)) {
+            Ok(answer) => print(&if self.json { answer.to_string() } else { say(&answer) }),
+            Err(error) => {
+                if self.json {
+                    let problem = error.downcast_ref().map(|Problem(problem)| problem.clone());
+                    print(&problem.unwrap_or_else(|| json!({ "detail": format!("{error:#}") })).to_string())?;
+                }
+                Err(error)
+            }
+        }
+    }
+}
+
+fn pay(api: &Api, order: &Pay) -> Result<Value> {
+    let asked = order.to.amount;
+    let amount = order.cents.or(asked).context("say how much, in cents: `kestrel pay ADDRESS 1250` pays 12.50")?;
+    ensure!(asked.is_none_or(|asked| asked == amount), "the request asks for another amount: give the address alone");
+    let to = order.to.to.to_string();
+    if !order.yes && std::io::stdin().is_terminal() {
+        confirm(api, &to, amount)?;
+    }
+    let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+    let deadline = Instant::now() + WAIT_UNTIL_READY;
+    loop {
+        let request = api.request(Method::POST, "payments").header("Idempotency-Key", &key);
+        let error = match api.send(request.json(&json!({ "to": to, "amount": amount.cents() }))) {
+            Ok(payment) => return Ok(payment),
+            Err(error) => error,
+        };
+        match error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str()) {
+            Some("not-ready") if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(200)),
+            Some(_) => return Err(error),
+            None => {
+                return Err(anyhow!(
+                    "{error}\nIt may have been paid. To try again safely, add --idempotency-key {key}"
+                ));
+            }
+        }
+    }
+}
+
+fn confirm(api: &Api, to: &str, amount: Amount) -> Result<()> {
+    let rejected = api.get(&format!("history?direction=out&stage=rejected&with={to}"))?;
+    if words::list(&rejected["payments"]).any(|payment| payment["can_flip"] == true) {
+        eprintln!("Warning: a rejected payment to this payee can still flip. If it does, you will have paid twice.");
+    }
+    eprint!("Pay {} to {to}? [y/N] ", words::money(amount.cents()));
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was paid");
+    Ok(())
+}
+
+fn balance(api: &Api) -> Result<Value> {
+    let mut wallet = api.get("wallet")?;
+    let mut money = wallet["money"].take();
+    ensure!(money.is_object(), "this device has not yet caught up with another, so it does not know its balance");
+    for field in ["address", "limit"] {
+        money[field] = wallet[field].take();
+    }
+    Ok(money)
+}
+
+fn history(api: &Api, most: usize) -> Result<Value> {
+    let (mut payments, mut before) = (Vec::new(), Some(u64::from(u32::MAX)));
+    while let Some(end) = before.filter(|_| payments.len() < most) {
+        let page = api.get(&format!("history?before={end}&limit={}", most - payments.len()))?;
+        payments.extend(words::list(&page["payments"]).cloned());
+        before = page["next"].as_u64();
+    }
+    Ok(payments.into())
+}
+
+fn cents(text: &str) -> Result<Amount> {
+    Ok(text.parse::<u64>().ok().context("give whole cents: 1250 pays 12.50")?.try_into()?)
+}
+
+/// A reader that has had enough, as `head` soon has, is no error.
+fn print(text: &str) -> Result<()> {
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,79 @@
+//! A node's answers, for a person to read.
+
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+use serde_json::Value;
+
+/// 1250 as `12.50`.
+pub fn money(cents: u64) -> String {
+    format!("{}.{:02}", cents / 100, cents % 100)
+}
+
+/// The items of a JSON list.
+pub fn list(items: &Value) -> impl Iterator<Item = &Value> {
+    items.as_array().into_iter().flatten()
+}
+
+pub(super) fn paid(payment: &Value) -> String {
+    let how = match (text(&payment["verdict"]), payment["final"] == true) {
+        (verdict @ ("lost" | "unfunded"), is_final) => rejection(verdict, !is_final),
+        (_, true) => "final".into(),
+        _ if payment["saved"] == true => "saved, and provisional until the ledger has it".into(),
+        _ => "sending: signed, but on no other device yet. It goes by itself, so do not pay again".into(),
+    };
+    format!("{how}\n{}", text(&payment["id"]))
+}
+
+pub(super) fn balance(wallet: &Value) -> String {
+    let shown = ["balance", "final", "provisional", "unclaimed"].into_iter();
+    let shown = shown.filter(|part| *part != "unclaimed" || wallet[part] != 0);
+    shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
+}
+
+pub(super) fn history(payments: &Value) -> String {
+    let line = |payment: &Value| {
+        let time = payment["time"].as_i64().and_then(|seconds| Timestamp::from_second(seconds).ok());
+        let time = time.map(|time| time.to_zoned(TimeZone::system()).strftime("%F %R").to_string());
+        let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
+        let stage = match text(&payment["stage"]) {
+            "rejected" => rejection(text(&payment["verdict"]), payment["can_flip"] == true),
+            stage => stage.into(),
+        };
+        let change = format!("{sign}{}", amount(&payment["amount"]));
+        format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]))
+    };
+    list(payments).map(line).reduce(|lines, line| lines + "\n" + &line).unwrap_or_else(|| "no payments yet".into())
+}
+
+pub(super) fn status(status: &Value) -> String {
+    let state = match status["settlement"].as_str() {
+        _ if !status["schism"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
+        _ if status["storage_full"] == true => "the disk is full".into(),
+        Some(settlement) => format!("ledger, {settlement}"),
+        None if status["caught_up"] != true => "catching up; it signs nothing until it has".into(),
+        None if status["may_sign"] != true => "may not sign until another device confirms its last block".into(),
+        None => String::from("ready"),
+    };
+    let blocks = format!("{} ({} provisional, {} waiting)", status["blocks"], status["provisional"], status["waiting"]);
+    let lines = [
+        ("address", text(&status["address"]).into()),
+        ("state", state),
+        ("peers", status["peers"].to_string()),
+        ("blocks", blocks),
+        ("checkpoint", status["checkpoint"].to_string()),
+    ];
+    lines.map(|(name, value)| format!("{name:<12}{value}")).join("\n")
+}
+
+fn rejection(verdict: &str, can_flip: bool) -> String {
+    let why = if verdict == "lost" { "the payer spent the same money twice" } else { "the payer had too little money" };
+    format!("rejected, because {why}; {}", if can_flip { "it can still flip" } else { "that is final" })
+}
+
+fn amount(cents: &Value) -> String {
+    cents.as_u64().map_or_else(|| "?".into(), money)
+}
+
+fn text(value: &Value) -> &str {
+    value.as_str().unwrap_or_default()
+}

@@ -1,0 +1,177 @@
+//! `kestrel key`, and opening a key file for any command.
+
+use std::io::{IsTerminal, Read};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use kestrel_lattice::SecretKey;
+use kestrel_node::files::{self, KeyFile};
+use kestrel_wallet::{Identity, safekeeping};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a key, and print its address
+    New(NewFile),
+    /// Print a key's address
+    Address {
+        /// The key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Print the 24 words that restore a key. Whoever has them has the money
+    Phrase(Args),
+    /// Make a lost key again from its 24 words, which are read from standard input
+    Restore(Restore),
+}
+
+/// A key that a command signs with.
+#[derive(clap::Args)]
+#[group(id = "key-file")]
+pub struct Args {
+    /// The key file
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Read the key's passphrase from this file instead of asking for it
+    #[arg(long, value_name = "FILE", env = "KESTREL_PASSPHRASE_FILE")]
+    passphrase_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct NewFile {
+    #[command(flatten)]
+    file: Args,
+    /// Ask for a passphrase to lock the key under. --passphrase-file locks it too
+    #[arg(long)]
+    lock: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    #[command(flatten)]
+    new: NewFile,
+    /// The network's public keys
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// A phone or kiosk in range, which gives back the key's voucher; may be repeated
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: Vec<String>,
+    /// How long to wait for one of them
+    #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+    wait: u64,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::New(new) => {
+            new.check_is_free()?;
+            new.write(&Identity { key: SecretKey::from_seed(rand::random()), enrolment: None })?;
+            eprintln!("Write down its recovery phrase: kestrel key phrase --key {}", new.file.key.display());
+        }
+        Command::Address { key } => println!("{}", KeyFile::read(&key)?.public.address()),
+        Command::Phrase(file) => print_phrase(&file.open()?.key),
+        Command::Restore(args) => restore(&args)?,
+    }
+    Ok(())
+}
+
+impl Args {
+    /// Reads the key, asking for its passphrase if it has one.
+    pub fn open(&self) -> Result<Identity> {
+        let (file, name) = (KeyFile::read(&self.key)?, self.key.display());
+        if !file.is_locked() {
+            return file.open("").with_context(|| format!("{name} is damaged: restore it from its recovery phrase"));
+        }
+        let passphrase = match &self.passphrase_file {
+            Some(path) => read_passphrase(path)?,
+            None => ask(&format!("Passphrase for {name}: "))?,
+        };
+        file.open(&passphrase).with_context(|| format!("that is not the passphrase of {name}"))
+    }
+}
+
+impl NewFile {
+    fn check_is_free(&self) -> Result<()> {
+        let path = &self.file.key;
+        ensure!(!path.exists(), "{} exists, and a key is never overwritten: choose another name", path.display());
+        Ok(())
+    }
+
+    fn write(&self, identity: &Identity) -> Result<()> {
+        let passphrase = match &self.file.passphrase_file {
+            Some(path) => Some(read_passphrase(path)?),
+            None if self.lock => {
+                let passphrase = ask("New passphrase: ")?;
+                ensure!(passphrase == ask("The same again: ")?, "the two differ; nothing was written");
+                Some(passphrase)
+            }
+            None => None,
+        };
+        ensure!(passphrase.as_deref() != Some(""), "an empty passphrase locks nothing; nothing was written");
+        self.check_is_free()?;
+        KeyFile::new(identity, passphrase.as_deref()).write(&self.file.key)?;
+        println!("{}", identity.address());
+        Ok(())
+    }
+}
+
+fn print_phrase(key: &SecretKey) {
+    let words = safekeeping::phrase(key);
+    if !std::io::stdout().is_terminal() {
+        return println!("{}", words.join(" "));
+    }
+    println!("Write these words on paper, in order, and show them to nobody.\n");
+    for (row, words) in words.chunks(4).enumerate() {
+        let numbered = words.iter().zip(4 * row + 1..).map(|(word, number)| format!("{number:>3}. {word:<10}"));
+        println!("{}", numbered.collect::<String>());
+    }
+}
+
+fn restore(Restore { new, network, peer, wait }: &Restore) -> Result<()> {
+    new.check_is_free()?;
+    let network = files::read_network(network)?;
+    let key = safekeeping::recover(&read_phrase()?)?;
+    // The agency vouches for itself, and the ledger needs no voucher.
+    let enrolment = if key.public() == *network.agency() {
+        Some(network.enrol(&key, None, key.public()))
+    } else if key.public() == *network.ledger() {
+        None
+    } else if peer.is_empty() {
+        eprintln!("With no --peer to give back its voucher, a kiosk must enrol this key again. Its money is kept.");
+        None
+    } else {
+        let spinner = ProgressBar::new_spinner().with_message("asking for this key's voucher");
+        spinner.enable_steady_tick(Duration::from_millis(100));
+        let voucher = kestrel_node::fetch_voucher(&network, &key, peer, Duration::from_secs(*wait))?;
+        spinner.finish_and_clear();
+        let address = key.public().address();
+        Some(voucher.with_context(|| format!("no peer that knows {address} answered: try another, or a kiosk"))?)
+    };
+    new.write(&Identity { key, enrolment })?;
+    eprintln!(
+        "Restored. Its node signs nothing until it has caught up. Never use the old phone again: the two would fork."
+    );
+    Ok(())
+}
+
+fn read_phrase() -> Result<String> {
+    let (mut input, mut phrase) = (std::io::stdin(), String::new());
+    if input.is_terminal() {
+        eprint!("The 24 words, on one line: ");
+        input.read_line(&mut phrase)?;
+    } else {
+        input.by_ref().take(4096).read_to_string(&mut phrase)?;
+    }
+    Ok(phrase)
+}
+
+fn read_passphrase(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path).with_context(|| path.display().to_string())?;
+    Ok(text.trim_end_matches(['\r', '\n']).into())
+}
+
+fn ask(prompt: &str) -> Result<String> {
+    ensure!(std::io::stdin().is_terminal(), "there is no terminal to ask for a passphrase on: give --passphrase-file");
+    Ok(rpassword::prompt_password(prompt)?)
+}

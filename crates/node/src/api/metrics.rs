@@ -1,0 +1,64 @@
+//! `/metrics`, for Prometheus. It needs no token, and so says nothing of anybody's money.
+
+use std::time::Instant;
+
+use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Registry, Unit};
+use utoipa_axum::router::OpenApiRouter;
+
+use super::{Problem, Site};
+use crate::Handle;
+
+/// By route and status. A payment that answers 201 was saved, so its time is the time to save.
+type Timings = Family<[(&'static str, String); 2], Histogram, fn() -> Histogram>;
+
+/// Times these calls, and serves the figures.
+pub fn measure(calls: OpenApiRouter, handle: Handle) -> Site {
+    let timings = Timings::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 13)));
+    Site {
+        calls: calls.route_layer(middleware::from_fn_with_state(timings.clone(), time)),
+        open: Router::new().route("/metrics", get(scrape)).with_state((handle, timings)),
+    }
+}
+
+async fn time(State(timings): State<Timings>, route: MatchedPath, request: Request, next: Next) -> Response {
+    let began = Instant::now();
+    let response = next.run(request).await;
+    let labels = [("route", route.as_str().into()), ("status", response.status().as_str().into())];
+    timings.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
+    response
+}
+
+async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<impl IntoResponse, Problem> {
+    let gauges = handle.with(|device| {
+        let lattice = device.lattice();
+        [
+            ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.len())),
+            ("provisional_blocks", "Blocks that are not final", lattice.provisional().into()),
+            ("waiting_blocks", "Blocks whose past is not all held", lattice.waiting().len() as i64),
+            ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),
+            ("peers", "Links that are up", device.peers().len() as i64),
+            ("unsaved_payments", "Own payments that no witness has yet", device.unsaved() as i64),
+            ("caught_up", "1 once it has had all that a peer had", lattice.shelf().is_caught_up().into()),
+            ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
+            ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
+            ("schism", "1 if the ledger has signed one number twice", lattice.schism().is_some().into()),
+        ]
+    });
+    let mut registry = Registry::with_prefix("kestrel");
+    for (name, help, value) in gauges.await? {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    registry.register_with_unit("http_request_duration", "Time to answer a call", Unit::Seconds, timings);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
+    Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
+}

@@ -1,0 +1,116 @@
+//! Getting a lost phone's voucher back.
+//!
+//! A recovery phrase holds the key and no more, and a link needs a voucher. But every neighbour has that voucher, in
+//! the account's `open`. So a returning key is turned away once, while the neighbour looks it up, and is let in when
+//! it dials again. A key that was never enrolled never gets a link.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use kestrel_lattice::{Enrolment, Network, PublicKey, SecretKey};
+use kestrel_link::{Event, Links};
+use kestrel_wallet::Credential;
+use tokio::sync::mpsc;
+
+use super::{Error, Handle};
+use crate::Message;
+
+/// How many returning keys may wait to be looked up, and how many are remembered afterwards.
+const AT_ONCE: usize = 16;
+
+type Found = Arc<Mutex<VecDeque<PublicKey>>>;
+
+/// The gate's half. It cannot wait for the device's thread.
+pub struct Returning {
+    found: Found,
+    asked: mpsc::Sender<PublicKey>,
+}
+
+/// The half that asks the device.
+pub struct LookUps {
+    found: Found,
+    asked: mpsc::Receiver<PublicKey>,
+}
+
+impl Returning {
+    pub fn new() -> (Self, LookUps) {
+        let (found, (ask, asked)) = (Found::default(), mpsc::channel(AT_ONCE));
+        (Self { found: found.clone(), asked: ask }, LookUps { found, asked })
+    }
+
+    pub fn admits(&self, key: &PublicKey) -> bool {
+        let is_found = self.found.lock().unwrap_or_else(PoisonError::into_inner).contains(key);
+        if !is_found {
+            _ = self.asked.try_send(*key);
+        }
+        is_found
+    }
+}
+
+impl LookUps {
+    pub async fn run(mut self, handle: Handle) {
+        while let Some(key) = self.asked.recv().await {
+            let voucher =
+                handle.with(move |device| device.lattice().enrolment(device.lattice().account(&key.address())?));
+            if let Ok(Some(_)) = voucher.await {
+                let mut found = self.found.lock().unwrap_or_else(PoisonError::into_inner);
+                found.push_front(key);
+                found.truncate(AT_ONCE);
+            }
+        }
+    }
+}
+
+/// Asks these `HOST:PORT`s for the voucher of `key`, and gives up after `patience`.
+pub fn fetch_voucher(
+    network: &Network,
+    key: &SecretKey,
+    peers: &[String],
+    patience: Duration,
+) -> Result<Option<Enrolment>, Error> {
+    let needs_v6 = peers.iter().flat_map(|peer| peer.to_socket_addrs()).flatten().any(|address| address.is_ipv6());
+    let any: SocketAddr = if needs_v6 { (Ipv6Addr::UNSPECIFIED, 0).into() } else { (Ipv4Addr::UNSPECIFIED, 0).into() };
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (links, mut events) = Links::start(any, WithoutVoucher { network: network.clone(), key: key.clone() })?;
+        peers.iter().for_each(|peer| _ = links.dial(peer.clone()));
+        let asking = async {
+            loop {
+                match events.recv().await? {
+                    Event::Up { link, .. } => {
+                        links.send(link, Message::WantVoucher.lane(), Message::WantVoucher.encode())
+                    }
+                    Event::Message { bytes, .. } => match Message::decode(&bytes) {
+                        Some(Message::Voucher(ours)) if ours.key == key.public() && network.enrols(&ours) => {
+                            return Some(*ours);
+                        }
+                        _ => {}
+                    },
+                    Event::Down { .. } => {}
+                }
+            }
+        };
+        let voucher = tokio::time::timeout(patience, asking).await.ok().flatten();
+        links.shutdown().await;
+        Ok(voucher)
+    })
+}
+
+struct WithoutVoucher {
+    network: Network,
+    key: SecretKey,
+}
+
+impl kestrel_link::Gate for WithoutVoucher {
+    type Peer = PublicKey;
+
+    fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
+        postcard::to_stdvec(&Credential::returning(&self.key, &self.network, link_key))
+            .expect("plain data always serialises")
+    }
+
+    fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
+        postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
+    }
+}

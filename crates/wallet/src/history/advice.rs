@@ -1,0 +1,47 @@
+//! The stallholder's question: may I hand over the goods?
+
+use kestrel_lattice::Verdict;
+
+use super::{Stage, State};
+
+/// The answer, for one payment to her.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Advice {
+    /// It is final, or it is saved, from a payer with no known fork, and within her limit.
+    Accept,
+    /// This device cannot judge it yet.
+    Wait,
+    /// It counts for now, but there is a reason to wait until it is final.
+    Risky,
+    /// It is rejected.
+    Refuse,
+}
+
+/// What bears on the answer, beside the payment itself.
+#[derive(Debug, Clone, Copy)]
+pub struct Outlook {
+    /// If this device has not caught up, its not knowing of a fork means nothing.
+    pub caught_up: bool,
+    /// The ledger has contradicted itself, so not even a final payment is sure.
+    pub schism: bool,
+    /// See [`super::Money::at_risk`]. It includes this payment.
+    pub at_risk: u64,
+    /// How much of that she will bear.
+    pub limit: u64,
+}
+
+impl Outlook {
+    /// Never [`Advice::Accept`] for want of knowing better.
+    pub fn advise(&self, payment: &State) -> Advice {
+        match payment.stage() {
+            Stage::Rejected => Advice::Refuse,
+            _ if self.schism => Advice::Risky,
+            Stage::Final => Advice::Accept,
+            _ if payment.payer_forked => Advice::Risky,
+            Stage::Sending => Advice::Wait,
+            _ if payment.standing.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
+            _ if self.at_risk > self.limit => Advice::Risky,
+            Stage::Saved | Stage::Provisional => Advice::Accept,
+        }
+    }
+}

@@ -1,0 +1,77 @@
+// Calls to the process that served this page.
+
+const RETRY_MS = 1000;
+const ANSWER_WITHIN_MS = 20_000;
+// The stream has a heartbeat every 2 s.
+const SILENCE_MS = 5000;
+
+// A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
+// only this address and port can read, so that it stays out of bookmarks and screenshots.
+const offered = () => new URLSearchParams(location.hash.slice(1)).get("token");
+if (offered()) {
+  localStorage.setItem("token", offered());
+  history.replaceState(null, "", location.pathname + location.search);
+}
+addEventListener("hashchange", () => offered() && location.reload());
+
+/** An error that the process answered with. After any other error, it may or may not have acted. */
+export class Problem extends Error {
+  constructor({ status, detail, code }) {
+    super(detail);
+    Object.assign(this, { status, code });
+  }
+}
+
+/** Calls `/v1/PATH` and returns the `Response`. A `body` of bytes goes as it is, and any other as JSON. */
+export async function request(path, { method, body, headers, signal } = {}) {
+  const isJson = body !== undefined && !ArrayBuffer.isView(body);
+  const response = await fetch(`/v1/${path}`, {
+    method: method ?? (body === undefined ? "GET" : "POST"),
+    headers: {
+      Authorization: `Bearer ${localStorage.getItem("token")}`,
+      "Content-Type": isJson ? "application/json" : "application/octet-stream",
+      ...headers,
+    },
+    body: isJson ? JSON.stringify(body) : body,
+    signal,
+  });
+  if (!response.ok) throw new Problem(await response.json());
+  return response;
+}
+
+/** `request`, for JSON that comes promptly. */
+export async function call(path, options) {
+  const response = await request(path, { signal: AbortSignal.timeout(ANSWER_WITHIN_MS), ...options });
+  return response.status === 204 ? null : response.json();
+}
+
+/**
+ * Follows a stream of server-sent events for ever. `hear(name, data)` gets each, and `lose(error)` each break.
+ * `EventSource` would do this, but it cannot send the token in a header.
+ */
+export async function follow(path, hear, lose) {
+  for (;;) {
+    const silence = new AbortController();
+    let timer = setTimeout(() => silence.abort(), ANSWER_WITHIN_MS);
+    try {
+      const response = await request(path, { signal: silence.signal });
+      const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+      for (let rest = "", read; !(read = await reader.read()).done; ) {
+        clearTimeout(timer);
+        timer = setTimeout(() => silence.abort(), SILENCE_MS);
+        const events = (rest + read.value).split("\n\n");
+        rest = events.pop();
+        for (const event of events) {
+          const field = (name) => event.match(new RegExp(`^${name}: ?(.*)$`, "m"))?.[1];
+          if (field("data")) hear(field("event"), JSON.parse(field("data")));
+        }
+      }
+      lose(new Error("the stream ended"));
+    } catch (error) {
+      lose(error);
+    }
+    clearTimeout(timer);
+    silence.abort();
+    await new Promise((resume) => setTimeout(resume, RETRY_MS));
+  }
+}

@@ -1,0 +1,73 @@
+// Words and numbers in the reader's language. To add one, copy `locales/en` and name it here.
+
+import { FluentBundle, FluentResource } from "../vendor/fluent.js";
+import { h } from "./dom.js";
+
+const LANGUAGES = {
+  en: { name: "English", dir: "ltr" },
+  ar: { name: "العربية", dir: "rtl" },
+};
+
+const wishes = [localStorage.getItem("language"), ...navigator.languages];
+const locale = wishes.find((wish) => wish && Object.hasOwn(LANGUAGES, wish.split("-")[0])) ?? "en";
+const language = locale.split("-")[0];
+const bundle = new FluentBundle(locale);
+
+/** Loads `common.ftl` and a page's own file, and sets the page's language and direction. */
+export async function loadTexts(page) {
+  const files = ["common", page].map(async (name) => (await fetch(`/assets/locales/${language}/${name}.ftl`)).text());
+  for (const text of await Promise.all(files)) bundle.addResource(new FluentResource(text));
+  Object.assign(document.documentElement, { lang: language, dir: LANGUAGES[language].dir });
+  document.title = t(`${page}-title`);
+}
+
+/** A text. One that is missing throws, so that tests notice. */
+export function t(id, values) {
+  if (!bundle.hasMessage(id)) throw new Error(`no text is called ${id}`);
+  return bundle.formatPattern(bundle.getMessage(id).value, values);
+}
+
+/** Why a call failed, in plain words. */
+export function explain(error) {
+  if (!error.status) return t("problem-no-answer");
+  if (error.status === 401) return t("problem-token");
+  return bundle.hasMessage(`problem-${error.code}`) ? t(`problem-${error.code}`) : error.message;
+}
+
+const DECIMALS = { minimumFractionDigits: 2, maximumFractionDigits: 2 };
+const plain = new Intl.NumberFormat(locale, DECIMALS);
+const signed = new Intl.NumberFormat(locale, { ...DECIMALS, signDisplay: "exceptZero" });
+
+/** 1250 as 12.50. */
+export const money = (cents) => plain.format(cents / 100);
+
+/** 1250 as +12.50. */
+export const change = (cents) => signed.format(cents / 100);
+
+/** A count, with its thousands marked. */
+export const count = (number) => number.toLocaleString(locale);
+
+/** Seconds since 1970, as a time of day if that is today. */
+export function when(seconds) {
+  const time = new Date(seconds * 1000);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString(locale, { ...(!isToday && { day: "numeric", month: "short" }), hour: "numeric", minute: "2-digit" });
+}
+
+/** What somebody typed, as cents, or null. Arabic and Persian digits are digits too. */
+export function toCents(typed) {
+  const digits = typed.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) % 16);
+  // Three digits after the mark may be thousands, so they are refused rather than guessed at.
+  const parts = digits.match(/^(\d{0,12})(?:[.,٫](\d{0,2}))?$/);
+  return parts && /\d/.test(digits) ? Number(parts[1] + (parts[2] ?? "").padEnd(2, "0")) : null;
+}
+
+/** A button for each other language, in that language. */
+export function languageButtons() {
+  const choose = (code) => () => {
+    localStorage.setItem("language", code);
+    location.reload();
+  };
+  const others = Object.entries(LANGUAGES).filter(([code]) => code !== language);
+  return others.map(([code, { name }]) => h("button.small", { lang: code, onclick: choose(code) }, name));
+}

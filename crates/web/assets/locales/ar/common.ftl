@@ -1,0 +1,32 @@
+## A payment's stage. These five words are used for nothing else.
+
+stage-sending = قيد الإرسال
+stage-saved = محفوظ
+stage-provisional = مؤقت
+stage-final = نهائي
+stage-rejected = مرفوض
+
+## Errors. After "problem-" comes the code that the API gives.
+
+problem-no-answer = كيستريل لا يستجيب. ما تراه قد يكون قديمًا.
+problem-token = هذه الصفحة مقفلة. افتحها من رابطها الذي يطبعه الأمر «kestrel page».
+problem-not-ready = يجب تحديث هذا الهاتف من هاتف آخر أولًا.
+problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا لتوفير مساحة.
+problem-key-reused = ابدأ هذه الدفعة من جديد.
+problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.
+problem-too-little = رصيدك لا يكفي.
+problem-bad-address = هذا ليس رمز كيستريل. تحقق منه وحاول مرة أخرى.
+problem-bad-id = لا توجد دفعة كهذه.
+problem-bad-amount = اكتب مبلغًا، مثل 12.50.
+problem-no-code = لم يظهر أي رمز. قرّب الهاتف وحاول مرة أخرى.
+
+## Buttons
+
+back = رجوع
+next = التالي
+cancel = إلغاء
+done = تم
+save = حفظ
+ok = حسنًا
+copy = نسخ
+copied = تم النسخ

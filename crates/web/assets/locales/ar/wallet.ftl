@@ -1,0 +1,109 @@
+## The first screen
+
+wallet-title = محفظة كيستريل
+balance = رصيدك
+unclaimed = مبلغ { $amount } في طريقه إليك.
+pay = ادفع
+request = استلم
+history = الدفعات
+history-empty = لا توجد دفعات بعد
+older = عرض الأقدم
+agency = هيئة الإغاثة
+phones-near =
+    { $count ->
+        [0] لا هاتف قريب
+        [one] هاتف واحد قريب
+        [two] هاتفان قريبان
+        [few] { $count } هواتف قريبة
+        [many] { $count } هاتفًا قريبًا
+       *[other] { $count } هاتف قريب
+    }
+
+## Notices above every screen
+
+notice-find-a-phone = لا يمكنك الدفع بعد. اقترب من هاتف كيستريل آخر.
+notice-catching-up = جارٍ التحديث. يمكنك الدفع عند انتهائه.
+notice-own-fork = حسابك صرف المال نفسه مرتين. استخدمه على هاتف واحد فقط.
+notice-schism = سجلات الهيئة متعارضة. أبلغ الهيئة الآن.
+notice-unanswered = لم يصل رد على دفعتك بمبلغ { $amount }. اضغط لإكمالها.
+
+## Paying
+
+scan = امسح الرمز
+take-photo = التقط صورة له
+paste = أو الصق الرمز
+past-payees = دفعت لهم سابقًا
+how-much = كم المبلغ؟
+too-much = رصيدك { $balance } فقط.
+confirm = هل هذا صحيح؟
+pay-amount = ادفع { $amount }
+new-payee = شخص جديد. تأكد أن هاتفه يعرض هذه الصورة.
+warn-may-flip = دفعتك المرفوضة بمبلغ { $amount } قد تُقبل لاحقًا، وعندها تكون قد دفعت مرتين.
+warn-still-sending = دفعتك السابقة بمبلغ { $amount } ما زالت قيد الإرسال. هذه دفعة ثانية.
+warn-repeat = دفعت لهذا الشخص { $amount } قبل قليل. هذه دفعة ثانية.
+nothing-paid = لم يُدفع شيء.
+try-again-safely = لم يصل رد. اضغط «ادفع» مرة أخرى: لن يُدفع المبلغ مرتين.
+
+## Being paid
+
+show-code = اعرض رمزي
+any-amount = دع الدافع يحدد المبلغ
+code = رمز الدفع لك
+not-paid-yet = لم يُدفع بعد
+next-customer = الزبون التالي
+limit = حدّك
+limit-is = حدّك: { $limit }
+limit-means = قد يضيع المال المؤقت إذا غشّ الدافع. ينبّهك كيستريل إذا تجاوزت حدّك.
+limit-asks = أقصى مبلغ مؤقت تقبله
+
+## Whether to hand over the goods
+
+advice-accept = سلّم البضاعة
+advice-wait = انتظر
+advice-risky = خطر: تحقق أولًا
+advice-refuse = لا تسلّم البضاعة
+advice-unknown = لا يمكن التأكد الآن
+check-saved = محفوظ على الهاتفين
+check-unsaved = غير محفوظ على هاتفك
+check-waiting = لم يتم التحقق من رصيد الدافع بعد
+check-behind = هاتفك ما زال قيد التحديث
+check-never-forked = لا يُعرف عنه صرف مزدوج
+check-forked = هذا الدافع صرف المال نفسه مرتين
+check-within-limit = المؤقت: { $held } من { $limit }
+check-over-limit = تجاوزت حدّك: { $held } من { $limit }
+check-other-amount = أنت طلبت { $asked }
+check-old = تاريخها { $time }. هل هي من هذا الزبون؟
+
+## One payment
+
+payment = الدفعة
+mark = الهاتف الآخر يعرض العلامة نفسها
+name-them = الاسم الذي تختاره لهذا الشخص
+pay-again = ادفع مرة أخرى
+means-sending = على هاتفك فقط حتى الآن. ابقَ قرب هاتف آخر وستُرسل تلقائيًا. لا تدفع مرة أخرى.
+means-saved = تم الدفع وحُفظ على هاتف آخر أيضًا. لم يُستلم بعد.
+means-provisional = تم الدفع. يصبح نهائيًا عندما يصل إلى الهيئة.
+means-final = لن يتغير أبدًا.
+can-flip-until-final = قد يتغير إلى أن يصبح نهائيًا.
+
+## Rejections and flips
+
+why-lost-in = الدافع صرف المال نفسه مرتين.
+why-lost-out = حسابك صرف المال نفسه من هاتف آخر.
+why-lost-mint = استُخدم مفتاح الهيئة في مكانين.
+why-unfunded-in = لم يكن لدى الدافع مال كافٍ.
+why-unfunded-out = رُفض مال دُفع لك، فلم يعد رصيدك يكفي.
+why-unfunded-mint = هذا أكثر من الحد الأقصى للمال.
+can-flip = قد يتغير هذا لاحقًا.
+cannot-flip = لن يتغير هذا.
+rejected-can-flip-in = قد يتغير هذا لاحقًا، لكن لا تعتمد عليه.
+rejected-can-flip-out = قد يتغير هذا لاحقًا. إذا دفعت مرة أخرى فقد تدفع مرتين.
+rejected-can-flip-mint = قد يتغير هذا لاحقًا.
+flip-rejected-in = رُفض مبلغ { $amount } من { $name }
+flip-rejected-out = رُفضت دفعتك بمبلغ { $amount } إلى { $name }
+flip-rejected-mint = رُفض إصدار { $amount }
+flip-restored-in = قُبل في النهاية مبلغ { $amount } من { $name }
+flip-restored-out = قُبلت في النهاية دفعتك بمبلغ { $amount } إلى { $name }
+flip-restored-mint = قُبل في النهاية إصدار { $amount }
+see = اعرضها
+ok-more = حسنًا (بقي { $count })

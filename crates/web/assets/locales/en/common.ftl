@@ -1,0 +1,32 @@
+## A payment's stage. These five words are used for nothing else.
+
+stage-sending = Sending
+stage-saved = Saved
+stage-provisional = Provisional
+stage-final = Final
+stage-rejected = Rejected
+
+## Errors. After "problem-" comes the code that the API gives.
+
+problem-no-answer = Kestrel is not answering. What you see may be out of date.
+problem-token = This page is locked. Open it from its link, which “kestrel page” prints.
+problem-not-ready = This phone must catch up with another first.
+problem-storage-full = This phone is full. Delete something to make room.
+problem-key-reused = Start this payment again.
+problem-unknown-payee = This phone does not know that person yet.
+problem-too-little = You do not have enough money.
+problem-bad-address = That is not a Kestrel code. Check it and try again.
+problem-bad-id = There is no such payment.
+problem-bad-amount = Type an amount, like 12.50.
+problem-no-code = No code found. Hold the phone closer, and try again.
+
+## Buttons
+
+back = Back
+next = Next
+cancel = Cancel
+done = Done
+save = Save
+ok = OK
+copy = Copy
+copied = Copied

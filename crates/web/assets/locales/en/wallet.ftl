@@ -1,0 +1,106 @@
+## The first screen
+
+wallet-title = Kestrel wallet
+balance = Your money
+unclaimed = { $amount } more is on its way in.
+pay = Pay
+request = Get paid
+history = Payments
+history-empty = No payments yet
+older = Show older
+agency = Relief agency
+phones-near =
+    { $count ->
+        [0] No phone near
+        [one] 1 phone near
+       *[other] { $count } phones near
+    }
+
+## Notices above every screen
+
+notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
+notice-catching-up = Catching up. You can pay when it is done.
+notice-own-fork = Your account spent the same money twice. Use it on one phone only.
+notice-schism = The agency’s records disagree. Tell the agency now.
+notice-unanswered = Your payment of { $amount } got no answer. Tap to finish it.
+
+## Paying
+
+scan = Scan a code
+take-photo = Take a photo of it
+paste = Or paste a code
+past-payees = Paid before
+how-much = How much?
+too-much = You have only { $balance }.
+confirm = Is this right?
+pay-amount = Pay { $amount }
+new-payee = Someone new. Check that their phone shows this picture.
+warn-may-flip = Your rejected payment of { $amount } may still go through. Then you will have paid twice.
+warn-still-sending = Your last payment of { $amount } is still sending. This would be a second one.
+warn-repeat = You have just paid them { $amount }. This would be a second payment.
+nothing-paid = Nothing was paid.
+try-again-safely = No answer came. Tap Pay again: it cannot pay twice.
+
+## Being paid
+
+show-code = Show my code
+any-amount = Let them choose
+code = QR code to pay you
+not-paid-yet = Not paid yet
+next-customer = Next customer
+limit = Your limit
+limit-is = Your limit: { $limit }
+limit-means = Provisional money can be lost if a payer cheats. Above your limit, Kestrel warns you.
+limit-asks = Most provisional money to hold
+
+## Whether to hand over the goods
+
+advice-accept = Hand it over
+advice-wait = Wait
+advice-risky = Risky: check first
+advice-refuse = Do not hand over
+advice-unknown = Cannot tell now
+check-saved = Saved on both phones
+check-unsaved = Not saved on your phone
+check-waiting = The payer’s money is not checked yet
+check-behind = Your phone is still catching up
+check-never-forked = No double spend known
+check-forked = This payer has spent money twice
+check-within-limit = Provisional: { $held } of { $limit }
+check-over-limit = Over your limit: { $held } of { $limit }
+check-other-amount = You asked for { $asked }
+check-old = Dated { $time }. Is it this customer’s?
+
+## One payment
+
+payment = Payment
+mark = The other phone shows the same mark
+name-them = Your name for them
+pay-again = Pay again
+means-sending = Only on your phone so far. Stay near another phone: it goes by itself. Do not pay again.
+means-saved = Paid, and kept on another phone too. Not collected yet.
+means-provisional = Paid. It becomes final when it reaches the agency.
+means-final = It can never change.
+can-flip-until-final = It can change until it is final.
+
+## Rejections and flips
+
+why-lost-in = The payer spent the same money twice.
+why-lost-out = Your account spent the same money on another phone.
+why-lost-mint = The agency’s key was used in two places.
+why-unfunded-in = The payer did not have the money.
+why-unfunded-out = Money paid to you was rejected, so you had too little.
+why-unfunded-mint = That is more money than can exist.
+can-flip = This can still change.
+cannot-flip = This will not change.
+rejected-can-flip-in = This can still change, but do not count on it.
+rejected-can-flip-out = This can still change. If you pay again, you may pay twice.
+rejected-can-flip-mint = This can still change.
+flip-rejected-in = { $amount } from { $name } was rejected
+flip-rejected-out = Your { $amount } to { $name } was rejected
+flip-rejected-mint = Minting { $amount } was rejected
+flip-restored-in = { $amount } from { $name } went through after all
+flip-restored-out = Your { $amount } to { $name } went through after all
+flip-restored-mint = Minting { $amount } went through after all
+see = See it
+ok-more = OK ({ $count } more)

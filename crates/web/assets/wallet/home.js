@@ -1,0 +1,96 @@
+// The first screen: the balance, the two things that one can do, and the history.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { change, languageButtons, money, t, when } from "../common/text.js";
+import { faceOf, nameOf, note, person, reason, stage, to } from "./parts.js";
+import { unanswered } from "./pay.js";
+import { gauge } from "./request.js";
+import { oneAtATime, state } from "./state.js";
+
+const PAGE = 20;
+
+export function home(_, { watch }) {
+  const [near, balance] = [h("span.row.near"), h("section.stack.balance")];
+  watch(() => {
+    const peers = state.trouble ? 0 : state.wallet.peers;
+    show(near, icon(peers ? "near" : "alone"), t("phones-near", { count: peers }));
+    show(balance, balanceOf(state.wallet));
+  });
+  const order = unanswered();
+  return [
+    h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
+    order && h("a.plain", { href: to("confirm", order) }, note("care", "unknown", t("notice-unanswered", { amount: money(order.amount) }))),
+    balance,
+    h("nav.actions", {},
+      h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
+      h("a.button.main", { href: to("request") }, icon("code"), t("request")),
+    ),
+    h("div.row", {}, h("h2.grow", {}, t("history")), near),
+    history(watch),
+  ];
+}
+
+function balanceOf({ money: has, limit }) {
+  if (!has) return [h("h1", {}, t("balance")), h("p.total", {}, "…")];
+  const part = (name, cents) => h(`p.part.${name}`, {}, stage(name), h("b", {}, money(cents)));
+  return [
+    h("div", {}, h("h1", {}, t("balance")), h("p.total", {}, money(has.balance))),
+    h("div.parts", {}, part("final", has.final), part("provisional", has.provisional)),
+    has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
+    has.at_risk > 0 && gauge(has.at_risk, limit),
+  ];
+}
+
+function history(watch) {
+  const [list, more] = [h("ul.history"), h("button", { hidden: true }, t("older"))];
+  // By their number in the history. `older` is where the next page ends, or null if there is none.
+  let [payments, older, isStale] = [new Map(), null, true];
+  // Those that the stream told of while a page was on its way, and so may be newer than that page's.
+  let overtaken = new Map();
+
+  const draw = () => {
+    const newestFirst = [...payments.values()].filter(({ number }) => number >= (older ?? 0)).sort((a, b) => b.number - a.number);
+    show(list, newestFirst.length ? newestFirst.map(row) : !isStale && h("li.soft.empty", {}, t("history-empty")));
+    more.hidden = older === null;
+  };
+  const load = oneAtATime(async () => {
+    const isFirst = isStale;
+    if (!isFirst && older === null) return;
+    [isStale, overtaken] = [false, new Map()];
+    const page = await call(`history?limit=${PAGE}${isFirst ? "" : `&before=${older}`}`).catch(() => null);
+    if (!page) return void (isStale ||= isFirst);
+    payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.number, payment]), ...overtaken]);
+    older = page.next;
+    draw();
+  });
+
+  more.addEventListener("click", load);
+  watch((event, payment) => {
+    if (event === "payment" || event === "flip") {
+      for (const known of [payments, overtaken]) known.set(payment.number, payment);
+      draw();
+    }
+    isStale ||= event === "reset";
+    if (isStale) load();
+  });
+  return [list, more];
+}
+
+function row(payment) {
+  const { id, direction, amount, time, stage: name } = payment;
+  const isDoubtful = direction === "in" && payment.payer_forked && payment.can_flip;
+  return h(`li.${direction}.${name}`, {},
+    h("a.row", { href: to("payment", { id }) },
+      faceOf(payment.with),
+      h("div.grow", {},
+        h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("bdi.sum", {}, change(direction === "out" ? -amount : amount))),
+        h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
+        name === "rejected"
+          ? h("p.why", {}, reason(payment), " ", t(payment.can_flip ? "can-flip" : "cannot-flip"))
+          : isDoubtful && h("p.why", {}, t("check-forked")),
+      ),
+    ),
+  );
+}

@@ -1,0 +1,51 @@
+// The wallet: which screen is shown, and the notices above them all.
+//
+// A screen is a function of its address's parameters, and returns its elements. It may pass `watch` a function that
+// redraws whatever is live, and it stops what it has started when `left` is aborted.
+
+import { h, show } from "../common/dom.js";
+import { explain, loadTexts, t } from "../common/text.js";
+import { announceFlips } from "./flips.js";
+import { home } from "./home.js";
+import { note } from "./parts.js";
+import { amount, choosePayee, confirm } from "./pay.js";
+import { payment } from "./payment.js";
+import { limit, request, till } from "./request.js";
+import { scan } from "./scan.js";
+import { connect, state, watch } from "./state.js";
+
+const SCREENS = { pay: choosePayee, scan, amount, confirm, payment, request, till, limit };
+
+const main = document.querySelector("main");
+let leaving = new AbortController();
+
+function open() {
+  leaving.abort();
+  leaving = new AbortController();
+  const left = leaving.signal;
+  const [name, query] = location.hash.slice(2).split("?");
+  const screen = Object.hasOwn(SCREENS, name) ? SCREENS[name] : home;
+  const parameters = Object.fromEntries(new URLSearchParams(query));
+  main.replaceChildren(h("div.stack.screen", {}, screen(parameters, { left, watch: (draw) => watch(draw, left) })));
+  scrollTo(0, 0);
+  (main.querySelector("[autofocus]") ?? main).focus({ preventScroll: true });
+}
+
+function notices() {
+  const { wallet, trouble } = state;
+  if (trouble) return note("bad", "alone", explain(trouble));
+  if (!wallet) return null;
+  return [
+    wallet.schism && note("bad", "warning", t("notice-schism")),
+    wallet.storage_full && note("bad", "warning", t("problem-storage-full")),
+    wallet.forked && note("care", "warning", t("notice-own-fork")),
+    !wallet.may_sign && note("care", "wait", t(wallet.peers ? "notice-catching-up" : "notice-find-a-phone")),
+  ];
+}
+
+await loadTexts("wallet");
+watch(() => show(document.querySelector("#notices"), notices()));
+await connect();
+announceFlips(document.querySelector("#flips"));
+addEventListener("hashchange", open);
+open();

@@ -1,0 +1,46 @@
+// Pieces that several screens use.
+
+import { h, show } from "../common/dom.js";
+import { face, icon, shorten } from "../common/icons.js";
+import { t, toCents } from "../common/text.js";
+import { recall, state } from "./state.js";
+
+/** The address of a screen. */
+export function to(screen, parameters = {}) {
+  const given = Object.entries(parameters).filter(([, value]) => value != null);
+  return `#/${screen}${given.length ? `?${new URLSearchParams(given)}` : ""}`;
+}
+
+export const heading = (title, back = to("")) =>
+  h("header.row", {}, h("a.button.back", { href: back, "aria-label": t("back") }, icon("back")), h("h1", {}, title));
+
+export const note = (tone, picture, text) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, text));
+
+export const stage = (name) => h(`span.stage.${name}`, {}, icon(name), t(`stage-${name}`));
+
+/** What the owner calls an account. A name never comes from a request, where anybody could claim any. */
+export function nameOf(address) {
+  return address === state.wallet.agency ? t("agency") : (recall("names", {})[address] ?? shorten(address));
+}
+
+export const faceOf = (address) => (address === state.wallet.agency ? h("span.face.agency", {}, icon("agency")) : face(address));
+
+export const person = (address) => h("p.row.person", {}, faceOf(address), h("bdi", {}, nameOf(address)));
+
+/** Why a payment was rejected. */
+export const reason = (payment) => t(`why-${payment.verdict}-${payment.direction}`);
+
+/** A form that asks for an amount. `done(cents)` may return a complaint. */
+export function amountForm({ label, action, cents, least = 1, done }) {
+  const value = cents == null ? "" : (cents / 100).toFixed(2);
+  const input = h("input.amount", { value, inputmode: "decimal", placeholder: "0.00", dir: "ltr", autocomplete: "off", autofocus: true });
+  const complaint = h("div.stack", { role: "alert" });
+  const onsubmit = async (event) => {
+    event.preventDefault();
+    const typed = toCents(input.value);
+    const wrong = typed === null || typed < least ? t("problem-bad-amount") : await done(typed);
+    show(complaint, wrong && note("bad", "warning", wrong));
+  };
+  input.addEventListener("focus", () => input.select());
+  return h("form.stack", { onsubmit }, h("label.stack", {}, h("b", {}, label), input), complaint, h("button.main", {}, action));
+}

@@ -1,0 +1,108 @@
+// Paying: whom, how much, and a last look before anything is signed.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { explain, money, t } from "../common/text.js";
+import { amountForm, faceOf, heading, nameOf, note, person, to } from "./parts.js";
+import { oneAtATime, recall, remember, state } from "./state.js";
+
+// The second tap of a double tap on the screen before must not land on "Pay".
+const ARM_MS = 600;
+const RECENT_S = 10 * 60;
+
+export function choosePayee() {
+  const input = h("input.code", { autocomplete: "off", autocapitalize: "none", spellcheck: "false", placeholder: "kes1…" });
+  const [complaint, past] = [h("div.stack", { role: "alert" }), h("section.stack")];
+  const onsubmit = (event) => {
+    event.preventDefault();
+    takeRequest(input.value).catch((error) => show(complaint, note("bad", "warning", explain(error))));
+  };
+  const tile = ({ with: payee }) => h("li", {}, h("a", { href: to("amount", { to: payee }) }, faceOf(payee), h("bdi", {}, nameOf(payee))));
+  call("payees").then((payees) => payees.length && show(past, h("h2", {}, t("past-payees")), h("ul.payees", {}, payees.map(tile))), () => {});
+  return [
+    heading(t("pay")),
+    h("a.button.main.huge", { href: to("scan") }, icon("scan"), t("scan")),
+    past,
+    h("form.stack", { onsubmit }, h("label.stack", {}, h("b", {}, t("paste")), input), complaint, h("button", {}, t("next"))),
+  ];
+}
+
+/** Goes on from the text of a request, or throws. */
+export async function takeRequest(text) {
+  const asked = await call("request/read", { body: { text } });
+  location.replace(asked.amount ? toConfirm(asked.to, asked.amount) : to("amount", { to: asked.to }));
+}
+
+export function amount({ to: payee = "" }) {
+  const done = (cents) => {
+    const has = state.wallet.money;
+    if (has && cents > has.balance) return t("too-much", { balance: money(has.balance) });
+    location.replace(toConfirm(payee, cents));
+  };
+  return [heading(t("pay"), to("pay")), person(payee), amountForm({ label: t("how-much"), action: t("next"), done })];
+}
+
+/** The idempotency key is part of the screen's address, so every tap, reload and return to it is one payment. */
+function toConfirm(payee, cents) {
+  const last = unanswered();
+  const fresh = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join("-");
+  return to("confirm", { to: payee, amount: cents, key: last?.to === payee && last.amount === cents ? last.key : fresh });
+}
+
+/** The order that was sent to the node and never answered, if there is one. It may have been signed. */
+export const unanswered = () => recall("unanswered", null);
+
+export function confirm({ to: payee = "", amount: typed, key }, { watch, left }) {
+  const order = { to: payee, amount: Number(typed), key };
+  const [advice, complaint] = [h("div.stack", { role: "status" }), h("div.stack", { role: "alert" })];
+  const button = h("button.main.sign", { disabled: true }, icon("yes"), t("pay-amount", { amount: money(order.amount) }));
+  const waitingFor = new Set(["pause", "warnings"]);
+  const wait = (what, isWaiting) => {
+    waitingFor[isWaiting ? "add" : "delete"](what);
+    button.disabled = waitingFor.size > 0;
+  };
+  setTimeout(() => wait("pause", false), ARM_MS);
+  watch(oneAtATime(async () => {
+    const notes = await warnings(order).catch(() => null);
+    if (notes) show(advice, notes);
+    wait("warnings", !notes);
+  }));
+
+  button.addEventListener("click", async () => {
+    wait("answer", true);
+    remember("unanswered", order);
+    try {
+      const { id } = await call("payments", { body: { to: payee, amount: order.amount }, headers: { "Idempotency-Key": key } });
+      remember("unanswered", null);
+      if (!left.aborted) location.replace(to("payment", { id }));
+    } catch (error) {
+      // A refusal that has a name is one that signed nothing.
+      if (error.code) remember("unanswered", null);
+      show(complaint, note("bad", "warning", error.code ? `${t("nothing-paid")} ${explain(error)}` : t("try-again-safely")));
+      wait("answer", false);
+    }
+  });
+  return [
+    heading(t("confirm")),
+    h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(payee), h("p.code.soft", {}, payee)),
+    advice,
+    complaint,
+    h("div.stack.foot", {}, button, h("a.button", { href: to("") }, icon("no"), t("cancel"))),
+  ];
+}
+
+async function warnings({ to: payee, amount: cents, key }) {
+  const made = async (filter) => (await call(`history?direction=out&${new URLSearchParams(filter)}`)).payments;
+  const [[last], rejected] = await Promise.all([made({ with: payee, limit: 1 }), made({ with: payee, stage: "rejected" })]);
+  const mayReturn = rejected.find((payment) => payment.can_flip);
+  const isRepeat = last?.amount === cents && last.stage !== "rejected" && Date.now() / 1000 - last.time < RECENT_S;
+  if (unanswered()?.key === key) return note("care", "unknown", t("try-again-safely"));
+  return [
+    mayReturn && note("care", "warning", t("warn-may-flip", { amount: money(mayReturn.amount) })),
+    last?.stage === "sending"
+      ? note("care", "warning", t("warn-still-sending", { amount: money(last.amount) }))
+      : isRepeat && note("care", "warning", t("warn-repeat", { amount: money(cents) })),
+    !last && note("plain", "unknown", t("new-payee")),
+  ];
+}

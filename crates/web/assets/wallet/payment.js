@@ -1,0 +1,97 @@
+// One payment. To its payee this screen says whether to hand over the goods, and to its payer how far it has got.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { explain, money, t, when } from "../common/text.js";
+import { heading, note, person, reason, stage, to } from "./parts.js";
+import { gauge } from "./request.js";
+import { oneAtATime, recall, remember, state } from "./state.js";
+
+const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
+const TRACK = ["sending", "saved", "provisional", "final"];
+const STALE_S = 15 * 60;
+
+/** `asked` is given when this screen answers a request: the amount, or 0 for any. */
+export function payment({ id = "", asked }, { watch }) {
+  const [live, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack")];
+  const opened = Date.now() / 1000;
+  const refresh = oneAtATime(async () => {
+    try {
+      const now = await call(`history/${encodeURIComponent(id)}`);
+      if (state.trouble) return;
+      show(live, now.direction === "in" ? received(now, asked && Number(asked), opened) : sent(now));
+      if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
+    } catch (error) {
+      show(live, note("bad", "warning", explain(error)));
+    }
+  });
+  // A green answer must not outlive the stream that would have taken it back.
+  watch(() => (state.trouble ? show(live, banner("wait", "unknown", t("advice-unknown"))) : refresh()));
+  return [
+    heading(t("payment")),
+    live,
+    asked ? h("a.button.main", { href: to("request") }, icon("code"), t("next-customer")) : h("a.button.main", { href: to("") }, t("done")),
+    naming,
+  ];
+}
+
+function received(payment, asked, opened) {
+  const { money: has, limit } = state.wallet;
+  // A send names no request. So one for another amount, or an old one that has only now got here, may be anybody's.
+  const doubts = asked === undefined ? [] : [
+    asked > 0 && payment.amount !== asked && t("check-other-amount", { asked: money(asked) }),
+    Math.abs(opened - payment.time) > STALE_S && t("check-old", { time: when(payment.time) }),
+  ].filter(Boolean);
+  const advice = payment.advice === "accept" && doubts.length ? "risky" : payment.advice;
+  const check = (isGood, good, bad) => h(`li.${isGood ? "good" : "care"}`, {}, icon(isGood ? "yes" : "warning"), t(isGood ? good : bad));
+  const checks = [
+    doubts.map((doubt) => h("li.care", {}, icon("warning"), doubt)),
+    check(payment.saved, "check-saved", "check-unsaved"),
+    payment.verdict === "waiting" && h("li.care", {}, icon("wait"), t("check-waiting")),
+    has || payment.payer_forked ? check(!payment.payer_forked, "check-never-forked", "check-forked") : h("li.care", {}, icon("wait"), t("check-behind")),
+    payment.can_flip && has && h("li.bare", {}, gauge(has.at_risk, limit)),
+  ];
+  return [
+    banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment),
+    payment.stage === "rejected" ? rejection(payment) : [h("ul.checks", {}, checks), meaning(payment)],
+  ];
+}
+
+function sent(payment) {
+  const reached = TRACK.indexOf(payment.stage);
+  const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
+  const tone = { sending: "wait", rejected: "refuse", final: "accept" }[payment.stage] ?? "paid";
+  return [
+    banner(tone, payment.stage, t(`stage-${payment.stage}`), payment),
+    payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${payment.stage}`))],
+    payment.stage === "rejected" && payment.direction === "out" && h("a.button", { href: to("amount", { to: payment.with }) }, t("pay-again")),
+  ];
+}
+
+function banner(tone, picture, words, payment) {
+  return h(`section.banner.${tone}`, {},
+    h("h2", {}, icon(picture), words),
+    payment && [
+      h("p.total", {}, money(payment.amount)),
+      // Both phones show the same four letters, so that payer and payee can see that they mean one payment.
+      h("div.row.party", {}, person(payment.with), h("span.code.mark", { title: t("mark") }, `#${payment.id.slice(-4).toUpperCase()}`)),
+    ],
+  );
+}
+
+const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.soft", {}, t(payment.can_flip ? "can-flip-until-final" : "means-final")));
+
+const rejection = (payment) => [
+  h("p.meaning", {}, payment.direction === "in" && stage("rejected"), h("b", {}, reason(payment))),
+  payment.can_flip ? note("care", "provisional", t(`rejected-can-flip-${payment.direction}`)) : note("plain", "final", t("cannot-flip")),
+];
+
+function nameForm(address, refresh) {
+  const input = h("input", { value: recall("names", {})[address], maxlength: 24, autocomplete: "off" });
+  input.addEventListener("input", () => {
+    remember("names", { ...recall("names", {}), [address]: input.value.trim() || undefined });
+    refresh();
+  });
+  return [h("label.stack", {}, h("b", {}, t("name-them")), input), h("p.code.soft", {}, address)];
+}

@@ -1,0 +1,78 @@
+// Being paid: the amount, its QR code, and the limit on provisional money.
+
+import { call } from "../common/api.js";
+import { h, show, svg } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { explain, money, t } from "../common/text.js";
+import { amountForm, heading, note, person, to } from "./parts.js";
+import { oneAtATime, state } from "./state.js";
+
+// The standard asks for four blank modules around a code.
+const MARGIN = 4;
+
+export function request() {
+  // Only a payment that arrives from now on can answer this request.
+  const open = (amount) => location.replace(to("till", { amount, from: state.wallet.payments }));
+  return [
+    heading(t("request")),
+    amountForm({ label: t("how-much"), action: [icon("code"), t("show-code")], done: open }),
+    h("button", { onclick: () => open(null) }, t("any-amount")),
+    h("a.button", { href: to("limit") }, t("limit-is", { limit: money(state.wallet.limit) })),
+  ];
+}
+
+/** Shows the code until a payment comes, and then the answer. */
+export function till({ amount, from }, { watch, left }) {
+  const [code, copy] = [h("div.stack"), h("div.stack")];
+  watch(oneAtATime(async () => {
+    if (!code.querySelector(".qr")) await draw(code, copy, amount);
+    const { payments } = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
+    const fresh = payments.filter(({ number }) => number >= Number(from));
+    const answer = fresh.findLast((payment) => payment.amount === Number(amount)) ?? fresh.at(-1);
+    if (answer && !left.aborted) location.replace(to("payment", { id: answer.id, asked: amount ?? 0 }));
+  }));
+  return [
+    heading(t("request")),
+    h("div.row.asking", {}, person(state.wallet.address), amount && h("p.total", {}, money(Number(amount)))),
+    code,
+    note("plain", "wait", t("not-paid-yet")),
+    copy,
+  ];
+}
+
+async function draw(code, copy, amount) {
+  try {
+    const { text, size, path } = await call(amount ? `request?amount=${Number(amount)}` : "request");
+    const viewBox = `${-MARGIN} ${-MARGIN} ${size + 2 * MARGIN} ${size + 2 * MARGIN}`;
+    show(code, svg("svg.qr", { viewBox, role: "img", "aria-label": t("code") }, svg("path", { d: path })));
+    const onclick = async ({ currentTarget: button }) => {
+      await navigator.clipboard.writeText(text);
+      show(button, icon("yes"), t("copied"));
+    };
+    show(copy, navigator.clipboard && h("button", { onclick }, icon("copy"), t("copy")), h("p.code.soft.request", {}, text));
+  } catch (error) {
+    show(code, note("bad", "warning", explain(error)));
+  }
+}
+
+export function limit() {
+  const done = (cents) => call("wallet/limit", { method: "PUT", body: { limit: cents } }).then(() => history.back(), explain);
+  return [
+    heading(t("limit")),
+    note("plain", "provisional", t("limit-means")),
+    amountForm({ label: t("limit-asks"), action: t("save"), cents: state.wallet.limit, least: 0, done }),
+  ];
+}
+
+/** How much provisional money she holds, against her limit. A tap changes the limit. */
+export function gauge(held, most) {
+  const isOver = held > most;
+  const filled = isOver ? 100 : (100 * held) / (most || 1);
+  return h(`a.gauge.${isOver ? "care" : "good"}`, { href: to("limit") },
+    icon(isOver ? "warning" : "yes"),
+    h("span.grow", {},
+      t(isOver ? "check-over-limit" : "check-within-limit", { held: money(held), limit: money(most) }),
+      h("progress", { max: 100, value: filled, "aria-hidden": "true" }),
+    ),
+  );
+}

@@ -1,0 +1,21 @@
+//! The pages, and the calls that only they need.
+//!
+//! A page is plain HTML, CSS and ES modules in `assets/`, embedded in the binary as they are.
+//!
+//! | Folder | Holds |
+//! |---|---|
+//! | `assets/common` | what all pages share: the look, calls with the token, texts, icons |
+//! | `assets/locales/LANGUAGE` | every text, in Fluent |
+//! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
+//! | `assets/vendor` | Mozilla's Fluent runtime |
+
+mod assets;
+pub mod wallet;
+
+pub use assets::page;
+
+/// The link that opens a page with its token. A browser keeps a fragment to itself, so the token reaches no log and
+/// no other site, and the page takes it out of the address bar at once.
+pub fn link(address: impl std::fmt::Display, token: &str) -> String {
+    format!("http://{address}/#token={token}")
+}

@@ -1,0 +1,104 @@
+//! The owner's payments, a page at a time.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use kestrel_lattice::{Address, BlockId};
+use kestrel_node::api::Problem;
+use kestrel_wallet::history::{Direction, Entry};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Wallet;
+use super::view::{DIRECTIONS, Payment, STAGES};
+
+const USUAL_PAGE: usize = 50;
+const LARGEST_PAGE: usize = 500;
+const PAYEES: usize = 12;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Filter {
+    /// The `next` of the page before.
+    before: Option<usize>,
+    /// How many: 50 if not given, and at most 500.
+    limit: Option<usize>,
+    /// Only payments at this stage.
+    stage: Option<String>,
+    /// Only `in`, `out` or `mint`.
+    direction: Option<String>,
+    /// Only payments to or from this address.
+    with: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = HistoryPage)]
+pub struct Page {
+    /// Newest first, by when they reached this device.
+    payments: Vec<Payment>,
+    /// If there are older ones, the `before` that gets them.
+    next: Option<usize>,
+}
+
+/// The payments made by and to the owner, whether claimed, unclaimed or rejected
+#[utoipa::path(get, path = "/v1/history", operation_id = "history", params(Filter), responses(
+    (status = 200, description = "One page", body = Page),
+    (status = 422, description = "A filter names nothing"),
+))]
+pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
+    let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
+    let with: Option<Address> = filter.with.map(|text| text.parse()).transpose()?;
+    let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
+    let page = wallet.look(move |view| {
+        let with = with.map(|address| view.device.lattice().account(&address));
+        let wanted = |entry: &Entry| {
+            stage.is_none_or(|stage| stage == entry.state.stage() as usize)
+                && direction.is_none_or(|direction| direction == entry.direction as usize)
+                && with.is_none_or(|with| with == Some(entry.other))
+        };
+        let entries = view.history.entries();
+        let end = filter.before.unwrap_or(usize::MAX).min(entries.len());
+        let mut numbers = (0..end).rev().filter(|number| wanted(&entries[*number]));
+        let payments = numbers.by_ref().take(limit).map(|number| view.payment(number)).collect();
+        Page { payments, next: numbers.next().map(|older| older + 1) }
+    });
+    page.await.map(Json)
+}
+
+/// One of the owner's payments, with advice on it
+#[utoipa::path(get, path = "/v1/history/{id}", operation_id = "history_entry", responses(
+    (status = 200, description = "As of now", body = Payment),
+    (status = 404, description = "It is not held here, or is not the owner's"),
+    (status = 422, description = "That is no block id"),
+))]
+pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
+    let id: BlockId = id.parse()?;
+    let payment = wallet.look(move |view| Some(view.payment(view.history.place_of(view.device.lattice().find(&id)?)?)));
+    payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
+}
+
+/// The owner's last payment to each of her latest payees
+#[utoipa::path(get, path = "/v1/payees", responses((status = 200, description = "Newest first", body = Vec<Payment>)))]
+pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Payment>>, Problem> {
+    let payees = wallet.look(|view| {
+        let mut seen = std::collections::BTreeSet::new();
+        let made =
+            view.history.entries().iter().enumerate().rev().filter(|(_, entry)| entry.direction == Direction::Out);
+        made.filter(|(_, entry)| seen.insert(entry.other))
+            .take(PAYEES)
+            .map(|(number, _)| view.payment(number))
+            .collect()
+    });
+    payees.await.map(Json)
+}
+
+fn one_of(names: &[&str], given: Option<String>) -> Result<Option<usize>, Problem> {
+    let place = |given: String| {
+        names.iter().position(|name| *name == given).ok_or_else(|| {
+            Problem::new(StatusCode::UNPROCESSABLE_ENTITY, format!("`{given}` is not one of {}", names.join(", ")))
+        })
+    };
+    given.map(place).transpose()
+}

@@ -1,0 +1,163 @@
+//! A request for payment: as text, as a QR code, and back from a camera's picture.
+
+use std::fmt::{self, Write};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use kestrel_lattice::{Address, Amount, BadText};
+use kestrel_node::api::Problem;
+use kestrel_wallet::Refusal;
+use qrcode::{Color, QrCode};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Wallet;
+
+const SCHEME: &str = "kestrel:";
+pub(super) const MOST_PIXELS: usize = 1280 * 1280;
+
+/// `kestrel:ADDRESS?amount=CENTS`. A bare address is a request too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Request {
+    /// The payee.
+    pub to: Address,
+    /// How much, unless the payer is to say.
+    pub amount: Option<Amount>,
+}
+
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{SCHEME}{}", self.to)?;
+        self.amount.map_or(Ok(()), |amount| write!(f, "?amount={}", amount.cents()))
+    }
+}
+
+impl FromStr for Request {
+    type Err = BadText;
+
+    fn from_str(text: &str) -> Result<Self, BadText> {
+        let text = text.trim().to_lowercase();
+        let text = text.strip_prefix(SCHEME).unwrap_or(&text);
+        let (to, cents) = text.split_once("?amount=").map_or((text, None), |(to, cents)| (to, Some(cents)));
+        let amount = |cents: &str| cents.parse::<u64>().map_err(|_| BadText::Amount)?.try_into();
+        Ok(Self { to: to.parse()?, amount: cents.map(amount).transpose()? })
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Asking {
+    /// In cents. Without it, the payer says how much.
+    amount: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Code {
+    /// `kestrel:ADDRESS?amount=CENTS`.
+    text: String,
+    /// The QR code's width in modules, without a margin.
+    size: usize,
+    /// Its dark modules, as an SVG path.
+    path: String,
+}
+
+/// A request for payment to the owner
+#[utoipa::path(get, path = "/v1/request", operation_id = "request", params(Asking), responses(
+    (status = 200, description = "As text and as a QR code", body = Code),
+    (status = 422, description = "That is no amount"),
+))]
+pub(super) async fn make(
+    State(wallet): State<Arc<Wallet>>,
+    Query(asking): Query<Asking>,
+) -> Result<Json<Code>, Problem> {
+    let text = Request { to: wallet.owner, amount: asking.amount.map(Amount::try_from).transpose()? }.to_string();
+    let code = QrCode::new(&text).expect("a hundred characters fit a QR code");
+    let (size, mut path) = (code.width(), String::new());
+    for (module, _) in code.to_colors().into_iter().enumerate().filter(|(_, colour)| *colour == Color::Dark) {
+        _ = write!(path, "M{} {}h1v1h-1z", module % size, module / size);
+    }
+    Ok(Json(Code { text, size, path }))
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub(super) struct Text {
+    text: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Asked {
+    to: String,
+    /// In cents.
+    amount: Option<u64>,
+}
+
+/// Read a request or an address, and check its payee
+#[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
+    (status = 200, description = "The payee is enrolled", body = Asked),
+    (status = 422, description = "It is no request, or the payee is not known here"),
+))]
+pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
+    let Request { to, amount } = body.text.parse()?;
+    let known = wallet.handle.with(move |device| {
+        device.lattice().account(&to).is_some_and(|payee| !device.lattice().winners(payee).is_empty())
+    });
+    if !known.await? {
+        return Err(Refusal::UnknownPayee.into());
+    }
+    Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents) }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Picture {
+    /// In pixels.
+    width: usize,
+}
+
+/// Find a QR code in a picture
+///
+/// The body is one byte of brightness for each pixel, row by row, and at most 1280 by 1280 of them.
+#[utoipa::path(post, path = "/v1/request/scan", operation_id = "scan_request", params(Picture),
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "What the code says", body = Text),
+        (status = 422, description = "No code could be read"),
+    ),
+)]
+pub(super) async fn scan(
+    State(wallet): State<Arc<Wallet>>,
+    Query(Picture { width }): Query<Picture>,
+    pixels: Bytes,
+) -> Result<Json<Text>, Problem> {
+    let _turn = wallet.scanner.acquire().await;
+    let text = tokio::task::spawn_blocking(move || find_code(&pixels, width)).await.ok().flatten();
+    let none = || Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "no QR code could be read there").code("no-code");
+    Ok(Json(Text { text: text.ok_or_else(none)? }))
+}
+
+fn find_code(pixels: &[u8], width: usize) -> Option<String> {
+    let height = pixels.len().checked_div(width).filter(|height| *height > 0)?;
+    let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, height, |x, y| pixels[y * width + x]);
+    picture.detect_grids().into_iter().find_map(|grid| Some(grid.decode().ok()?.1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_reads_back_and_nothing_else_passes_for_one() {
+        let to = Address([3; 32]);
+        for request in [Request { to, amount: None }, Request { to, amount: Amount::try_from(1250).ok() }] {
+            assert_eq!(format!(" {request}\n").to_uppercase().parse(), Ok(request));
+        }
+        assert_eq!(to.to_string().parse(), Ok(Request { to, amount: None }));
+        for rest in ["?amount=0", "?amount=12.50", "?amount=", "?amount=1&amount=900", "x"] {
+            assert!(format!("{SCHEME}{to}{rest}").parse::<Request>().is_err(), "{rest}");
+        }
+    }
+}

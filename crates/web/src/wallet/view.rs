@@ -1,0 +1,159 @@
+//! The wallet and its payments, in the shapes that clients get.
+
+use kestrel_lattice::Deed;
+use kestrel_node::Device;
+use kestrel_store::Folder;
+use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, Stage};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+/// A device, and its owner's history as of the same moment.
+pub struct View<'a> {
+    pub device: &'a Device<Folder>,
+    pub history: &'a History,
+    pub limit: u64,
+}
+
+#[derive(Clone, PartialEq, Serialize, ToSchema)]
+#[schema(as = Wallet)]
+pub struct Summary {
+    address: String,
+    /// Whose payments are grants.
+    agency: String,
+    /// Missing until this device has caught up, since it would be wrong.
+    money: Option<Money>,
+    /// How much provisional money the owner will hold, in cents.
+    limit: u64,
+    /// How many payments the history has.
+    payments: usize,
+    /// False after each start, until another device has confirmed the owner's last block.
+    may_sign: bool,
+    /// Whether the owner's own key has signed two blocks with one sequence number.
+    forked: bool,
+    peers: usize,
+    storage_full: bool,
+    /// Whether the ledger has contradicted itself.
+    schism: bool,
+}
+
+/// In cents.
+#[derive(Clone, PartialEq, Serialize, ToSchema)]
+struct Money {
+    /// What can be spent: `final` and `provisional` together.
+    balance: u64,
+    /// What is left even if every payment to the owner that can flip does. Unlike an account's `final_balance`, it
+    /// leaves out what she has spent since the last checkpoint.
+    #[serde(rename = "final")]
+    safe: u64,
+    provisional: u64,
+    /// Paid to the owner, and not yet in the balance.
+    unclaimed: u64,
+    /// `provisional`, and what can flip of `unclaimed`. This is held against the limit.
+    at_risk: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+#[schema(as = HistoryEntry)]
+pub struct Payment {
+    /// The id of its send.
+    id: String,
+    /// Its place in the history, from 0. It means nothing on another device.
+    number: usize,
+    /// `in`, `out` or `mint`.
+    direction: &'static str,
+    /// The address at its other end.
+    with: String,
+    amount: u64,
+    /// The payer's clock, in seconds since 1970. A mint has none.
+    time: Option<u64>,
+    /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
+    stage: &'static str,
+    /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`.
+    verdict: &'static str,
+    /// Whether the verdict can still change, in either direction.
+    can_flip: bool,
+    /// Whether it is durable on two devices, this one among them. Unknown if it was made on a phone since lost.
+    saved: Option<bool>,
+    /// Whether it is in the payee's balance.
+    claimed: bool,
+    /// Whether the payer is known to have signed two blocks with one sequence number, ever.
+    payer_forked: bool,
+    /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
+    advice: Option<&'static str>,
+}
+
+impl View<'_> {
+    pub fn summary(&self) -> Summary {
+        let (lattice, money, outlook) = (self.device.lattice(), self.history.money(), self.outlook());
+        Summary {
+            address: lattice.address(self.history.account()).to_string(),
+            agency: lattice.network().agency().address().to_string(),
+            money: outlook.caught_up.then_some(Money {
+                balance: money.balance,
+                safe: money.balance - money.provisional,
+                provisional: money.provisional,
+                unclaimed: money.unclaimed,
+                at_risk: money.at_risk,
+            }),
+            limit: self.limit,
+            payments: self.history.entries().len(),
+            may_sign: self.device.may_sign(),
+            forked: lattice.is_forked(self.history.account()),
+            peers: self.device.peers().len(),
+            storage_full: self.device.is_storage_full(),
+            schism: outlook.schism,
+        }
+    }
+
+    pub fn payment(&self, number: usize) -> Payment {
+        let lattice = self.device.lattice();
+        let Entry { at, direction, other, cents, state, .. } = self.history.entries()[number];
+        let payer = if direction == Direction::In { other } else { self.history.account() };
+        let is_applied = state.standing.verdict == kestrel_lattice::Verdict::Applied;
+        Payment {
+            id: lattice.id(at).to_string(),
+            number,
+            direction: direction_name(direction),
+            with: lattice.address(other).to_string(),
+            amount: cents,
+            time: match lattice.record(at).deed {
+                Deed::Send { minute, .. } => Some(u64::from(minute) * 60),
+                _ => None,
+            },
+            stage: stage_name(state.stage()),
+            verdict: state.standing.verdict.name(),
+            can_flip: !state.standing.is_final,
+            saved: state.saved,
+            // The history stops following a payment once it is final, and these two can change later.
+            claimed: state.claimed || is_applied && !lattice.is_claimable(at),
+            payer_forked: lattice.is_forked(payer),
+            advice: (direction == Direction::In).then(|| match self.outlook().advise(&state) {
+                Advice::Accept => "accept",
+                Advice::Wait => "wait",
+                Advice::Risky => "risky",
+                Advice::Refuse => "refuse",
+            }),
+        }
+    }
+
+    fn outlook(&self) -> Outlook {
+        let lattice = self.device.lattice();
+        Outlook {
+            caught_up: lattice.shelf().is_caught_up(),
+            schism: lattice.schism().is_some(),
+            at_risk: self.history.money().at_risk,
+            limit: self.limit,
+        }
+    }
+}
+
+pub const STAGES: [&str; 5] = ["sending", "saved", "provisional", "final", "rejected"];
+pub const DIRECTIONS: [&str; 3] = ["out", "in", "mint"];
+
+pub fn stage_name(stage: Stage) -> &'static str {
+    STAGES[stage as usize]
+}
+
+pub fn direction_name(direction: Direction) -> &'static str {
+    DIRECTIONS[direction as usize]
+}
