@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::Ref;
+use kestrel_lattice::{BlockId, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{BadRun, Peer, Run};
@@ -11,6 +11,8 @@ use kestrel_wallet::{Note, Receipt};
 use super::{Action, Device, Message, Offence};
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// A neighbour that lacks much of our chain is sent it only if no other has answered in this long.
+const LAST_RESORT: Duration = Duration::from_millis(400);
 /// Gossip has usually given a neighbour our earlier blocks. Sending a few anyway often saves a round trip.
 const SPARE_BLOCKS: u32 = 8;
 
@@ -22,6 +24,8 @@ pub(super) struct Conversation {
     /// It has said that it lacks all above that.
     is_behind: bool,
     asked: Option<(Ref, Duration)>,
+    /// The oldest unsaved payment, and since when it has been that.
+    oldest: Option<(BlockId, Duration)>,
 }
 
 impl Conversation {
@@ -36,10 +40,15 @@ impl<D: Disk> Device<D> {
         let Some(owner) = &self.owner else { return };
         let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
         let (me, seq) = (self.identity.address(), self.lattice.record(newest).seq);
+        let oldest = owner.wallet.unsaved().first();
+        let all_behind = self.neighbours.values().all(|neighbour| neighbour.witness.is_behind);
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.witness;
-            let due = talk.asked.is_none_or(|(asked, at)| asked != newest || now >= at + ASK_AGAIN);
-            if due && neighbour.key.address() != me {
+            talk.oldest = talk.oldest.filter(|(id, _)| Some(id) == oldest).or(oldest.map(|id| (*id, now)));
+            // Long runs go one at a time, or each new payment would add another to a link that is already full.
+            let due = talk.asked.is_none_or(|(asked, at)| asked != newest && !talk.is_behind || now >= at + ASK_AGAIN);
+            let is_needed = !talk.is_behind || all_behind || talk.oldest.is_some_and(|(_, at)| now >= at + LAST_RESORT);
+            if due && is_needed && neighbour.key.address() != me {
                 talk.asked = Some((newest, now));
                 let from = if talk.is_behind { talk.height } else { talk.height.max(seq.saturating_sub(SPARE_BLOCKS)) };
                 self.actions.extend(
@@ -71,8 +80,9 @@ impl<D: Disk> Device<D> {
     }
 
     pub(super) fn resend_from(&mut self, peer: Peer, seq: u32) {
-        if let Some(neighbour) = self.neighbours.get_mut(&peer) {
-            neighbour.witness = Conversation { height: seq, is_behind: true, asked: None };
+        let talk = self.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.witness);
+        if let Some(talk) = talk.filter(|talk| !talk.is_behind || talk.height != seq) {
+            (talk.height, talk.is_behind, talk.asked) = (seq, true, None);
         }
     }
 

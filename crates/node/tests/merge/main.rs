@@ -69,6 +69,31 @@ fn a_payment_is_witnessed_across_the_busy_link() {
 }
 
 #[test]
+fn a_long_chain_that_the_other_valley_lacks_is_not_pushed_at_it_with_each_payment() {
+    let [a, b] = VALLEYS.each_ref().map(Some);
+    let mut mesh = Mesh::new(&[a, b, a]);
+    mesh.join(0, 2, FAST);
+    mesh.until(|mesh| mesh.phones[0].may_sign());
+    (0..1000).for_each(|_| _ = mesh.pay(0).unwrap());
+    mesh.until(|mesh| mesh.unsaved.is_empty());
+    mesh.join(0, 1, SLOW);
+    let pushed = Rc::new(Cell::new(0));
+    let count = pushed.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        count.set(count.get() + usize::from(matches!(&message, Message::Keep(run) if run.bodies.len() > 100)));
+        vec![message]
+    });
+    let before = mesh.phones[1].lattice().len();
+    mesh.until(|mesh| {
+        if mesh.now.as_millis() % 250 == 0 {
+            mesh.pay(0).unwrap();
+        }
+        mesh.phones[1].lattice().len() > before + 29_000
+    });
+    assert_eq!(pushed.get(), 0);
+}
+
+#[test]
 fn lost_repeated_and_overtaken_messages_cost_only_time() {
     let [a, b] = VALLEYS.each_ref().map(Some);
     let mut mesh = Mesh::new(&[a, b, None]);
