@@ -20,6 +20,6 @@ pub use checkpoint::Checkpoint;
 pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
-pub use rule::{Lattice, Proposal, Standing, Verdict};
+pub use rule::{Lattice, Proposal, RECENTLY_ANCHORED, Standing, Verdict};
 pub use seal::{Proof, Seal, Share, Signed, Warrant};
 pub use shelf::{Acct, Deed, MemoryShelf, Record, Ref, Shelf};

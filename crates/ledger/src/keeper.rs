@@ -83,7 +83,6 @@ impl Keeper {
         let (settlement, released, advanced) = self.handle.blocking_with(move |device| {
             let before = device.lattice().last_checkpoint().0;
             let released = device.admit(|lattice| settlement.release(lattice, outcome));
-            device.announce_checkpoints_after(before);
             (settlement, released, device.lattice().last_checkpoint().0 > before)
         })?;
         let complaint = released.err().map(|error| error.to_string());

@@ -5,6 +5,7 @@
 
 pub mod bundle;
 pub mod difference;
+pub mod feed;
 pub mod gossip;
 mod lack;
 pub mod merge;

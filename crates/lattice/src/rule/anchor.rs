@@ -1,9 +1,14 @@
 //! Checkpoints: when one counts, and what becomes final when it does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, Checkpoint, Hash, Ref, Shelf};
+
+/// The blocks of the latest checkpoints are remembered, up to this many.
+pub const RECENTLY_ANCHORED: usize = 1 << 14;
+/// And of no more checkpoints than this.
+const RECENT_CHECKPOINTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
@@ -15,6 +20,8 @@ pub(super) struct Checkpoints {
     /// The lowest number that the ledger is known to have signed twice.
     schism: Option<u64>,
     next: Option<Attempt>,
+    /// What each of the latest checkpoints anchored, and how many blocks that is in all.
+    recent: (VecDeque<Vec<Ref>>, usize),
 }
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
@@ -83,6 +90,12 @@ impl<S: Shelf> Lattice<S> {
             || self.checkpoints_numbered(number).next().is_some_and(|held| held.hash(&self.network) == *hash)
     }
 
+    /// The blocks that the checkpoints after this number anchored, unless that is too far back to remember.
+    pub fn anchored_since(&self, number: u64) -> Option<impl Iterator<Item = Ref>> {
+        let (recent, wanted) = (&self.checkpoints.recent.0, self.last_checkpoint().0.checked_sub(number)?);
+        Some(recent.range(recent.len().checked_sub(usize::try_from(wanted).ok()?)?..).flatten().copied())
+    }
+
     /// The lowest number that the ledger signed twice. No checkpoint from there on starts to count.
     pub fn schism(&self) -> Option<u64> {
         self.checkpoints.schism
@@ -117,6 +130,12 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
+        let (recent, size) = &mut self.checkpoints.recent;
+        recent.push_back(paths.into_values().flatten().collect());
+        *size += recent.back().map_or(0, Vec::len);
+        while *size > RECENTLY_ANCHORED || recent.len() > RECENT_CHECKPOINTS {
+            *size -= recent.pop_front().map_or(0, |oldest| oldest.len());
+        }
         true
     }
 

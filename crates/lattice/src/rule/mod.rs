@@ -14,6 +14,7 @@ mod winner;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anchor::Checkpoints;
+pub use anchor::RECENTLY_ANCHORED;
 pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};

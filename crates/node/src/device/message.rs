@@ -3,7 +3,7 @@
 use kestrel_lattice::{Checkpoint, Enrolment};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
-use kestrel_sync::{Run, merge, swarm};
+use kestrel_sync::{Run, feed, merge, swarm};
 use kestrel_wallet::Receipt;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub enum Message {
     Voucher(Box<Enrolment>),
     /// The live path.
     Gossip(gossip::Message),
+    /// Checkpoints, as they start to count.
+    Feed(feed::Message),
     /// Catching up in bulk.
     Merge(merge::Message),
 }
@@ -64,7 +66,8 @@ impl Message {
                 Lane::Urgent
             }
             Self::WantVoucher | Self::Voucher(_) => Lane::Urgent,
-            Self::Gossip(gossip::Message::Want(_)) => Lane::Urgent,
+            Self::Feed(feed::Message::Settled(_)) => Lane::News,
+            Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,
             Self::Gossip(_) | Self::Merge(_) => Lane::News,

@@ -15,7 +15,8 @@ use std::time::Duration;
 use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::Peer;
-use kestrel_sync::gossip::{self, Gossip, Item};
+use kestrel_sync::feed::{self, Feed};
+use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::merge::{Job, Merge};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::Message;
@@ -39,6 +40,7 @@ pub struct Device<D: Disk> {
     owner: Option<Owner<D>>,
     neighbours: BTreeMap<Peer, Neighbour>,
     gossip: Gossip,
+    feed: Feed,
     merge: Merge<D::Depot>,
     jobs: Vec<Job>,
     /// The latest time that it was told.
@@ -95,11 +97,12 @@ impl<D: Disk> Device<D> {
         }
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
+            gossip: Gossip::new(identity.key.public() == *network.ledger()),
             identity,
             lattice,
             owner,
             neighbours: BTreeMap::new(),
-            gossip: Gossip::default(),
+            feed: Feed::default(),
             jobs: Vec::new(),
             now: Duration::ZERO,
             actions: Vec::new(),
@@ -116,7 +119,8 @@ impl<D: Disk> Device<D> {
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
         self.neighbours.insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default() });
-        self.gossip.meet(peer);
+        self.gossip.meet(peer, key == *self.lattice.network().ledger());
+        self.feed.meet(peer);
         self.merge.meet(self.now, peer, key.address());
     }
 
@@ -124,6 +128,7 @@ impl<D: Disk> Device<D> {
     pub fn link_down(&mut self, peer: Peer) {
         self.neighbours.remove(&peer);
         self.gossip.part(peer);
+        self.feed.part(peer);
         self.merge.part(self.now, peer);
     }
 
@@ -160,6 +165,9 @@ impl<D: Disk> Device<D> {
         }
         self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
+        for (peer, message) in self.feed.poll(&self.lattice, now) {
+            self.send(peer, Message::Feed(message));
+        }
         let gossip = self.gossip.poll(&self.lattice, now).into_iter();
         self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
         Ok(std::mem::take(&mut self.actions))
@@ -171,19 +179,11 @@ impl<D: Disk> Device<D> {
         self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
     }
 
-    /// Lets the caller insert blocks that it has verified. Peers find them in the next round.
+    /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts.
     pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
         let inserted = insert(&mut self.lattice);
         self.lattice.settle();
         inserted
-    }
-
-    /// Tells the mesh of the checkpoints that count after this number, which the caller has admitted.
-    pub fn announce_checkpoints_after(&mut self, number: u64) {
-        let numbers = number + 1..=self.lattice.last_checkpoint().0;
-        for checkpoint in numbers.flat_map(|number| self.lattice.checkpoints_numbered(number)) {
-            self.gossip.announce(Item::checkpoint(&self.lattice, &checkpoint), None);
-        }
     }
 
     /// On a ledger, what its settlement is doing.
@@ -218,7 +218,9 @@ impl<D: Disk> Device<D> {
 
     fn handle(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
         match message {
-            Message::Keep(_) | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
+            Message::Keep(_)
+            | Message::Feed(feed::Message::Settled(_))
+            | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
                 if self.storage_full => {}
             Message::Keep(run) => self.keep(peer, &run)?,
             Message::KeepFrom(seq) => self.resend_from(peer, seq),
@@ -230,6 +232,7 @@ impl<D: Disk> Device<D> {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())
             }
             Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
+            Message::Feed(message) => self.feed.receive(&mut self.lattice, peer, message),
             Message::Merge(message) => {
                 let handled = self.merge.receive(self.now, &mut self.lattice, &mut self.gossip, peer, message);
                 handled.map_err(gossip::Offence::Run)?;

@@ -5,12 +5,12 @@ use kestrel_lattice::{Proof, Signed};
 
 use super::contents::{CheckpointStub, Contents, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
 use super::pointers::Pointers;
-use super::{Error, MOST_BLOCKS, anchors};
+use super::{Error, anchors};
 
 const VERSION: u8 = 1;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
 const ITEMS_A_BYTE: usize = 8;
-const MOST_ITEMS: usize = 16 * MOST_BLOCKS;
+const ITEMS_A_BLOCK: usize = 16;
 
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
@@ -26,11 +26,11 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     bytes
 }
 
-pub(super) fn decode(bytes: &[u8]) -> Result<Contents, Error> {
-    let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(MOST_ITEMS));
+pub(super) fn decode(bytes: &[u8], most_blocks: usize) -> Result<Contents, Error> {
+    let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks));
     let mut rest = bytes.strip_prefix(&[VERSION]).ok_or(Error::Corrupt)?;
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
-    let bodies = kestrel_coder::decode(bodies, budget.items.min(MOST_BLOCKS))?;
+    let bodies = kestrel_coder::decode(bodies, budget.items.min(most_blocks))?;
     budget.spend(bodies.steps.len())?;
     let mut contents = Contents { bodies, ..Contents::default() };
     code(&mut Reader::new(rest), &mut contents, budget)?;

@@ -30,12 +30,28 @@ mod verify;
 
 pub use admit::Admitted;
 pub use extract::Draft;
+use kestrel_lattice::{Lattice, RECENTLY_ANCHORED, Shelf};
 pub use mend::{Doubted, Inquiry, Mend, Plea};
 pub use resolve::{Decoded, Resolved};
 pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle, and the most heads in all its checkpoints.
 pub const MOST_BLOCKS: usize = 1 << 23;
+/// The most vouchers and checkpoints that [`admit_settled`] will check.
+const MOST_SIGNED: usize = 256;
+
+/// All the stages at once, for a small bundle whose checkpoints vouch for all its blocks. Any other is refused, so
+/// this is brief whoever sent it.
+pub fn admit_settled(lattice: &mut Lattice<impl Shelf>, bytes: &[u8]) -> Result<Admitted, Error> {
+    let contents = format::decode(bytes, RECENTLY_ANCHORED)?;
+    if !contents.proofs.is_empty() || contents.roster.opens.len() + contents.checkpoints.len() > MOST_SIGNED {
+        return Err(Error::TooLarge);
+    }
+    match Decoded(contents).resolve(lattice)?.verify()? {
+        Checked::Verified(verified) => Ok(verified.admit(lattice)),
+        Checked::Doubted(_) => Err(Error::Unproved),
+    }
+}
 
 /// Why a bundle was refused. The lattice is then unchanged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -5,11 +5,11 @@ use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
 use super::contents::{CheckpointStub, Contents, NONE, Place, Pointer, SealStub, first_steps, spans};
 use super::graph::{Account, Graph, Outside, Target};
 use super::roster::{Prefix, Roster};
-use super::{Error, format};
+use super::{Error, MOST_BLOCKS, format};
 
 /// What a bundle says. None of it is checked.
 #[derive(Debug)]
-pub struct Decoded(Contents);
+pub struct Decoded(pub(super) Contents);
 
 /// A bundle with all that it names filled in. None of it is checked.
 #[derive(Debug)]
@@ -18,7 +18,7 @@ pub struct Resolved(pub(super) Graph);
 impl Decoded {
     /// Reads any bytes, in memory that is bounded by their number.
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        format::decode(bytes).map(Self)
+        format::decode(bytes, MOST_BLOCKS).map(Self)
     }
 
     /// How many blocks it holds.

@@ -101,20 +101,17 @@ impl<D: Depot> Merge<D> {
         origin: Origin,
         (blocks, verified): (usize, Verified),
     ) {
-        let before = (lattice.len(), lattice.shelf().checkpoints());
+        let before = lattice.len();
         let admitted = verified.admit(lattice);
         let from = if let Origin::Inline(errand, _) = origin { Some(errand.peer) } else { None };
-        let new = (before.0..lattice.len()).map(Ref);
+        let new = (before..lattice.len()).map(Ref);
         // Live news of a sealed block would bring the whole seal with it, each time.
         let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
         if admitted.blocks + admitted.checkpoints <= FEW && !new.clone().any(is_sealed) {
-            let checkpoints = (before.1..lattice.shelf().checkpoints()).map(|at| lattice.shelf().checkpoint(at));
             let heads = new
                 .filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0)
                 .map(|at| Item::head(lattice, at));
-            heads
-                .chain(checkpoints.map(|one| Item::checkpoint(lattice, &one)))
-                .for_each(|item| gossip.announce(item, from));
+            heads.for_each(|item| gossip.announce(item, from));
         } else {
             let others = self.neighbours.iter_mut().filter(|(peer, _)| Some(**peer) != from);
             others.for_each(|(_, neighbour)| neighbour.is_owed = true);

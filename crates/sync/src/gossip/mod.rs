@@ -2,13 +2,17 @@
 //!
 //! It is only an effort. Whatever it drops, or is tricked into ignoring, a [`crate::merge`] finds.
 
+mod brief;
+mod item;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Checkpoint, Hash, Lattice, Ref, Shelf};
+pub use brief::Brief;
+pub use item::Item;
+use kestrel_lattice::{Checkpoint, Lattice, Shelf, Warrant};
 use serde::{Deserialize, Serialize};
 
-use crate::run::height;
 use crate::{BadRun, Peer, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
@@ -19,41 +23,42 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const WINDOW: usize = 128;
 /// The most items remembered of one peer's news, and the most kept for it.
 const BACKLOG: usize = 8192;
-/// An answer is sent once it holds this many blocks or checkpoint heads.
+/// A checkpoint with more heads would not fit a message, and is left to a merge.
+const MOST_HEADS: usize = 50_000;
+/// An answer is sent once it holds this many blocks.
 const ANSWER_SIZE: usize = 64;
-
-/// A short name for something that a node holds.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Item {
-    /// A block, and all before it in its account.
-    Head {
-        /// The start of the address.
-        account: [u8; 8],
-        /// The block's place.
-        seq: u32,
-        /// The start of its hash.
-        hash: [u8; 4],
-    },
-    /// A checkpoint.
-    Checkpoint {
-        /// Its number.
-        number: u64,
-        /// The start of its hash.
-        hash: [u8; 4],
-    },
-}
 
 /// What peers say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// I hold these.
     Have(Vec<Item>),
-    /// Send me these; for a head, from this sequence number on.
-    Want(Vec<(Item, u32)>),
-    /// Blocks towards each head that was wanted, unless I cannot vouch for any.
-    Runs(Vec<(Item, Option<Run>)>),
+    /// Send me these.
+    Want(Vec<(Item, Wish)>),
+    /// Blocks towards each head that was wanted.
+    Runs(Vec<(Item, Answer)>),
     /// A checkpoint that was wanted.
     Checkpoint(Checkpoint),
+}
+
+/// How a head is wanted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wish {
+    /// The sequence number to start from.
+    pub from: u32,
+    /// A brief will not do, since one has been tried.
+    pub whole: bool,
+}
+
+/// What a wanted head is answered with.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The usual case.
+    Brief(Brief),
+    /// It may stop short of the head.
+    Whole(Run),
+    /// I cannot vouch for any of it.
+    Nothing,
 }
 
 /// What no honest peer sends.
@@ -68,8 +73,9 @@ pub enum Offence {
 }
 
 /// One node's gossip with all its peers.
-#[derive(Default)]
 pub struct Gossip {
+    /// The ledger's news is its checkpoints, and it must see any that it has forgotten.
+    is_ledger: bool,
     peers: BTreeMap<Peer, Neighbour>,
     /// What is being fetched, and who else has it.
     fetching: BTreeMap<Item, Vec<Peer>>,
@@ -78,6 +84,7 @@ pub struct Gossip {
 
 #[derive(Default)]
 struct Neighbour {
+    is_ledger: bool,
     untold: BTreeSet<Item>,
     told_at: Option<Duration>,
     is_on_hold: bool,
@@ -87,49 +94,15 @@ struct Neighbour {
     answered_at: Duration,
 }
 
-impl Item {
-    /// The name of a held block.
-    pub fn head(lattice: &Lattice<impl Shelf>, at: Ref) -> Self {
-        let id = lattice.id(at);
-        Self::Head { account: id.account.prefix().to_be_bytes(), seq: id.seq, hash: short(&id.hash) }
-    }
-
-    /// The name of a checkpoint.
-    pub fn checkpoint(lattice: &Lattice<impl Shelf>, checkpoint: &Checkpoint) -> Self {
-        Self::Checkpoint { number: checkpoint.number, hash: short(&checkpoint.hash(lattice.network())) }
-    }
-
-    /// Whether something of this name is held.
-    pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
-        self.find_block(lattice).is_some() || self.find_checkpoint(lattice).is_some()
-    }
-
-    /// The held block of this name.
-    pub fn find_block(&self, lattice: &Lattice<impl Shelf>) -> Option<Ref> {
-        let Self::Head { account, seq, hash } = *self else { return None };
-        let accounts = lattice.accounts_in(u64::from_be_bytes(account)..=u64::from_be_bytes(account));
-        accounts
-            .flat_map(|(_, account)| lattice.at_seq(account, seq))
-            .find(|at| short(&lattice.record(*at).hash) == hash)
-    }
-
-    fn find_checkpoint(&self, lattice: &Lattice<impl Shelf>) -> Option<Checkpoint> {
-        let Self::Checkpoint { number, .. } = *self else { return None };
-        lattice.checkpoints_numbered(number).find(|held| Self::checkpoint(lattice, held) == *self)
-    }
-
-    /// Where our copy of that account ends: the right place to start, unless it has forked.
-    fn first_missing(&self, lattice: &Lattice<impl Shelf>) -> u32 {
-        let Self::Head { account, seq, .. } = *self else { return 0 };
-        let accounts = lattice.accounts_in(u64::from_be_bytes(account)..=u64::from_be_bytes(account));
-        accounts.map(|(_, account)| height(lattice, account)).max().unwrap_or(0).min(seq)
-    }
-}
-
 impl Gossip {
+    /// The gossip of the ledger, or of any other node.
+    pub fn new(is_ledger: bool) -> Self {
+        Self { is_ledger, peers: BTreeMap::new(), fetching: BTreeMap::new(), outbox: Vec::new() }
+    }
+
     /// A link has come up.
-    pub fn meet(&mut self, peer: Peer) {
-        self.peers.insert(peer, Neighbour::default());
+    pub fn meet(&mut self, peer: Peer, is_ledger: bool) {
+        self.peers.insert(peer, Neighbour { is_ledger, ..Neighbour::default() });
     }
 
     /// A link has gone down.
@@ -170,7 +143,9 @@ impl Gossip {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         for item in items {
             neighbour.untold.remove(&item);
-            if neighbour.offered.len() < BACKLOG && !item.is_held(lattice) {
+            // The feed brings the checkpoints ahead far more cheaply. One that is not ahead may be a rival.
+            let is_fed = matches!(item, Item::Checkpoint { number, .. } if number > lattice.last_checkpoint().0);
+            if neighbour.offered.len() < BACKLOG && (self.is_ledger || !is_fed) && !item.is_held(lattice) {
                 neighbour.offered.push_back((item, None));
             }
         }
@@ -194,7 +169,7 @@ impl Gossip {
             Message::Want(wants) => self.answer(lattice, peer, &wants),
             Message::Runs(runs) => {
                 runs.iter().for_each(|(item, _)| self.answered(peer, item, now));
-                self.take_runs(lattice, peer, &runs)?;
+                self.take_runs(lattice, peer, runs)?;
             }
             Message::Checkpoint(checkpoint) => {
                 if !checkpoint.is_authentic(lattice.network()) {
@@ -221,7 +196,9 @@ impl Gossip {
             let may_tell = !neighbour.is_on_hold && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
             if may_tell && !neighbour.untold.is_empty() {
                 neighbour.told_at = Some(now);
-                self.outbox.push((peer, Message::Have(std::mem::take(&mut neighbour.untold).into_iter().collect())));
+                let untold = std::mem::take(&mut neighbour.untold).into_iter();
+                let news: Vec<Item> = untold.filter(|item| is_news(lattice, item, self.is_ledger)).collect();
+                self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
             }
             if neighbour.asked.is_empty() {
                 neighbour.answered_at = now;
@@ -241,7 +218,8 @@ impl Gossip {
                 } else {
                     self.fetching.entry(item).or_default();
                     neighbour.asked.insert(item);
-                    wants.push((item, from.unwrap_or_else(|| item.first_missing(lattice))));
+                    let first_try = || Wish { from: item.first_missing(lattice), whole: false };
+                    wants.push((item, from.map_or_else(first_try, |from| Wish { from, whole: true })));
                 }
             }
             if !wants.is_empty() {
@@ -251,16 +229,31 @@ impl Gossip {
         std::mem::take(&mut self.outbox)
     }
 
-    fn answer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, wants: &[(Item, u32)]) {
+    fn answer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, wants: &[(Item, Wish)]) {
+        let is_ledger = self.peers.get(&peer).is_some_and(|neighbour| neighbour.is_ledger);
+        let mut wants: Vec<_> =
+            wants.iter().take(WINDOW).map(|(item, wish)| (item.find_block(lattice), item, wish)).collect();
+        // In order of arrival, so that a brief can name the blocks of those before it.
+        wants.sort_unstable_by_key(|(head, ..)| *head);
         let (mut runs, mut size) = (Vec::new(), 0);
-        for &(item, from) in wants.iter().take(WINDOW) {
-            if let Some(checkpoint) = item.find_checkpoint(lattice) {
+        for (head, item, wish) in wants {
+            if let Some(checkpoint) = item.find_checkpoint(lattice).filter(|whole| whole.heads.len() <= MOST_HEADS) {
                 self.outbox.push((peer, Message::Checkpoint(checkpoint)));
                 continue;
             }
-            let run = item.find_block(lattice).and_then(|head| Run::towards(lattice, head, from));
-            size += run.as_ref().map_or(0, |run| run.bodies.len());
-            runs.push((item, run));
+            let Some((head, mut run)) = head.and_then(|head| Some((head, Run::towards(lattice, head, wish.from)?)))
+            else {
+                runs.push((*item, Answer::Nothing));
+                continue;
+            };
+            if let (Some(Warrant::Signed(signed)), true) = (&mut run.warrant, is_ledger) {
+                // Satellite bytes cost money, and what the ledger anchors is never sealed.
+                signed.share = None;
+            }
+            size += run.bodies.len();
+            let may_shorten = !wish.whole && run.seq + run.bodies.len() as u32 > lattice.record(head).seq;
+            let brief = may_shorten.then(|| Brief::of(lattice, &run)).flatten();
+            runs.push((*item, brief.map_or(Answer::Whole(run), Answer::Brief)));
             if size >= ANSWER_SIZE {
                 self.outbox.push((peer, Message::Runs(std::mem::take(&mut runs))));
                 size = 0;
@@ -284,12 +277,20 @@ impl Gossip {
         &mut self,
         lattice: &mut Lattice<impl Shelf>,
         peer: Peer,
-        runs: &[(Item, Option<Run>)],
+        answers: Vec<(Item, Answer)>,
     ) -> Result<(), BadRun> {
-        let known = lattice.len();
-        let mut results = Run::admit(lattice, runs.iter().filter_map(|(_, run)| run.as_ref())).into_iter();
+        let (known, mut earlier) = (lattice.len(), brief::Earlier::default());
+        let expand = |(item, answer)| match (answer, item) {
+            (Answer::Brief(brief), Item::Head { account, seq, .. }) => {
+                (item, true, brief.expand(lattice, &account, seq, &mut earlier))
+            }
+            (Answer::Whole(run), _) => (item, false, Some(run)),
+            _ => (item, false, None),
+        };
+        let runs: Vec<(Item, bool, Option<Run>)> = answers.into_iter().take(WINDOW).map(expand).collect();
+        let mut results = Run::admit(lattice, runs.iter().filter_map(|(.., run)| run.as_ref())).into_iter();
         let mut outcome = Ok(());
-        for (item, run) in runs {
+        for (item, is_guess, run) in &runs {
             let again_from = match run.as_ref().and_then(|run| Some((run, results.next()?))) {
                 Some((run, Ok(last))) => {
                     if last.0 >= known {
@@ -297,13 +298,13 @@ impl Gossip {
                     }
                     Some(run.seq + run.bodies.len() as u32)
                 }
+                _ if *is_guess => Some(item.first_missing(lattice)),
                 Some((run, Err(BadRun::Unrooted))) => Some(run.earlier_start(lattice)),
-                Some((_, Err(BadRun::Unchecked))) => None,
+                Some((_, Err(BadRun::Unchecked))) | None => None,
                 Some((_, Err(offence))) => {
                     outcome = Err(offence);
                     None
                 }
-                None => None,
             };
             match (again_from, self.peers.get_mut(&peer)) {
                 _ if item.is_held(lattice) => _ = self.fetching.remove(item),
@@ -325,6 +326,11 @@ impl Gossip {
     }
 }
 
-fn short(hash: &Hash) -> [u8; 4] {
-    std::array::from_fn(|i| hash.0[i])
+/// The feed carries what is anchored, and the ledger is about to anchor whatever nobody contests.
+fn is_news(lattice: &Lattice<impl Shelf>, item: &Item, is_ledger: bool) -> bool {
+    item.find_block(lattice).is_none_or(|at| {
+        let record = lattice.record(at);
+        let wins = lattice.winners(record.account).get(record.seq as usize) == Some(&at);
+        !wins || !lattice.standing(at).is_final && (!is_ledger || lattice.is_forked(record.account))
+    })
 }

@@ -1,0 +1,98 @@
+//! A run without the long names, for a peer that most likely holds all that it names.
+//!
+//! The reader fills them in by guessing. A wrong guess fails the signature, and the run is then asked for whole.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Lattice, Shelf, Signed, Warrant};
+use serde::{Deserialize, Serialize};
+
+use crate::Run;
+
+/// A longer run is sent whole.
+const LONGEST: usize = 256;
+
+/// The start of an address.
+type Nickname = [u8; 6];
+
+/// The blocks that lead up to a head, which is named beside it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Brief {
+    steps: Vec<Step>,
+    signed: Signed,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Step {
+    Send { to: Nickname, amount: Amount, minute: u32 },
+    Receive { from: Nickname, seq: u32 },
+}
+
+/// The blocks of the briefs that came earlier in the same message, which are not in the lattice yet.
+#[derive(Default)]
+pub(super) struct Earlier(BTreeMap<(Address, u32), BlockId>);
+
+impl Brief {
+    /// Shortens a run, unless it is out of the ordinary.
+    pub(super) fn of(lattice: &Lattice<impl Shelf>, run: &Run) -> Option<Self> {
+        let Some(Warrant::Signed(signed)) = run.warrant else { return None };
+        let is_plain = |address: &Address| {
+            lattice.account(address).is_some_and(|account| !lattice.is_forked(account))
+                && guess(lattice, &nickname(address)) == Some(*address)
+        };
+        let step = |body: &Body| match *body {
+            Body::Send { to, amount, minute } => {
+                (guess(lattice, &nickname(&to)) == Some(to)).then(|| Step::Send { to: nickname(&to), amount, minute })
+            }
+            Body::Receive { source } => (is_plain(&source.account) && lattice.find(&source).is_some())
+                .then(|| Step::Receive { from: nickname(&source.account), seq: source.seq }),
+            Body::Open(_) | Body::Mint { .. } => None,
+        };
+        let steps = run.bodies.iter().map(step).collect::<Option<_>>()?;
+        (is_plain(&run.account) && run.bodies.len() <= LONGEST).then_some(Self { steps, signed })
+    }
+
+    /// The run that this seems to mean, if it ends at `seq` in the account whose address starts with `account`.
+    pub(super) fn expand(
+        &self,
+        lattice: &Lattice<impl Shelf>,
+        account: &[u8],
+        seq: u32,
+        earlier: &mut Earlier,
+    ) -> Option<Run> {
+        let account = guess(lattice, account).filter(|_| self.steps.len() <= LONGEST)?;
+        let base = earlier.at(lattice, account, seq.checked_sub(u32::try_from(self.steps.len()).ok()?)?)?;
+        let (mut bodies, mut prev) = (Vec::new(), base);
+        for step in &self.steps {
+            let body = match *step {
+                Step::Send { to, amount, minute } => Body::Send { to: guess(lattice, &to)?, amount, minute },
+                Step::Receive { from, seq } => {
+                    Body::Receive { source: earlier.at(lattice, guess(lattice, &from)?, seq)? }
+                }
+            };
+            prev = lattice.network().id(&Block::after(&prev, body.clone()));
+            earlier.0.insert((account, prev.seq), prev);
+            bodies.push(body);
+        }
+        let warrant = Some(Warrant::Signed(self.signed));
+        Some(Run { account, seq: base.seq.checked_add(1)?, prev: base.hash, bodies, warrant })
+    }
+}
+
+impl Earlier {
+    fn at(&self, lattice: &Lattice<impl Shelf>, account: Address, seq: u32) -> Option<BlockId> {
+        let held = || lattice.at_seq(lattice.account(&account)?, seq).next().map(|at| lattice.id(at));
+        self.0.get(&(account, seq)).copied().or_else(held)
+    }
+}
+
+fn nickname(address: &Address) -> Nickname {
+    std::array::from_fn(|i| address.0[i])
+}
+
+/// The one known address that starts so.
+fn guess(lattice: &Lattice<impl Shelf>, start: &[u8]) -> Option<Address> {
+    let padded = |fill| u64::from_be_bytes(std::array::from_fn(|i| start.get(i).copied().unwrap_or(fill)));
+    let mut accounts = lattice.accounts_in(padded(0)..=padded(0xff));
+    accounts.next().filter(|_| accounts.next().is_none()).map(|(_, account)| lattice.address(account))
+}
