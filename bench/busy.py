@@ -30,6 +30,7 @@ import rig
 import rule
 
 DELAY_S = 0.15
+LISTEN_S = 7  # a wallet listens for its neighbours after each start, before it signs
 NEAR = {"rate": 1_000_000, "delay_s": 0.005}  # inside a valley
 CASES = ("plain", "kill-a", "kill-b", "takeover", "alone")
 
@@ -153,6 +154,7 @@ class Run:
         for node in self.nodes.values():
             node.start()
         held = max(rig.wait_for(node.status, 600, "start")["blocks"] for node in self.nodes.values())
+        time.sleep(LISTEN_S)
         self.began, self.slow[0].up = time.monotonic(), True
         for thread in [*self.payers, threading.Thread(target=self.watch_forks, daemon=True)]:
             thread.start()

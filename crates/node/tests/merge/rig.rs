@@ -15,6 +15,8 @@ pub const FAST: usize = 2_000_000;
 /// Accounts below this are the phones', and sign nothing in a made-up history.
 const PHONES: u64 = 10;
 pub const PEOPLE: u64 = 400;
+/// The phones have been on for this long when a test begins, so their wallets have done listening.
+const AWAKE: Duration = Duration::from_secs(20);
 const STEP: Duration = Duration::from_millis(50);
 
 /// A made-up set of signed blocks.
@@ -120,6 +122,7 @@ impl Mesh {
                 }
                 lattice.shelf_mut().set_caught_up(history.is_some());
             });
+            device.flush(AWAKE).unwrap();
             device
         };
         Self {
@@ -186,12 +189,12 @@ impl Mesh {
                     }
                 }
                 while let Some((_, bytes)) = way.flying.pop_front_if(|(at, _)| *at <= self.now) {
-                    self.phones[to].receive(peer, &bytes, self.now);
+                    self.phones[to].receive(peer, &bytes, AWAKE + self.now);
                 }
             }
         }
         for from in 0..self.phones.len() {
-            for action in self.phones[from].flush(self.now).unwrap() {
+            for action in self.phones[from].flush(AWAKE + self.now).unwrap() {
                 match action {
                     Action::Send(peer, message) => self.send(from, peer, message),
                     Action::Saved(id) => {
