@@ -69,7 +69,9 @@ impl<S: Shelf> Lattice<S> {
     /// The number of an address that some held block mentions.
     pub fn account(&self, address: &Address) -> Option<Acct> {
         let prefix = address.prefix();
-        self.accounts_in(prefix..=prefix).map(|(_, account)| account).find(|account| self.address(*account) == *address)
+        // A range with one end takes one descent of the tree, and this is the commonest look-up of all.
+        let alike = self.by_prefix.range((prefix, Acct(0))..).take_while(|(other, _)| *other == prefix);
+        alike.map(|(_, account)| *account).find(|account| self.address(*account) == *address)
     }
 
     /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are included.

@@ -7,6 +7,10 @@ use super::roster::Roster;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
+/// What it takes to unpack a bundle is counted in *items*, each a step's worth of memory: about 64 bytes.
+pub(super) const MOST_ITEMS: usize = 2 * super::MOST_BLOCKS;
+/// For an account, a pointer or a checkpoint.
+pub(super) const ITEMS_A_NAME: usize = 2;
 /// A sealed head takes little memory, but much time to check.
 pub(super) const ITEMS_A_PAIRING: usize = 8;
 
@@ -99,13 +103,18 @@ impl Pointer {
 }
 
 impl Contents {
-    /// What it takes to unpack, in units of one block's memory.
+    /// What it takes to unpack.
     pub fn items(&self) -> usize {
         let heads: usize = self.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
         let other_sealed: usize = self.seals.iter().map(|stub| stub.other_heads.len()).sum();
         let sealed = other_sealed + self.proofs.iter().filter(|proof| matches!(proof, Proof::Sealed(_))).count();
         let pointers = self.bases.len() + self.sources.len() + heads + other_sealed;
-        self.roster.len() + self.bodies.steps.len() + pointers + sealed * ITEMS_A_PAIRING
+        self.bodies.steps.len() + (self.roster.len() + pointers) * ITEMS_A_NAME + sealed * ITEMS_A_PAIRING
+    }
+
+    /// How many heads could still be sealed.
+    pub fn shares(&self) -> usize {
+        self.proofs.iter().filter(|proof| matches!(proof, Proof::Signed(signed) if signed.share.is_some())).count()
     }
 }
 

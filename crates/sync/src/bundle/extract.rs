@@ -3,9 +3,11 @@
 use kestrel_coder::{Lane, Step};
 use kestrel_lattice::{BlockId, Deed, Lattice, Proof, Ref, Shelf, Signed};
 
-use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
+use super::contents::{
+    CheckpointStub, Contents, ITEMS_A_PAIRING, MOST_ITEMS, NONE, Pointer, SealStub, first_steps, spans,
+};
 use super::names::Names;
-use super::{MOST_BLOCKS, format, sealing};
+use super::{format, sealing};
 use crate::Lack;
 
 /// A bundle that is not coded yet.
@@ -17,7 +19,19 @@ impl Draft {
     ///
     /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
     pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
-        let cut = (lack.blocks.len() > MOST_BLOCKS).then(|| lack.cut(lattice, MOST_BLOCKS));
+        Self::within(lattice, lack, MOST_ITEMS)
+    }
+
+    /// Blocks alone take half of `items` at most. Should they need more than the other half, fewer are tried.
+    fn within<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, items: usize) -> Self {
+        let mut attempts = (1..usize::BITS).map(|halvings| Self::of_at_most(lattice, lack, items >> halvings));
+        attempts
+            .find(|draft| draft.0.items() + draft.0.shares() * ITEMS_A_PAIRING <= items)
+            .expect("nothing always fits")
+    }
+
+    fn of_at_most<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, blocks: usize) -> Self {
+        let cut = (lack.blocks.len() > blocks).then(|| lack.cut(lattice, blocks));
         let lack = cut.as_ref().unwrap_or(lack);
         let mut packer = Packer {
             lattice,
@@ -26,7 +40,7 @@ impl Draft {
             steps: Vec::new(),
             contents: Contents::default(),
         };
-        let heads = packer.copy_checkpoints();
+        let heads = packer.copy_checkpoints(2 * blocks);
         let lanes = packer.lay_lanes(&heads);
         packer.copy_bodies();
         packer.point_at_heads(heads);
@@ -69,15 +83,15 @@ struct Stretch {
 }
 
 impl<S: Shelf> Packer<'_, S> {
-    /// Returns the heads that are held here, each with its checkpoint.
-    fn copy_checkpoints(&mut self) -> Vec<(u32, Ref)> {
+    /// Stops short of `most` checkpoints and heads. Returns the heads that are held here, each with its checkpoint.
+    fn copy_checkpoints(&mut self, most: usize) -> Vec<(u32, Ref)> {
         let (shelf, mark) = (self.lattice.shelf(), self.lack.mark);
         let (mut held, mut last, mut size) = (Vec::new(), None, 0);
         for index in self.lattice.checkpoints_after(self.lack.checkpoint).filter(|at| shelf.blocks_before(*at) <= mark)
         {
             let checkpoint = shelf.checkpoint(index);
             size += 1 + checkpoint.heads.len();
-            if size > 2 * MOST_BLOCKS {
+            if size > most {
                 break;
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
@@ -306,5 +320,27 @@ impl<S: Shelf> Packer<'_, S> {
         let (low, high) =
             ((blocks.len() - 1).saturating_sub(to_last as usize), (blocks.len() - 1).min(from_first as usize));
         blocks[low..=high].binary_search(&at).ok().map(|offset| low + offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+    use kestrel_lattice::{Block, Body, Hash, MemoryShelf};
+
+    use super::*;
+
+    #[test]
+    fn blocks_that_each_need_a_pointer_are_cut_shorter_than_others() {
+        let fixture = Fixture::new(1);
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut block = fixture.open(0);
+        for _ in 0..1000 {
+            let id = fixture.network.id(&block);
+            lattice.insert(&id, &block, Some(&Proof::default()));
+            block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
+        }
+        let lack = Lack { mark: 1000, blocks: (0..1000).map(Ref).collect(), ..Lack::default() };
+        assert_eq!([4000, 1600].map(|items| Draft::within(&lattice, &lack, items).blocks()), [1000, 400]);
     }
 }

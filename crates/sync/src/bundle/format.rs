@@ -3,7 +3,9 @@
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
 use kestrel_lattice::{Proof, Signed};
 
-use super::contents::{CheckpointStub, Contents, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
+use super::contents::{
+    CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, MOST_ITEMS, SealStub, spans, unanchored_heads,
+};
 use super::pointers::Pointers;
 use super::{Error, anchors};
 
@@ -27,7 +29,8 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
 }
 
 pub(super) fn decode(bytes: &[u8], most_blocks: usize) -> Result<Contents, Error> {
-    let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks));
+    let mut budget =
+        Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks).min(MOST_ITEMS));
     let mut rest = bytes.strip_prefix(&[VERSION]).ok_or(Error::Corrupt)?;
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
     let bodies = kestrel_coder::decode(bodies, budget.items.min(most_blocks))?;
@@ -47,7 +50,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     let mut pointers = Pointers::new(bodies);
 
     let mut lanes = bodies.lanes.iter().zip(spans(bodies));
-    budget.spend(bodies.lanes.len())?;
+    budget.spend(bodies.lanes.len() * ITEMS_A_NAME)?;
     each(coder, bases, bodies.lanes.len(), |coder, base| {
         let (lane, span) = lanes.next().expect("a base for each lane");
         pointers.base(coder, lane.account, span.start as u32, base)
@@ -55,7 +58,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
 
     let outside = bodies.steps.iter().filter(|step| **step == Step::ReceiveOutside).count();
     pointers.change_purpose();
-    budget.spend(outside)?;
+    budget.spend(outside * ITEMS_A_NAME)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
     let mut starts = Bit::default();
@@ -132,7 +135,7 @@ impl Budget {
         Ok(())
     }
 
-    /// Codes how many items there are, and then each.
+    /// Codes how many names there are, and then each.
     pub fn list<C: Coder, T: Default>(
         &mut self,
         coder: &mut C,
@@ -140,7 +143,7 @@ impl Budget {
         mut code: impl FnMut(&mut C, &mut Self, &mut T) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let count = usize::try_from(self.counts.code(coder, items.len() as u64)).map_err(|_| Error::TooLarge)?;
-        self.spend(count)?;
+        self.spend(count.saturating_mul(ITEMS_A_NAME))?;
         each(coder, items, count, |coder, item| code(coder, self, item))
     }
 }

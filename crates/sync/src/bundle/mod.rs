@@ -35,7 +35,7 @@ pub use mend::{Doubted, Inquiry, Mend, Plea};
 pub use resolve::{Decoded, Resolved};
 pub use verify::{Checked, Verified};
 
-/// The most blocks in one bundle, and the most heads in all its checkpoints.
+/// The most blocks in one bundle.
 pub const MOST_BLOCKS: usize = 1 << 23;
 /// The most vouchers and checkpoints that [`admit_settled`] will check.
 const MOST_SIGNED: usize = 256;
