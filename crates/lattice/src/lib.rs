@@ -7,6 +7,7 @@
 mod block;
 mod checkpoint;
 pub mod fixture;
+mod half;
 mod id;
 mod keys;
 mod network;

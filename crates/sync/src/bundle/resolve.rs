@@ -45,6 +45,7 @@ impl Decoded {
             anchors,
             proofs,
             seals,
+            ..
         } = self.0;
         let mut finder =
             Finder { lattice, accounts: &accounts, opens: &opens, first_open: known.len(), outside: Vec::new() };
@@ -55,7 +56,9 @@ impl Decoded {
             })
             .collect::<Result<_, Error>>()?;
         let seals = (seals.into_iter())
-            .map(|SealStub { other_heads, sum }| Ok(SealStub { other_heads: finder.all(other_heads)?, sum }))
+            .map(|SealStub { other_heads, sum, commitments }| {
+                Ok(SealStub { other_heads: finder.all(other_heads)?, sum, commitments })
+            })
             .collect::<Result<_, Error>>()?;
         let (network, outside) = (lattice.network().clone(), finder.outside);
         Ok(Resolved(Graph {

@@ -84,8 +84,9 @@ impl Verified {
     }
 
     pub(super) fn seal(&self, index: usize) -> Seal {
-        let sum = self.hashed.graph.seals[index].sum;
-        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum }
+        let (sum, commitments) =
+            (self.hashed.graph.seals[index].sum, self.hashed.graph.seals[index].commitments.clone());
+        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum, commitments }
     }
 
     /// A seal's heads, in order of address.
