@@ -35,7 +35,7 @@ pub enum Domain {
 
 impl Domain {
     /// The bytes that are signed. `subject` comes from a hash keyed by the network, so they name that too.
-    pub(crate) fn message(self, subject: &Hash) -> Vec<u8> {
+    fn message(self, subject: &Hash) -> Vec<u8> {
         let tag: &[u8] = match self {
             Self::Block => b"kestrel block\0",
             Self::Receipt => b"kestrel receipt\0",
@@ -89,7 +89,7 @@ impl PublicKey {
             .is_ok()
     }
 
-    pub(crate) fn ed25519(&self) -> [u8; 32] {
+    fn ed25519(&self) -> [u8; 32] {
         std::array::from_fn(|i| self.0[i])
     }
 

@@ -7,7 +7,6 @@
 mod block;
 mod checkpoint;
 pub mod fixture;
-mod half;
 mod id;
 mod keys;
 mod network;

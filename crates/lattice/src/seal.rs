@@ -74,8 +74,6 @@ pub struct Seal {
     pub heads: Vec<BlockId>,
     /// The sum of their shares.
     pub sum: Share,
-    /// If there are any, this is a half-aggregate of Ed25519 signatures instead, and `sum` is its scalar.
-    pub commitments: Vec<[u8; 32]>,
 }
 
 impl Seal {
@@ -87,9 +85,6 @@ impl Seal {
         let well_formed = self.heads.len() <= Self::MOST_HEADS
             && self.heads.is_sorted_by(|a, b| a.account < b.account)
             && self.heads.iter().map(|head| head.account).eq(keys.iter().map(PublicKey::address));
-        if !self.commitments.is_empty() {
-            return well_formed && self.halves_hold(keys);
-        }
         let points = keys.iter().map(|key| bls::PublicKey::uncompress(key.bls()));
         let Some((Ok(sum), Ok(keys))) =
             well_formed.then(|| (bls::Signature::uncompress(&self.sum.0), points.collect::<Result<Vec<_>, _>>()))

@@ -1,7 +1,7 @@
 //! What a bundle says, in its own numbers: accounts by their place in its roster, blocks by their place in its bodies.
 
 use kestrel_coder::Bodies;
-use kestrel_lattice::{BlockId, Hash, Proof, PublicKey, Share, Signature};
+use kestrel_lattice::{Hash, Proof, Share, Signature};
 
 use super::roster::Roster;
 
@@ -30,8 +30,6 @@ pub(super) struct Contents {
     pub proofs: Vec<Proof>,
     /// In the order in which `proofs` first names them.
     pub seals: Vec<SealStub>,
-    /// A packer's note of the proofs that may be sealed, with what their weights depend on.
-    pub sealable: Vec<(usize, BlockId, PublicKey)>,
 }
 
 /// A seal without the heads that it is the proof of.
@@ -40,7 +38,6 @@ pub(super) struct SealStub<P = Pointer> {
     /// In order of account. A seal has these when it is passed on to a peer that has some of it, or after it was overtaken.
     pub other_heads: Vec<P>,
     pub sum: Share,
-    pub commitments: Vec<[u8; 32]>,
 }
 
 /// A checkpoint without the heads that [`Contents::anchors`] gives it.

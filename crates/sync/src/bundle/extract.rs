@@ -235,12 +235,9 @@ impl<S: Shelf> Packer<'_, S> {
             }
             match lattice.proof(head).expect("a lane ends at a block with a proof") {
                 Proof::Signed(signed) => {
-                    if let Some(enrolment) =
-                        lattice.enrolment(lattice.record(head).account).filter(|_| !self.is_forked(head))
-                    {
-                        self.contents.sealable.push((index, lattice.id(head), enrolment.key));
-                    }
-                    proofs[index] = Some(Proof::Signed(Signed { share: None, ..signed }));
+                    // Without its share it is never sealed, so the proof of the fork stays small.
+                    let share = signed.share.filter(|_| !self.is_forked(head));
+                    proofs[index] = Some(Proof::Signed(Signed { share, ..signed }));
                 }
                 Proof::Sealed(seal) => self.copy_seal(seal, &heads, &mut proofs),
             }
@@ -252,7 +249,7 @@ impl<S: Shelf> Packer<'_, S> {
     /// Passes a seal on whole, as the proof of those of `heads` that need it.
     fn copy_seal(&mut self, index: u32, heads: &[(u32, Ref)], proofs: &mut [Option<Proof>]) {
         let seal = self.lattice.shelf().seal(index);
-        let mut stub = SealStub { other_heads: Vec::new(), sum: seal.sum, commitments: seal.commitments };
+        let mut stub = SealStub { other_heads: Vec::new(), sum: seal.sum };
         for id in &seal.heads {
             let pointer = match self.lattice.find(id) {
                 Some(at) => self.point_at(at),

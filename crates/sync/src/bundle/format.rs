@@ -1,7 +1,7 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
-use kestrel_lattice::{Proof, Seal, Signed};
+use kestrel_lattice::{Proof, Signed};
 
 use super::contents::{
     CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, MOST_ITEMS, SealStub, spans, unanchored_heads,
@@ -42,7 +42,7 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize) -> Result<Contents, Error
 
 /// Everything but the bodies, which both ends know by now.
 fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> Result<(), Error> {
-    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, seals, .. } = contents;
+    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, seals } = contents;
     roster.code(coder, &mut budget)?;
     if roster.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
@@ -81,12 +81,8 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
         model.code(coder, &mut budget, proof)
     })?;
     pointers.change_purpose();
-    each(coder, seals, model.seals as usize, |coder, SealStub { other_heads, sum, commitments }| {
-        bytes(coder, &mut sum.0[..32]);
-        Budget::of(Seal::MOST_HEADS).list(coder, commitments, |coder, _, commitment| {
-            bytes(coder, commitment);
-            Ok(())
-        })?;
+    each(coder, seals, model.seals as usize, |coder, SealStub { other_heads, sum }| {
+        bytes(coder, &mut sum.0);
         pointers.heads(coder, &mut budget, other_heads)?;
         budget.spend(other_heads.len() * ITEMS_A_PAIRING)
     })?;

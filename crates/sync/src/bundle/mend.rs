@@ -88,11 +88,7 @@ impl Doubted {
                 };
                 replaced.push(index);
             }
-            graph.seals.extend(sums.into_iter().map(|sum| SealStub {
-                other_heads: Vec::new(),
-                sum,
-                commitments: Vec::new(),
-            }));
+            graph.seals.extend(sums.into_iter().map(|sum| SealStub { other_heads: Vec::new(), sum }));
         }
         let new_seals = first_new..graph.seals.len();
         if !bundle.check_proofs(replaced, new_seals).is_ok_and(|doubts| doubts.is_empty()) {
@@ -171,7 +167,7 @@ fn acquit(suspects: &[Suspect], mut sums: Vec<Share>) -> (Vec<Proof>, Vec<Share>
     let holds = |part: &[(usize, Share)]| {
         let (heads, keys): (_, Vec<_>) =
             part.iter().map(|(index, _)| (suspects[*index].id, suspects[*index].key)).unzip();
-        sum(part).is_some_and(|sum| Seal { heads, sum, commitments: Vec::new() }.holds(&keys))
+        sum(part).is_some_and(|sum| Seal { heads, sum }.holds(&keys))
     };
 
     let (mut sound, mut parts) = (Vec::new(), vec![&shares[..]]);

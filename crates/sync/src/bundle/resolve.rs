@@ -45,7 +45,6 @@ impl Decoded {
             anchors,
             proofs,
             seals,
-            ..
         } = self.0;
         let mut finder =
             Finder { lattice, accounts: &accounts, opens: &opens, first_open: known.len(), outside: Vec::new() };
@@ -56,9 +55,7 @@ impl Decoded {
             })
             .collect::<Result<_, Error>>()?;
         let seals = (seals.into_iter())
-            .map(|SealStub { other_heads, sum, commitments }| {
-                Ok(SealStub { other_heads: finder.all(other_heads)?, sum, commitments })
-            })
+            .map(|SealStub { other_heads, sum }| Ok(SealStub { other_heads: finder.all(other_heads)?, sum }))
             .collect::<Result<_, Error>>()?;
         let (network, outside) = (lattice.network().clone(), finder.outside);
         Ok(Resolved(Graph {

@@ -1,6 +1,6 @@
 //! Replacing the signatures of many heads by a few seals.
 
-use kestrel_lattice::{BlockId, Proof, PublicKey, Seal};
+use kestrel_lattice::{Proof, Share, Signed};
 use rayon::prelude::*;
 
 use super::contents::{Contents, NONE, SealStub};
@@ -8,26 +8,37 @@ use super::contents::{Contents, NONE, SealStub};
 /// Larger seals save under a byte a head, and cost more each time that one is passed on for the sake of a few heads.
 const HEADS_A_SEAL: usize = 64;
 
-/// Seals the heads that are not forked, if there are enough to fill a seal.
+/// Seals the heads that have shares, if there are enough to fill a seal. The shares are not checked: the reader does
+/// that anyway, and pleads if one was garbled.
 pub(super) fn seal(contents: &mut Contents) {
-    if contents.sealable.len() < HEADS_A_SEAL {
+    let share = |(index, proof): (usize, &Proof)| match proof {
+        Proof::Signed(Signed { share: Some(share), .. }) => Some((index, *share)),
+        _ => None,
+    };
+    let shares: Vec<(usize, Share)> = contents.proofs.iter().enumerate().filter_map(share).collect();
+    if shares.len() < HEADS_A_SEAL {
         return;
     }
-    let halve = |heads: &[(usize, BlockId, PublicKey)]| {
-        let signed = |(index, id, key): &(usize, _, _)| match contents.proofs[*index] {
-            Proof::Signed(signed) => (*id, *key, signed.signature),
-            Proof::Sealed(_) => unreachable!("a sealed head is not sealed again"),
-        };
-        let mut signed: Vec<_> = heads.iter().map(signed).collect();
-        signed.sort_unstable_by_key(|(id, ..)| *id);
-        Seal::halve(&signed)
-    };
-    let seals: Vec<Seal> = contents.sealable.par_chunks(HEADS_A_SEAL).map(halve).collect();
-    for (heads, Seal { sum, commitments, .. }) in contents.sealable.chunks(HEADS_A_SEAL).zip(seals) {
-        heads.iter().for_each(|(index, ..)| contents.proofs[*index] = Proof::Sealed(contents.seals.len() as u32));
-        contents.seals.push(SealStub { other_heads: Vec::new(), sum, commitments });
+    let sums: Vec<_> = shares.par_chunks(HEADS_A_SEAL).map(sum_what_adds_up).collect();
+    for (index, _) in shares {
+        if let Proof::Signed(signed) = &mut contents.proofs[index] {
+            signed.share = None;
+        }
+    }
+    for (heads, sum) in sums.into_iter().flatten() {
+        heads.into_iter().for_each(|index| contents.proofs[index] = Proof::Sealed(contents.seals.len() as u32));
+        contents.seals.push(SealStub { other_heads: Vec::new(), sum });
     }
     number_by_first_use(contents);
+}
+
+fn sum_what_adds_up(shares: &[(usize, Share)]) -> Option<(Vec<usize>, Share)> {
+    let sum = |shares: &[(usize, Share)]| {
+        Some((shares.iter().map(|(index, _)| *index).collect(), Share::sum(shares.iter().map(|(_, share)| *share))?))
+    };
+    sum(shares).or_else(|| {
+        sum(&shares.iter().copied().filter(|(_, share)| Share::sum([*share]).is_some()).collect::<Vec<_>>())
+    })
 }
 
 fn number_by_first_use(contents: &mut Contents) {

@@ -84,9 +84,8 @@ impl Verified {
     }
 
     pub(super) fn seal(&self, index: usize) -> Seal {
-        let (sum, commitments) =
-            (self.hashed.graph.seals[index].sum, self.hashed.graph.seals[index].commitments.clone());
-        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum, commitments }
+        let sum = self.hashed.graph.seals[index].sum;
+        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum }
     }
 
     /// A seal's heads, in order of address.
