@@ -17,6 +17,9 @@ pub struct MemoryDisk(Rc<RefCell<Platter>>);
 struct Platter {
     files: BTreeMap<String, Content>,
     room: Option<usize>,
+    /// How many more changes it takes before it fails.
+    fuse: Option<u32>,
+    has_failed: bool,
 }
 
 #[derive(Clone, Default)]
@@ -34,6 +37,18 @@ impl MemoryDisk {
     /// Lets only so many more bytes be written, or any number.
     pub fn set_room(&self, room: Option<usize>) {
         self.0.borrow_mut().room = room;
+    }
+
+    /// Lets only so many more appends, truncations and syncs happen, or any number. Those after fail and change
+    /// nothing, so the disk is left as a crash at that very point would leave it.
+    pub fn set_fuse(&self, fuse: Option<u32>) {
+        let mut platter = self.0.borrow_mut();
+        (platter.fuse, platter.has_failed) = (fuse, false);
+    }
+
+    /// Whether a change has failed because of the fuse.
+    pub fn has_failed(&self) -> bool {
+        self.0.borrow().has_failed
     }
 
     /// Hands `change` each file's name, its bytes, and how many of them were synced. What it leaves is durable.
@@ -96,8 +111,14 @@ pub struct MemoryFile {
 }
 
 impl MemoryFile {
-    fn on_disk(&self, change: impl FnOnce(&mut Content)) {
-        self.disk.0.borrow_mut().files.get_mut(&self.name).map(change);
+    fn on_disk(&self, change: impl FnOnce(&mut Content)) -> io::Result<()> {
+        let mut platter = self.disk.0.borrow_mut();
+        platter.has_failed |= platter.fuse == Some(0);
+        if let Some(fuse) = &mut platter.fuse {
+            *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        platter.files.get_mut(&self.name).map(change);
+        Ok(())
     }
 }
 
@@ -110,19 +131,21 @@ impl File for MemoryFile {
         if let Some(room) = &mut self.disk.0.borrow_mut().room {
             *room = room.checked_sub(bytes.len()).ok_or(io::ErrorKind::StorageFull)?;
         }
+        self.on_disk(|content| content.bytes.extend(bytes))?;
         self.cache.extend(bytes);
-        self.on_disk(|content| content.bytes.extend(bytes));
         Ok(())
     }
 
     fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.on_disk(|content| {
+            content.bytes.truncate(len);
+            content.synced = content.synced.min(len);
+        })?;
         self.cache.truncate(len);
-        self.on_disk(|content| content.bytes.truncate(len));
         self.sync()
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.on_disk(|content| content.synced = content.bytes.len());
-        Ok(())
+        self.on_disk(|content| content.synced = content.bytes.len())
     }
 }

@@ -1,0 +1,95 @@
+//! The ledger's books: real SQLite, perhaps mirrored, behind a door that sometimes fails.
+
+use std::path::Path;
+
+use kestrel_lattice::Network;
+use kestrel_ledger::{Books, BooksError, Entry, Mirrored, Posting, Sqlite, Tip};
+
+/// Every ledger process uses these same books.
+pub enum Vault {
+    Alone(Box<Volume>),
+    Mirrored(Box<Mirrored<Volume>>),
+}
+
+/// One copy of the books.
+pub struct Volume {
+    sqlite: Sqlite,
+    /// The tip after each entry.
+    pub tips: Vec<Tip>,
+    /// The next call fails. If true, an append takes effect all the same.
+    pub failure: Option<bool>,
+    /// What the database itself refused, and whether that was for coming second.
+    pub refusal: Option<BooksError>,
+}
+
+impl Vault {
+    pub fn new(network: &Network, is_mirrored: bool) -> Self {
+        if is_mirrored {
+            Self::Mirrored(Box::new(Mirrored { main: Volume::new(network), mirror: Volume::new(network) }))
+        } else {
+            Self::Alone(Box::new(Volume::new(network)))
+        }
+    }
+
+    pub fn books(&mut self) -> &mut dyn Books {
+        match self {
+            Self::Alone(volume) => &mut **volume,
+            Self::Mirrored(mirrored) => &mut **mirrored,
+        }
+    }
+
+    pub fn volumes(&mut self) -> Vec<&mut Volume> {
+        match self {
+            Self::Alone(volume) => vec![volume],
+            Self::Mirrored(mirrored) => vec![&mut mirrored.main, &mut mirrored.mirror],
+        }
+    }
+}
+
+impl Volume {
+    fn new(network: &Network) -> Self {
+        let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("books can be made in memory");
+        Self { sqlite, tips: Vec::new(), failure: None, refusal: None }
+    }
+
+    /// Becomes what it was when it had so many entries.
+    pub fn roll_back(&mut self, entries: u64) {
+        let mut old = Self::new(self.network());
+        for number in 1..=entries {
+            self.sqlite.entry(number).and_then(|entry| old.append(&entry)).expect("it took them once");
+        }
+        *self = old;
+    }
+
+    fn door(&mut self) -> Result<(), BooksError> {
+        self.failure.take().map_or(Ok(()), |_| Err(BooksError::Failed("the storm".into())))
+    }
+}
+
+impl Books for Volume {
+    fn network(&self) -> &Network {
+        self.sqlite.network()
+    }
+
+    fn tip(&mut self) -> Result<Tip, BooksError> {
+        self.door()?;
+        self.sqlite.tip()
+    }
+
+    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+        self.door()?;
+        self.sqlite.entry(number)
+    }
+
+    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+        if self.failure != Some(false) {
+            self.sqlite.append(entry).inspect_err(|error| self.refusal = Some(error.clone()))?;
+            self.tips.push(entry.tip(self.network()));
+        }
+        self.door()
+    }
+
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+        self.sqlite.postings(skip, most)
+    }
+}

@@ -1,0 +1,102 @@
+//! The promises. The checks see everything, and believe nothing that a device says of itself.
+
+mod durable;
+mod ending;
+mod signing;
+mod verdicts;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Block, BlockId, Hash, Network, Ref, Standing, Verdict};
+
+use crate::Checked;
+use crate::world::World;
+
+/// All that has ever happened, on any host.
+#[derive(Default)]
+pub struct Truth {
+    /// Every block that its owner has signed, and could have let out.
+    blocks: BTreeMap<BlockId, Block>,
+    /// Blocks of a flush that crashed. They never left, but a recovery may find them.
+    unreleased: BTreeSet<BlockId>,
+    /// The idempotency key that each payment was signed for.
+    requests: BTreeMap<BlockId, Hash>,
+    saved: BTreeSet<BlockId>,
+    finals: BTreeMap<BlockId, Verdict>,
+    checkpoints: BTreeMap<u64, Hash>,
+    /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
+    opinions: BTreeMap<(u128, u64), blake3::Hash>,
+    /// How many times a disk has lost what was durable.
+    losses: u32,
+}
+
+/// What the checks remember of one device since it started.
+#[derive(Default)]
+pub struct Watch {
+    /// Its blocks in order of arrival, as last seen.
+    held: Vec<(BlockId, Standing)>,
+    /// The sum of their hashes.
+    sum: u128,
+    /// The state of the lattice when it was last checked.
+    checked: Option<(u32, u32, Hash)>,
+    checkpoints: u32,
+    /// The longest chain of its own that a peer has told it of.
+    told: Option<u32>,
+    /// Blocks whose whole past is known to be durable.
+    grounded: BTreeSet<Ref>,
+    /// Payments that clients will be told of after the next flush.
+    pub answers: Vec<BlockId>,
+    /// Its wallet has been ready to pay since the storm ended.
+    pub has_resumed: bool,
+}
+
+impl Truth {
+    pub fn register(&mut self, network: &Network, block: &Block) -> BlockId {
+        let id = network.id(block);
+        self.blocks.insert(id, block.clone());
+        id
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
+        self.blocks.iter()
+    }
+
+    /// A block and those before it in its account, last first.
+    pub fn chain(&self, head: &BlockId) -> impl Iterator<Item = (&BlockId, &Block)> {
+        let prev = |(_, block): &(&BlockId, &Block)| self.blocks.get_key_value(&block.prev_id()?);
+        std::iter::successors(self.blocks.get_key_value(head), prev)
+    }
+
+    pub fn children(&self, of: &BlockId) -> impl Iterator<Item = BlockId> {
+        let next = |hash| BlockId { seq: of.seq + 1, hash, ..*of };
+        let rivals = self.blocks.range(next(Hash::default())..=next(Hash::MAX));
+        rivals.filter(|(_, block)| block.prev == of.hash).map(|(id, _)| *id)
+    }
+
+    pub fn is_anchored(&self, id: &BlockId) -> bool {
+        self.finals.get(id).is_some_and(|verdict| *verdict != Verdict::Lost)
+    }
+
+    /// The last checkpoint that any device has held.
+    pub fn released(&self) -> u64 {
+        self.checkpoints.last_key_value().map_or(0, |(number, _)| *number)
+    }
+}
+
+impl World {
+    /// Runs after each flush, before anything leaves.
+    pub fn check_device(&mut self, host: usize) -> Checked {
+        if host >= self.plan.honest() {
+            return Ok(());
+        }
+        self.check_new_blocks(host)?;
+        self.check_checkpoints(host)?;
+        self.check_verdicts(host)?;
+        for id in std::mem::take(&mut self.hosts[host].life().watch.answers) {
+            if self.hosts[host].life().device.is_saved(&id) == Some(true) {
+                self.check_saved(host, &id)?;
+            }
+        }
+        Ok(())
+    }
+}

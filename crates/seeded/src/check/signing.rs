@@ -1,0 +1,102 @@
+//! Only owners sign; one key signs one block; and an honest wallet forks only when it cannot know better.
+
+use kestrel_lattice::{Block, BlockId, Body, Proof, Ref, Standing, Verdict};
+use kestrel_node::Message;
+use kestrel_wallet::Order;
+
+use super::Watch;
+use crate::world::World;
+use crate::{Checked, Seen};
+
+impl Watch {
+    pub fn hear(&mut self, knows: Option<u32>) {
+        self.told = self.told.max(knows);
+    }
+}
+
+impl World {
+    /// If this message answers a wallet's question about its own chain: how long a chain its sender holds.
+    pub fn knowledge_in(&mut self, message: &Message, from: usize, to: usize) -> Option<u32> {
+        let owner = self.hosts[to].address;
+        let held = self.hosts[from].life().watch.held.iter().filter(|(id, _)| id.account == owner);
+        matches!(message, Message::Recalled { .. }).then(|| held.map(|(id, _)| id.seq + 1).max().unwrap_or(0))
+    }
+
+    pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
+        let is_retry = self.truth.requests.insert(id, order.request) == Some(order.request);
+        self.coverage.note_if(is_retry, Seen::Retry);
+        let life = self.hosts[host].life();
+        life.watch.answers.push(id);
+        let lattice = life.device.lattice();
+        let body = lattice.find(&id).map(|at| lattice.block(at).body);
+        let is_right = |body| matches!(body, Body::Send { to, amount, .. } if (to, amount) == (order.to, order.amount));
+        ensure!(body.is_none_or(is_right), "{order:?} was answered with {id:?}, which is another payment");
+        Ok(())
+    }
+
+    /// Notes what a device that is crashing had signed since its last flush.
+    pub fn note_unreleased(&mut self, host: usize) {
+        let owner = self.hosts[host].address;
+        let Some(life) = &self.hosts[host].life else { return };
+        let lattice = life.device.lattice();
+        let ids = (life.watch.held.len() as u32..lattice.len()).map(|at| lattice.id(Ref(at)));
+        self.truth.unreleased.extend(ids.filter(|id| id.account == owner && !self.truth.blocks.contains_key(id)));
+    }
+
+    pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
+        let life = self.hosts[host].life();
+        for at in (life.watch.held.len() as u32..life.device.lattice().len()).map(Ref) {
+            let life = self.hosts[host].life();
+            let (id, block) = (life.device.lattice().id(at), life.device.lattice().block(at));
+            self.coverage.note_if(matches!(life.device.lattice().proof(at), Some(Proof::Sealed(_))), Seen::Sealed);
+            life.watch.held.push((id, Standing { verdict: Verdict::Waiting, is_final: false }));
+            life.watch.sum = life.watch.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));
+            let name = &self.hosts[host].name;
+            match self.truth.blocks.get(&id) {
+                Some(signed) => ensure!(*signed == block, "{name} holds {block:?} in place of {signed:?}"),
+                None if id.account == self.hosts[host].address => self.check_signed(host, at, id, &block)?,
+                None => {
+                    let is_forgers = self.hosts[self.plan.honest()..].iter().any(|host| host.address == id.account);
+                    ensure!(is_forgers, "{name} holds {id:?}, which its owner never let out");
+                    self.truth.register(&self.fixture.network, &block);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_signed(&mut self, host: usize, at: Ref, id: BlockId, block: &Block) -> Checked {
+        let name = self.hosts[host].name.clone();
+        trace!(self, "{name} signs {id:?} after {:?}: {:?}", block.prev, block.body);
+        let is_fresh = !self.truth.unreleased.contains(&id);
+        self.check_grounded(host, at, !is_fresh)?;
+        let (life, forgotten) = (self.hosts[host].life.as_ref().expect("it is running"), &self.hosts[host].forgotten);
+        let (lattice, told) = (life.device.lattice(), life.watch.told);
+        ensure!(!is_fresh || told.is_some(), "{name} signed {id:?} before comparing its chain with a peer's");
+
+        let prev = block.prev_id().expect("an open is never signed by a device");
+        let own = || self.truth.blocks.keys().filter(|other| other.account == id.account);
+        let has_forked = own().zip(own().skip(1)).any(|(a, b)| a.seq == b.seq);
+        for rival in self.truth.children(&prev) {
+            let is_held = lattice.find(&rival).is_some_and(|rival| rival < at);
+            ensure!(forgotten.contains(&rival.hash), "{name} signed {id:?}, though no fault took {rival:?} from it");
+            ensure!(!is_fresh || !is_held, "{name} signed {id:?}, though it held {rival:?}");
+            // Once there are two branches, a long chain elsewhere says nothing of this one.
+            let knew_better = is_fresh && !has_forked && told > Some(id.seq);
+            ensure!(!knew_better, "{name} signed {id:?}, though a peer had told it of {rival:?}");
+            self.coverage.note(Seen::Accident);
+        }
+        self.coverage.note_if(prev.seq > 1 && forgotten.contains(&prev.hash), Seen::Remembered);
+
+        if let Body::Send { .. } = block.body {
+            self.coverage.note(Seen::Payment);
+            let request = self.truth.requests.get(&id);
+            ensure!(request.is_some(), "{name} holds {id:?}, which no client asked for");
+            let mut twins = own().filter(|other| self.truth.requests.get(other) == request);
+            let twin = twins.find(|twin| !forgotten.contains(&twin.hash));
+            ensure!(twin.is_none(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
+        }
+        self.truth.register(&self.fixture.network, block);
+        Ok(())
+    }
+}

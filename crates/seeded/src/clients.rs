@@ -1,0 +1,106 @@
+//! The load: a few people pay often and a few are paid often, in bursts, and clients retry.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Amount, Hash};
+use kestrel_wallet::{Order, Refusal};
+
+use crate::world::World;
+use crate::{Checked, Seen};
+
+impl World {
+    pub fn burst(&mut self) -> Checked {
+        let payer = self.wallet(0);
+        let gap = self.dice.skewed(0..=1000);
+        for _ in 0..self.dice.skewed(1..=8) {
+            let delay = self.dice.millis(0..=gap);
+            self.on(payer, delay, move |world| world.batch_of_orders(payer));
+        }
+        Ok(())
+    }
+
+    /// A new payment, which is tried until the wallet is ready for it.
+    pub fn pay_when_ready(&mut self, host: usize) -> Checked {
+        if self.hosts[host].life().device.may_sign() {
+            let order = self.new_order(host);
+            self.submit(host, order)?;
+            self.hosts[host].life().watch.has_resumed = true;
+            self.flush(host)
+        } else {
+            self.on(host, Duration::from_millis(500), move |world| world.pay_when_ready(host));
+            Ok(())
+        }
+    }
+
+    /// Clients that had no answer before a crash ask again, once the wallet is ready.
+    pub fn retry_when_ready(&mut self, host: usize) -> Checked {
+        if self.hosts[host].life().device.may_sign() {
+            for order in std::mem::take(&mut self.hosts[host].unanswered) {
+                self.submit(host, order)?;
+            }
+            self.flush(host)
+        } else {
+            self.on(host, Duration::from_millis(500), move |world| world.retry_when_ready(host));
+            Ok(())
+        }
+    }
+
+    /// Orders that reach the device between two flushes.
+    fn batch_of_orders(&mut self, host: usize) -> Checked {
+        if self.is_calm {
+            return Ok(());
+        }
+        // Left to chance, a crash would seldom fall inside a payment.
+        if self.dice.percent(4) {
+            self.light_fuse(host)?;
+        }
+        for _ in 0..if self.dice.percent(20) { self.dice.within(2..=4) } else { 1 } {
+            let order = match self.dice.pick(&self.hosts[host].orders).copied() {
+                Some(old) if self.dice.percent(3) => Order { amount: self.amount(), ..old },
+                Some(old) if self.dice.percent(25) => old,
+                _ => self.new_order(host),
+            };
+            self.submit(host, order)?;
+        }
+        self.flush(host)
+    }
+
+    fn submit(&mut self, host: usize, order: Order) -> Checked {
+        let clock = self.hosts[host].clock(self.now).as_secs() / 60;
+        let order = Order { minute: (self.hosts[host].calendar + clock) as u32, ..order };
+        let answer = self.hosts[host].life().device.pay(&order);
+        trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);
+        match answer {
+            Ok(id) => {
+                self.hosts[host].unanswered.push(order);
+                self.check_answer(host, &order, id)?;
+            }
+            Err(Refusal::NotReady) => self.coverage.note(Seen::NotReady),
+            Err(Refusal::StorageFull) => self.coverage.note(Seen::RefusedFull),
+            Err(Refusal::KeyReused) => self.coverage.note(Seen::KeyReused),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    fn new_order(&mut self, host: usize) -> Order {
+        let payee = self.wallet(1);
+        let cheat = self.dice.pick(&self.cheats).filter(|_| self.dice.percent(20));
+        let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);
+        let order = Order { request: Hash(self.dice.bytes()), to, amount: self.amount(), minute: 0 };
+        self.hosts[host].orders.push(order);
+        order
+    }
+
+    /// Often enough near all that somebody has, so that a lost payment leaves later ones unfunded.
+    pub fn amount(&mut self) -> Amount {
+        let cents = if self.dice.percent(30) { self.dice.within(300..=1200) } else { self.dice.skewed(1..=300) };
+        Amount::try_from(cents).expect("it is small and positive")
+    }
+
+    /// A wallet, by its weight as a payer (0) or as a payee (1).
+    pub fn wallet(&mut self, role: usize) -> usize {
+        let weights: Vec<u64> = self.hosts[..self.plan.wallets].iter().map(|host| host.weights[role]).collect();
+        self.dice.weighted(&weights).expect("every wallet has some weight")
+    }
+}

@@ -1,0 +1,109 @@
+//! The real devices and the real ledger in one process, on virtual time. One seed draws the mesh, the load and every
+//! fault, and replays exactly.
+//!
+//! A run is a *storm*, in which things fail and the promises are checked at every step, and then a *calm*, in which
+//! all must come to agree and settle. `planted/run` shows that the checks can fail.
+
+/// Ends the run unless a promise holds.
+macro_rules! ensure {
+    ($holds:expr, $($why:tt)+) => {{
+        let holds: bool = $holds;
+        if !holds {
+            return Err($crate::Broken(format!($($why)+)));
+        }
+    }};
+}
+
+/// Adds a line to the trace, if one is being kept.
+macro_rules! trace {
+    ($world:expr, $($line:tt)+) => {
+        if $world.is_traced {
+            println!("{:9.3} {}", $world.now.as_secs_f64(), format_args!($($line)+));
+        }
+    };
+}
+
+mod books;
+mod cheat;
+mod check;
+mod clients;
+mod coverage;
+mod dice;
+mod faults;
+mod forger;
+mod host;
+mod ledger;
+mod net;
+mod plan;
+mod world;
+
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+pub use coverage::{Coverage, Seen};
+use world::World;
+
+/// A promise that did not hold.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Broken(String);
+
+type Checked<T = ()> = Result<T, Broken>;
+
+/// What came of one seed.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The first promise that broke, if one did.
+    pub broken: Option<Broken>,
+    /// What happened.
+    pub coverage: Coverage,
+    /// Covers every message, and when it was sent.
+    pub fingerprint: [u8; 32],
+}
+
+/// Runs one seed. With `is_traced`, prints all that happens.
+pub fn run(seed: u64, is_traced: bool) -> Run {
+    let mut world = World::new(seed, is_traced);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        Err(Broken(format!("a panic: {}", text.unwrap_or_default())))
+    });
+    let broken = outcome.err().map(|why| Broken(format!("at {:.3} s, {why}", world.now.as_secs_f64())));
+    Run { broken, coverage: world.coverage, fingerprint: world.fingerprint.finalize().into() }
+}
+
+/// What came of many seeds.
+#[derive(Debug, Default)]
+pub struct Sweep {
+    /// How many were run.
+    pub seeds: u64,
+    /// Those that broke a promise, in order.
+    pub failures: Vec<(u64, Broken)>,
+    /// What happened in them all.
+    pub coverage: Coverage,
+}
+
+/// Runs seeds in order on so many threads, and starts no more once `most_failures` have failed.
+pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
+    let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
+    let work = || {
+        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+            let run = run(seed, false);
+            let mut sweep = sweep.lock().expect("panics are caught");
+            sweep.seeds += 1;
+            sweep.coverage.add(&run.coverage);
+            sweep.failures.extend(run.broken.map(|broken| (seed, broken)));
+            if sweep.failures.len() >= most_failures {
+                return;
+            }
+        }
+    };
+    // A pool of one for each, so that what a device does in parallel stays on its seed's thread.
+    let alone = || rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(|| alone().install(work))));
+    let mut sweep = sweep.into_inner().expect("panics are caught");
+    sweep.failures.sort_by_key(|(seed, _)| *seed);
+    sweep
+}

@@ -1,0 +1,41 @@
+//! Runs a range of seeds, or replays one.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Kestrel's seeded simulation. Build it without --release, so that a panic fails one seed and not the whole run.
+#[derive(Parser)]
+enum Command {
+    /// Runs seeds, and prints what happened in them and which failed.
+    Sweep {
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// How many.
+        #[arg(long, default_value_t = 1000)]
+        seeds: u64,
+        /// How many at once; one for each core unless told.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stop once so many have failed.
+        #[arg(long, default_value_t = 20)]
+        failures: usize,
+    },
+    /// Runs one seed, and prints all that happens.
+    Replay { seed: u64 },
+}
+
+fn main() -> ExitCode {
+    let failures = match Command::parse() {
+        Command::Replay { seed } => kestrel_seeded::run(seed, true).broken.map(|why| (seed, why)).into_iter().collect(),
+        Command::Sweep { from, seeds, threads, failures } => {
+            let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+            let sweep = kestrel_seeded::sweep(from..from.saturating_add(seeds), threads, failures);
+            println!("{}{} seeds, {} failed", sweep.coverage, sweep.seeds, sweep.failures.len());
+            sweep.failures
+        }
+    };
+    failures.iter().for_each(|(seed, why)| println!("seed {seed}: {why}"));
+    ExitCode::from(u8::from(!failures.is_empty()))
+}

@@ -1,0 +1,162 @@
+//! Links, which lose, repeat and reorder whole messages, and whose two ends learn of their fate at different times.
+
+use std::time::Duration;
+
+use kestrel_node::Message;
+use kestrel_sync::merge::{self, Delivery, Word};
+use kestrel_sync::{Peer, swarm};
+
+use crate::dice::Dice;
+use crate::world::World;
+use crate::{Checked, Seen};
+
+/// Two hosts that are in range of each other. What comes in pairs is for what each end sends.
+pub struct Edge {
+    pub ends: [usize; 2],
+    /// How many partitions are in the way.
+    pub cuts: [u32; 2],
+    link: Option<Peer>,
+    latency: Duration,
+    bytes_a_second: u32,
+    busy_until: [Duration; 2],
+}
+
+impl Edge {
+    pub fn new(ends: [usize; 2], dice: &mut Dice) -> Self {
+        let latency = Duration::from_millis(dice.skewed(1..=400));
+        let bytes_a_second = dice.skewed(5_000..=1_000_000) as u32;
+        Self { ends, cuts: [0; 2], link: None, latency, bytes_a_second, busy_until: [Duration::ZERO; 2] }
+    }
+}
+
+impl World {
+    /// Links the two ends when it can, and now and then gives up on a link that has gone silent.
+    pub fn keep_dialling(&mut self, edge: usize) {
+        let Edge { ends, cuts, link, latency, .. } = self.edges[edge];
+        let is_awake = |end: &usize| self.hosts[*end].life.as_ref().is_some_and(|life| life.paused_until <= self.now);
+        let is_clear = (self.is_calm || cuts == [0; 2]) && ends.iter().all(is_awake);
+        if !is_clear && self.dice.percent(15) {
+            self.hang_up(edge);
+        } else if is_clear && link.is_none() {
+            let peer = Peer(self.serial());
+            self.edges[edge].link = Some(peer);
+            for [host, other] in [ends, [ends[1], ends[0]]] {
+                let delay = self.dice.millis(0..=latency.as_millis() as u64);
+                self.on(host, delay, move |world| {
+                    if world.edges[edge].link == Some(peer) {
+                        trace!(world, "{} meets {}", world.hosts[host].name, world.hosts[other].name);
+                        let key = world.hosts[other].key;
+                        world.hosts[host].life().links.insert(peer, Some(edge));
+                        world.hosts[host].life().device.link_up(peer, key);
+                        world.flush_soon(host);
+                    }
+                    Ok(())
+                });
+            }
+        }
+        let delay = self.dice.millis(100..=1500);
+        self.after(delay, move |world| {
+            world.keep_dialling(edge);
+            Ok(())
+        });
+    }
+
+    pub fn hang_up(&mut self, edge: usize) {
+        let Some(peer) = self.edges[edge].link.take() else { return };
+        for host in self.edges[edge].ends {
+            let delay = Duration::from_millis(self.dice.skewed(0..=5000));
+            self.part(host, peer, delay);
+        }
+    }
+
+    /// Tells a host, after a while, that a link is down.
+    pub fn part(&mut self, host: usize, peer: Peer, delay: Duration) {
+        self.on(host, delay, move |world| {
+            if world.hosts[host].life().links.remove(&peer).is_some() {
+                trace!(world, "{} loses link {}", world.hosts[host].name, peer.0);
+                world.hosts[host].life().device.link_down(peer);
+                world.flush_soon(host);
+            }
+            Ok(())
+        });
+    }
+
+    /// A device has taken offence.
+    pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
+        let Some(Some(edge)) = self.hosts[host].life().links.remove(&peer) else { return Ok(()) };
+        let [a, b] = self.edges[edge].ends;
+        ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
+        self.coverage.note(Seen::HungUp);
+        if self.edges[edge].link == Some(peer) {
+            self.hang_up(edge);
+        }
+        Ok(())
+    }
+
+    pub fn send(&mut self, from: usize, peer: Peer, message: &Message) -> Checked {
+        let mut bytes = message.encode();
+        self.fingerprint.update(&self.now.as_nanos().to_le_bytes()).update(&bytes);
+        self.coverage.note(Seen::Message);
+        path_of(message).into_iter().for_each(|path| self.coverage.note(path));
+        self.check_message(from, message)?;
+        let Some(&Some(index)) = self.hosts[from].life().links.get(&peer) else { return Ok(()) };
+
+        let edge = &mut self.edges[index];
+        let side = usize::from(edge.ends[1] == from);
+        let to = edge.ends[1 - side];
+        let is_stormy = !self.is_calm;
+        let is_cut = edge.link != Some(peer) || is_stormy && edge.cuts[side] > 0;
+        let is_lost = !is_cut && is_stormy && self.dice.percent(self.plan.loss);
+        let fate = if is_cut || is_lost { " (lost)" } else { "" };
+        trace!(self, "  {} > {}{fate}: {:.300}", self.hosts[from].name, self.hosts[to].name, format!("{message:?}"));
+        self.coverage.note_if(is_lost, Seen::Dropped);
+        if is_cut || is_lost {
+            return Ok(());
+        }
+        let on_the_wire = Duration::from_secs(bytes.len() as u64) / edge.bytes_a_second;
+        edge.busy_until[side] = edge.busy_until[side].max(self.now) + on_the_wire;
+        let delay = edge.busy_until[side] - self.now + edge.latency;
+
+        if from >= self.plan.honest() {
+            self.mangle(message, &mut bytes);
+        }
+        let knows = self.knowledge_in(message, from, to);
+        if is_stormy && self.dice.percent(self.plan.duplication) {
+            self.coverage.note(Seen::Duplicated);
+            let later = Duration::from_millis(self.dice.skewed(0..=8000));
+            self.deliver(to, peer, bytes.clone(), knows, delay + later);
+        }
+        let is_late = is_stormy && self.dice.percent(self.plan.reordering);
+        self.coverage.note_if(is_late, Seen::Overtaken);
+        let later = Duration::from_millis(if is_late { self.dice.skewed(20..=5000) } else { 0 });
+        self.deliver(to, peer, bytes, knows, delay + later);
+        Ok(())
+    }
+
+    /// `knows` is from [`World::knowledge_in`].
+    pub fn deliver(&mut self, to: usize, peer: Peer, bytes: Vec<u8>, knows: Option<u32>, delay: Duration) {
+        self.on(to, delay, move |world| {
+            let now = world.hosts[to].clock(world.now);
+            let life = world.hosts[to].life();
+            if life.links.contains_key(&peer) {
+                life.watch.hear(knows);
+                life.device.receive(peer, &bytes, now);
+                world.flush_soon(to);
+            }
+            Ok(())
+        });
+    }
+}
+
+/// Which of the rarer ways of travelling a message shows to have been taken.
+fn path_of(message: &Message) -> Option<Seen> {
+    let Message::Merge(message) = message else { return None };
+    match message {
+        merge::Message::Word { word: Word::Answer { bundle: Delivery::Inline(_), .. }, .. } => Some(Seen::Inline),
+        merge::Message::Swarm(swarm::Message::Offer(..)) => Some(Seen::Offer),
+        merge::Message::Swarm(swarm::Message::Piece(..)) => Some(Seen::Piece),
+        merge::Message::Again(..) => Some(Seen::Again),
+        merge::Message::Forks(_) => Some(Seen::ForksFirst),
+        _ => None,
+    }
+}
