@@ -10,10 +10,12 @@ pub mod gossip;
 mod lack;
 pub mod merge;
 mod run;
+mod scale;
 pub mod swarm;
 
 pub use lack::Lack;
 pub use run::{BadRun, Run};
+pub use scale::Scale;
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

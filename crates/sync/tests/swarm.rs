@@ -89,7 +89,8 @@ impl Mesh {
         blake3::Hasher::new().update(&(payments << 32 | noise).to_le_bytes()).finalize_xof().fill(&mut bytes);
         let sample = Sample::of(&self.phones[phone].lattice, &(1..=payments as u32).map(Ref).collect::<Vec<_>>());
         let (fixture, key) = (&self.fixture, 10 + phone as u64);
-        let parcel = Parcel::wrap(&fixture.network, &fixture.key(key), Some(fixture.enrolment(key)), sample, bytes);
+        let parcel =
+            Parcel::wrap(&fixture.network, &fixture.key(key), Some(fixture.enrolment(key)), sample, bytes, PIECE);
         let parcel = parcel.expect("it is not too large");
         assert!(self.phones[phone].swarm.add(self.now, link, &parcel));
         self.contents.extend((noise == 0).then_some((parcel.name(), payments)));

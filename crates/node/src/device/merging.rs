@@ -1,6 +1,7 @@
 //! The device's part in a merge: what it learns from one, and the jobs that it hands out.
 
 use kestrel_store::Disk;
+use kestrel_sync::Scale;
 use kestrel_sync::merge::{Event, Finished, Health, Job};
 use kestrel_sync::swarm::Progress;
 
@@ -15,6 +16,11 @@ impl<D: Disk> Device<D> {
     /// Takes the result of a job.
     pub fn finish(&mut self, finished: Finished) {
         self.merge.finish(self.now, &mut self.lattice, &mut self.gossip, finished);
+    }
+
+    /// For tests, which have few blocks and want them to take every path.
+    pub fn set_scale(&mut self, scale: Scale) {
+        self.merge.set_scale(scale);
     }
 
     /// How far a large merge has got, if one is under way.

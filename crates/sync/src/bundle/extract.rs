@@ -59,8 +59,13 @@ impl Draft {
     }
 
     /// The bytes.
-    pub fn encode(mut self) -> Vec<u8> {
-        sealing::seal(&mut self.0);
+    pub fn encode(self) -> Vec<u8> {
+        self.encode_at(crate::Scale::REAL)
+    }
+
+    /// The bytes, with seals of another size.
+    pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
+        sealing::seal(&mut self.0, scale.seal);
         format::encode(self.0)
     }
 }

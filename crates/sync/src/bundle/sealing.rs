@@ -5,21 +5,18 @@ use rayon::prelude::*;
 
 use super::contents::{Contents, NONE, SealStub};
 
-/// Larger seals save under a byte a head, and cost more each time that one is passed on for the sake of a few heads.
-const HEADS_A_SEAL: usize = 64;
-
 /// Seals the heads that have shares, if there are enough to fill a seal. The shares are not checked: the reader does
 /// that anyway, and pleads if one was garbled.
-pub(super) fn seal(contents: &mut Contents) {
+pub(super) fn seal(contents: &mut Contents, heads_a_seal: usize) {
     let share = |(index, proof): (usize, &Proof)| match proof {
         Proof::Signed(Signed { share: Some(share), .. }) => Some((index, *share)),
         _ => None,
     };
     let shares: Vec<(usize, Share)> = contents.proofs.iter().enumerate().filter_map(share).collect();
-    if shares.len() < HEADS_A_SEAL {
+    if shares.len() < heads_a_seal {
         return;
     }
-    let sums: Vec<_> = shares.par_chunks(HEADS_A_SEAL).map(sum_what_adds_up).collect();
+    let sums: Vec<_> = shares.par_chunks(heads_a_seal).map(sum_what_adds_up).collect();
     for (index, _) in shares {
         if let Proof::Signed(signed) = &mut contents.proofs[index] {
             signed.share = None;

@@ -4,17 +4,15 @@ use std::time::Duration;
 
 use kestrel_lattice::{Lattice, Proof, Ref, Shelf};
 
-use super::job::{Errand, INLINE, Job, Origin, Promise, Work};
+use super::job::{Errand, Job, Origin, Promise, Work};
 use super::message::{Delivery, Word};
 use super::talk::{Getting, Stage};
 use super::{Event, Merge};
-use crate::Peer;
 use crate::bundle::{Error, Verified};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::Depot;
+use crate::{Peer, Scale};
 
-/// This many new blocks, or checkpoints, are passed on as live news. More are worth a round with each neighbour.
-const FEW: u32 = 256;
 /// How long one neighbour's answer is waited for, before another is asked for what looks like the same news.
 const TURN: Duration = Duration::from_secs(15);
 /// How long the other neighbours take to hear of a large bundle, and to say that they have its blocks.
@@ -35,13 +33,14 @@ impl<D: Depot> Merge<D> {
         let grown = lattice.len() - neighbour.talk.mark;
         let Stage::Trading(_, getting @ Getting::Undecided(_)) = &mut neighbour.talk.stage else { return };
         let Getting::Undecided(blocks) = *getting else { return };
-        let is_much = blocks > FEW / 4;
+        let is_much = blocks > self.packer.scale.few / 4;
         let is_alike = |turn: &Turn| now < turn.until && turn.peer != peer && turn.blocks.abs_diff(blocks) < blocks / 4;
         if is_much && self.turn.as_ref().is_some_and(is_alike) {
             return;
         }
         // Only a bundle can have brought so much since the round began, and a new round will show what is left.
-        let is_stale = blocks > FEW / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
+        let is_stale =
+            blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let wants = self.has_room && !is_stale && !self.swarm.is_bringing(now, peer);
         *getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
@@ -67,7 +66,7 @@ impl<D: Depot> Merge<D> {
             (Promise { blocks, caught_up }, Errand { peer, talk: neighbour.talk.id, is_heavy: false });
         match bundle {
             Delivery::Empty => self.conclude(errand, promise, Some(0)),
-            Delivery::Inline(bytes) if bytes.len() <= INLINE => {
+            Delivery::Inline(bytes) if bytes.len() <= Scale::REAL.inline => {
                 *getting = Getting::Unpacking;
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(errand, promise), bytes))));
             }
@@ -107,7 +106,7 @@ impl<D: Depot> Merge<D> {
         let new = (before..lattice.len()).map(Ref);
         // Live news of a sealed block would bring the whole seal with it, each time.
         let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
-        if admitted.blocks + admitted.checkpoints <= FEW && !new.clone().any(is_sealed) {
+        if admitted.blocks + admitted.checkpoints <= self.packer.scale.few && !new.clone().any(is_sealed) {
             let heads = new
                 .filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0)
                 .map(|at| Item::head(lattice, at));
@@ -116,7 +115,7 @@ impl<D: Depot> Merge<D> {
             let others = self.neighbours.iter_mut().filter(|(peer, _)| Some(**peer) != from);
             others.for_each(|(_, neighbour)| neighbour.is_owed = true);
         }
-        if admitted.blocks > FEW / 8 {
+        if admitted.blocks > self.packer.scale.few / 8 {
             self.admitted_len = lattice.len();
         }
         self.events.push(Event::Admitted(admitted));

@@ -12,8 +12,6 @@ use crate::bundle::{Draft, MOST_BLOCKS};
 use crate::swarm::{Depot, Sample};
 use crate::{Peer, Run};
 
-/// Packing more blocks than this takes real memory, so it waits its turn.
-const HEAVY: usize = 4096;
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
 /// A fork point takes 50 times the bytes of a block in a bundle. With one for so many blocks, that adds at most 5%.
@@ -27,7 +25,7 @@ impl<D: Depot> Merge<D> {
     pub(super) fn give<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let Stage::Trading(giving @ Giving::Asked(_), _) = &mut neighbour.talk.stage else { return };
-        let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > HEAVY);
+        let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > self.packer.scale.heavy);
         if is_heavy && self.is_labouring {
             return;
         }
@@ -75,9 +73,9 @@ impl<D: Depot> Merge<D> {
 }
 
 /// Shows the peer the double spends at once, if the rest will take a while. They cross while it is being packed.
-pub(super) fn forks<S: Shelf>(lattice: &Lattice<S>, offer: &Offer) -> Vec<Message> {
+pub(super) fn forks<S: Shelf>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> Vec<Message> {
     let blocks = offer.lack.blocks.len();
-    let most = if blocks > HEAVY { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
+    let most = if blocks > heavy { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
     let runs: Vec<Run> = offer.fork_points.iter().filter_map(|at| evidence(lattice, *at)).take(most).collect();
     runs.chunks(FORKS_A_MESSAGE).map(|runs| Message::Forks(runs.to_vec())).collect()
 }

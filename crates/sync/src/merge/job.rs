@@ -3,12 +3,9 @@
 use kestrel_lattice::{Enrolment, Network, SecretKey};
 
 use super::plead::Case;
-use crate::Peer;
 use crate::bundle::{Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
 use crate::swarm::{Name, Parcel, Sample};
-
-/// A bundle of up to this many bytes is sent as one message: five seconds of a radio link.
-pub(super) const INLINE: usize = 96 << 10;
+use crate::{Peer, Scale};
 
 /// Run it, and give the result to [`super::Merge::finish`].
 pub struct Job(pub(super) Box<Work>);
@@ -22,6 +19,7 @@ pub(super) struct Packer {
     pub network: Network,
     pub key: SecretKey,
     pub enrolment: Option<Enrolment>,
+    pub scale: Scale,
 }
 
 /// The talk that a bundle answers.
@@ -76,10 +74,10 @@ impl Job {
     pub fn run(self) -> Finished {
         Finished(Box::new(match *self.0 {
             Work::Pack(errand, draft, sample, packer) => {
-                let Packer { network, key, enrolment } = *packer;
-                let packed = match draft.encode() {
-                    bytes if bytes.len() <= INLINE => Packed::Small(bytes),
-                    bytes => Parcel::wrap(&network, &key, enrolment, sample, bytes)
+                let Packer { network, key, enrolment, scale } = *packer;
+                let packed = match draft.encode_at(scale) {
+                    bytes if bytes.len() <= scale.inline => Packed::Small(bytes),
+                    bytes => Parcel::wrap(&network, &key, enrolment, sample, bytes, scale.piece)
                         .map_or(Packed::TooLarge, |parcel| Packed::Large(parcel.into())),
                 };
                 Product::Packed(errand, packed)

@@ -35,7 +35,7 @@ use crate::bundle::Checked;
 use crate::difference::{self, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
-use crate::{BadRun, Peer, Run, bundle};
+use crate::{BadRun, Peer, Run, Scale, bundle};
 
 /// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
 const SWAMPED: usize = 1024;
@@ -106,7 +106,7 @@ impl<D: Depot> Merge<D> {
         let (mut keys, mut dice) = (blake3::Hasher::new_keyed(seed).update(b"merge").finalize_xof(), [0; 8]);
         keys.fill(&mut dice);
         Self {
-            packer: Packer { network: lattice.network().clone(), key, enrolment },
+            packer: Packer { network: lattice.network().clone(), key, enrolment, scale: Scale::REAL },
             keys,
             neighbours: BTreeMap::new(),
             swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice)),
@@ -122,6 +122,11 @@ impl<D: Depot> Merge<D> {
             jobs: Vec::new(),
             events: Vec::new(),
         }
+    }
+
+    /// Changes the sizes at which it changes its ways.
+    pub fn set_scale(&mut self, scale: Scale) {
+        self.packer.scale = scale;
     }
 
     /// A link has come up.
@@ -308,7 +313,11 @@ impl<D: Depot> Merge<D> {
                 }
                 (Stage::Trading(giving, _), Word::Want(wants)) => match std::mem::replace(giving, Giving::Done) {
                     Giving::Unasked(offer) if wants => {
-                        self.out.extend(give::forks(lattice, &offer).into_iter().map(|forks| (peer, forks)));
+                        self.out.extend(
+                            give::forks(lattice, &offer, self.packer.scale.heavy)
+                                .into_iter()
+                                .map(|forks| (peer, forks)),
+                        );
                         *giving = Giving::Asked(offer);
                         true
                     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Sample;
 
-/// The size of a piece. A cut wastes half of one, and each costs about 60 bytes to name, ask for and frame.
+/// The size of a piece, outside tests. A cut wastes half of one, and each costs about 60 bytes to name, ask for and frame.
 pub const PIECE: usize = 16 << 10;
 
 /// The largest bundle, in bytes.
@@ -39,6 +39,7 @@ impl fmt::Debug for Name {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub(super) size: u32,
+    pub(super) piece: u32,
     pub(super) index: Name,
     pub(super) sample: Sample,
     /// The ledger has no enrolment.
@@ -49,7 +50,9 @@ pub struct Manifest {
 impl Manifest {
     /// The bundle's name.
     pub fn name(&self) -> Name {
-        Name::of(&postcard::to_stdvec(&(self.size, self.index, &self.sample)).expect("these are plain data"))
+        Name::of(
+            &postcard::to_stdvec(&(self.size, self.piece, self.index, &self.sample)).expect("these are plain data"),
+        )
     }
 
     /// Who signed it, unless the ledger did.
@@ -59,7 +62,8 @@ impl Manifest {
 
     pub(super) fn is_authentic(&self, network: &Network) -> bool {
         let key = self.packer.as_ref().map_or(network.ledger(), |packer| &packer.key);
-        (1..=LARGEST).contains(&(self.size as usize))
+        (1..=PIECE).contains(&(self.piece as usize))
+            && (1..=LARGEST / PIECE).contains(&(self.size.div_ceil(self.piece) as usize))
             && self.sample.is_bounded()
             && key.signed(Domain::Bundle, &network.subject(&self.name().0), &self.signature)
             && self.packer.as_ref().is_none_or(|packer| network.enrols(packer))
@@ -67,15 +71,16 @@ impl Manifest {
 
     /// How many pieces there are, the index included.
     pub(super) fn pieces(&self) -> u32 {
-        1 + self.size.div_ceil(PIECE as u32)
+        1 + self.size.div_ceil(self.piece)
     }
 
     /// Where a piece lies, if the index is followed by the bundle.
     pub(super) fn place(&self, piece: u32) -> Range<usize> {
         let index = size_of::<Name>() * (self.pieces() as usize - 1);
+        let size = self.piece as usize;
         match piece as usize {
             0 => 0..index,
-            piece => index + (piece - 1) * PIECE..index + (piece * PIECE).min(self.size as usize),
+            piece => index + (piece - 1) * size..index + (piece * size).min(self.size as usize),
         }
     }
 }
@@ -95,10 +100,18 @@ impl Parcel {
         packer: Option<Enrolment>,
         sample: Sample,
         bundle: Vec<u8>,
+        piece: usize,
     ) -> Option<Self> {
         let size = (1..=LARGEST).contains(&bundle.len()).then_some(bundle.len() as u32)?;
-        let index: Vec<u8> = bundle.chunks(PIECE).flat_map(|piece| Name::of(piece).0).collect();
-        let mut manifest = Manifest { size, index: Name::of(&index), sample, packer, signature: Signature([0; 64]) };
+        let index: Vec<u8> = bundle.chunks(piece).flat_map(|piece| Name::of(piece).0).collect();
+        let mut manifest = Manifest {
+            size,
+            piece: piece as u32,
+            index: Name::of(&index),
+            sample,
+            packer,
+            signature: Signature([0; 64]),
+        };
         manifest.signature = key.sign(Domain::Bundle, &network.subject(&manifest.name().0));
         Some(Self { manifest, index, bundle })
     }

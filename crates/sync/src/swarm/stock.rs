@@ -87,7 +87,9 @@ impl Stock {
 
     pub fn fill(&mut self, depot: &mut impl Depot, parcel: &Parcel) -> Result<(), Unkept> {
         self.keep(depot, 0, &parcel.index)?;
-        (1..).zip(parcel.bundle.chunks(super::PIECE)).try_for_each(|(piece, bytes)| self.keep(depot, piece, bytes))
+        (1..)
+            .zip(parcel.bundle.chunks(parcel.manifest.piece as usize))
+            .try_for_each(|(piece, bytes)| self.keep(depot, piece, bytes))
     }
 
     pub fn keep(&mut self, depot: &mut impl Depot, piece: u32, bytes: &[u8]) -> Result<(), Unkept> {

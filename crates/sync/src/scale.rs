@@ -1,0 +1,23 @@
+//! The sizes at which a merge changes its ways.
+
+/// Each device chooses for itself, and peers need not know. Only tests choose smaller ones than [`Scale::REAL`], so
+/// that a few dozen blocks take the paths of millions.
+#[derive(Debug, Clone, Copy)]
+pub struct Scale {
+    /// A bundle of up to this many bytes is sent as one message.
+    pub inline: usize,
+    /// A larger one moves in pieces of this many.
+    pub piece: usize,
+    /// Packing more blocks than this takes real memory, so it waits its turn.
+    pub heavy: usize,
+    /// This many new blocks, or checkpoints, are passed on as live news. More are worth a round with each neighbour.
+    pub few: u32,
+    /// How many heads go under one seal.
+    pub seal: usize,
+}
+
+impl Scale {
+    /// Inline is five seconds of a radio link. Larger seals save under a byte a head, and cost more each time that one
+    /// is passed on for the sake of a few heads.
+    pub const REAL: Self = Self { inline: 96 << 10, piece: crate::swarm::PIECE, heavy: 4096, few: 256, seal: 64 };
+}
