@@ -59,6 +59,8 @@ kinds! {
     Again: "words of a talk asked for again",
     ForksFirst: "forks sent ahead of a bundle",
     Sealed: "blocks taken under a seal",
+    Plea: "pleas over a seal that failed",
+    Mend: "seals mended",
     Payment: "payments signed",
     Saved: "payments saved",
     Retry: "retries answered with the same block",
@@ -94,6 +96,10 @@ impl Coverage {
     /// The kinds that never happened.
     pub fn missing(&self) -> Vec<Seen> {
         ALL.iter().zip(self.0).filter(|(_, count)| *count == 0).map(|((kind, _), _)| *kind).collect()
+    }
+
+    pub(crate) fn count(&self, kind: Seen) -> u64 {
+        self.0[kind as usize]
     }
 
     pub(crate) fn note(&mut self, kind: Seen) {

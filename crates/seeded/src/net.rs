@@ -10,6 +10,9 @@ use crate::dice::Dice;
 use crate::world::World;
 use crate::{Checked, Seen};
 
+/// Fifty times as many messages as most runs take.
+const CHATTER: u64 = 100_000;
+
 /// Two hosts that are in range of each other. What comes in pairs is for what each end sends.
 pub struct Edge {
     pub ends: [usize; 2],
@@ -98,6 +101,7 @@ impl World {
         self.fingerprint.update(&self.now.as_nanos().to_le_bytes()).update(&bytes);
         self.coverage.note(Seen::Message);
         path_of(message).into_iter().for_each(|path| self.coverage.note(path));
+        ensure!(self.coverage.count(Seen::Message) < CHATTER, "the devices will not stop talking");
         self.check_message(from, message)?;
         let Some(&Some(index)) = self.hosts[from].life().links.get(&peer) else { return Ok(()) };
 
@@ -157,6 +161,8 @@ fn path_of(message: &Message) -> Option<Seen> {
         merge::Message::Swarm(swarm::Message::Piece(..)) => Some(Seen::Piece),
         merge::Message::Again(..) => Some(Seen::Again),
         merge::Message::Forks(_) => Some(Seen::ForksFirst),
+        merge::Message::Plea(..) => Some(Seen::Plea),
+        merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,
     }
 }

@@ -117,7 +117,7 @@ impl World {
         }
     }
 
-    /// The history before the storm: the agency pays everybody. The first gateway has it, and so do most others.
+    /// The history before the storm: the agency pays everybody. At least two hosts have it.
     fn hand_out_money(&mut self) {
         let wallets = self.hosts[..self.plan.wallets].iter().map(|host| host.identity.clone());
         let agency = Identity { key: self.fixture.key(0), enrolment: Some(self.fixture.enrolment(0)) };
@@ -138,8 +138,9 @@ impl World {
             head = sign(self, &agency, Block::after(&head, send(opened.account, GRANT)));
             sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
         }
+        let witness = 1 + self.dice.below(self.plan.honest() - 1);
         for (index, host) in self.hosts.iter_mut().enumerate() {
-            if index == 0 || self.dice.percent(80) {
+            if index == 0 || index == witness || self.dice.percent(80) {
                 host.provision(&self.fixture.network, &history);
             } else {
                 // It starts empty, and so has forgotten what was signed in its name.

@@ -53,8 +53,8 @@ pub struct Swarm<D> {
     seed: u64,
     transfers: BTreeMap<Name, Transfer>,
     peers: BTreeMap<Peer, Contact>,
-    /// Bundles that did not unpack, who packed them, and when that was found.
-    failures: VecDeque<(Name, Option<Address>, Duration)>,
+    /// Bundles that did not unpack (unless a round has asked for one since), who packed them, and when that was found.
+    failures: VecDeque<(Option<Name>, Option<Address>, Duration)>,
     arrivals: VecDeque<Duration>,
     repeat_at: Duration,
     out: Outbox,
@@ -64,6 +64,8 @@ struct Contact {
     address: Address,
     /// It has spoken of a bundle whose manifest we are waiting for, until then.
     unexplained_until: Duration,
+    /// The bundle that it has answered a round with, if that came before the manifest.
+    answer: Option<Name>,
 }
 
 /// How the bundles that are being fetched are coming along.
@@ -103,7 +105,7 @@ impl<D: Depot> Swarm<D> {
 
     /// A link has come up.
     pub fn link_up(&mut self, now: Duration, link: Peer, address: Address) {
-        self.peers.insert(link, Contact { address, unexplained_until: now });
+        self.peers.insert(link, Contact { address, unexplained_until: now, answer: None });
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.entry(link).or_default();
             transfer.advance(now, &self.depot, &mut self.out);
@@ -125,8 +127,8 @@ impl<D: Depot> Swarm<D> {
         let name = match &message {
             Message::Offer(manifest, ..) => {
                 peer.unexplained_until = now;
-                let sender = peer.address;
-                self.learn(now, lattice, sender, manifest)
+                let (sender, insisted) = (peer.address, peer.answer.take_if(|name| *name == manifest.name()).is_some());
+                self.learn(now, lattice, sender, manifest, insisted)
             }
             Message::Stance(name, ..) | Message::Which(name) | Message::Gone(name) => *name,
             Message::Coming(name, _) | Message::Got(name, _) | Message::Ask(name, _) | Message::Piece(name, ..) => {
@@ -141,7 +143,7 @@ impl<D: Depot> Swarm<D> {
                 return self.review(now, lattice);
             }
             Message::Which(_) => transfer.offer(link, &mut self.out),
-            Message::Gone(_) => drop(transfer.neighbours.insert(link, Default::default())),
+            Message::Gone(_) => transfer.hear_gone(link),
             Message::Coming(_, piece) | Message::Got(_, piece) | Message::Ask(_, piece) if piece >= pieces => {}
             Message::Coming(_, piece) => transfer.hear_coming(now, link, piece, &mut self.out),
             Message::Got(_, piece) => transfer.hear_got(link, piece),
@@ -162,7 +164,7 @@ impl<D: Depot> Swarm<D> {
         self.transfers.values_mut().for_each(|transfer| transfer.tick(now));
         if now >= self.repeat_at {
             self.repeat_at = now + REPEAT;
-            self.transfers.values_mut().for_each(Transfer::repeat);
+            self.transfers.values_mut().for_each(|transfer| transfer.repeat(now));
         }
         let is_stale = |transfer: &Transfer| {
             let is_spoken_of = transfer.neighbours.values().any(|them| them.stance.is_some());
@@ -198,9 +200,14 @@ impl<D: Depot> Swarm<D> {
 
     /// Fetches this bundle whatever its sample suggests, because it answers a round. Holds until any is admitted.
     pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name) {
+        // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
+        self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
         match self.transfers.get_mut(&name) {
             Some(transfer) => transfer.insisted = true,
-            None => self.enquire(now, link, name),
+            None => {
+                self.peers.entry(link).and_modify(|peer| peer.answer = Some(name));
+                self.enquire(now, link, name);
+            }
         }
         self.review(now, lattice);
     }
@@ -227,7 +234,7 @@ impl<D: Depot> Swarm<D> {
     pub fn failed<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         if let Some(transfer) = self.transfers.get(&name) {
             self.failures.truncate(MOST_FAILURES - 1);
-            self.failures.push_front((name, transfer.stock.manifest.packer(), now));
+            self.failures.push_front((Some(name), transfer.stock.manifest.packer(), now));
             self.forget(name);
             self.review(now, lattice);
         }
@@ -305,20 +312,30 @@ impl<D: Depot> Swarm<D> {
         }
     }
 
-    fn learn<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, sender: Address, manifest: &Manifest) -> Name {
+    fn learn<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        sender: Address,
+        manifest: &Manifest,
+        insisted: bool,
+    ) -> Name {
         let (name, packer) = (manifest.name(), manifest.packer());
         let is_theirs = |one: &&Transfer| one.stock.manifest.packer() == packer && one.role != Role::Serve;
         let has_room = packer.is_none_or(|packer| packer == sender)
             || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
         let is_new = !self.transfers.contains_key(&name) && !self.is_refused(now, name);
-        if is_new && has_room && manifest.is_authentic(lattice.network()) {
+        // Or else, with more bundles about than can be known, each would push out another for ever.
+        let is_worth_a_place = self.transfers.len() < MOST_BUNDLES || manifest.sample.lacking(lattice) > 0;
+        if is_new && (insisted || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {
             self.know(now, Stock::empty(manifest.clone()));
         }
+        self.transfers.entry(name).and_modify(|transfer| transfer.insisted |= insisted);
         name
     }
 
     fn is_refused(&self, now: Duration, name: Name) -> bool {
-        self.failures.iter().any(|(failed, _, at)| *failed == name && now < *at + REMEMBERED)
+        self.failures.iter().any(|(failed, _, at)| *failed == Some(name) && now < *at + REMEMBERED)
     }
 
     fn know(&mut self, now: Duration, stock: Stock) {

@@ -35,6 +35,8 @@ pub(super) struct Transfer {
     pub neighbours: BTreeMap<Peer, Neighbour>,
     /// When we first heard that a piece was on its way to a neighbour.
     coming: BTreeMap<u32, Duration>,
+    /// When we were last fetching it.
+    fetched_at: Option<Duration>,
     spare: Option<Spare>,
     dice: u64,
 }
@@ -81,6 +83,7 @@ impl Transfer {
             moved_at: now,
             neighbours: BTreeMap::new(),
             coming: BTreeMap::new(),
+            fetched_at: None,
             spare: None,
             dice: seed,
         }
@@ -113,6 +116,12 @@ impl Transfer {
         if stance.distance.is_none() {
             them.asked.retain(|piece, _| them.held.contains(*piece));
         }
+    }
+
+    /// It is not told again what it has chosen to forget.
+    pub fn hear_gone(&mut self, link: Peer) {
+        let them = self.neighbours.entry(link).or_default();
+        *them = Neighbour { told: them.told, ..Neighbour::default() };
     }
 
     pub fn hear_got(&mut self, link: Peer, piece: u32) {
@@ -173,6 +182,9 @@ impl Transfer {
 
     /// Does whatever has become possible.
     pub fn advance(&mut self, now: Duration, depot: &impl Depot, out: &mut Outbox) {
+        if self.role == Role::Fetch {
+            self.fetched_at = Some(now);
+        }
         self.serve(now, depot, out);
         self.tell(now, out);
         for link in self.neighbours.keys().copied().collect::<Vec<_>>() {
@@ -192,10 +204,11 @@ impl Transfer {
         self.choose_spare(now);
     }
 
-    /// Makes good any lost word, among those to whom it matters.
-    pub fn repeat(&mut self) {
+    /// Makes good any lost word, among those to whom it matters. That we have stopped fetching matters to all.
+    pub fn repeat(&mut self, now: Duration) {
+        let is_news = self.fetched_at.is_some_and(|at| now < at + TOPICAL);
         for them in self.neighbours.values_mut() {
-            if self.role == Role::Fetch || them.stance.is_some_and(|stance| stance.role == Role::Fetch) {
+            if is_news || them.stance.is_some_and(|stance| stance.role == Role::Fetch) {
                 them.told = None;
             }
         }
