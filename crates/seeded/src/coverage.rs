@@ -52,6 +52,7 @@ kinds! {
     HungUp: "hang-ups on a hostile peer",
     Job: "jobs run",
     Inline: "bundles sent in one message",
+    Pushed: "checkpoints pushed as bundles",
     Offer: "large bundles offered",
     Piece: "pieces sent",
     BadBundle: "bundles corrupted or cut short",

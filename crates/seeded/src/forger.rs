@@ -47,7 +47,7 @@ impl World {
         if let Some((cargo, kind)) = cargo.filter(|_| self.dice.percent(25)) {
             self.spoil(cargo, kind);
             *bytes = message.encode();
-        } else if self.dice.percent(3) {
+        } else if self.dice.percent(if bytes.len() > 100 { 15 } else { 2 }) {
             self.spoil(bytes, Seen::Mangled);
         }
     }

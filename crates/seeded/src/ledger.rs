@@ -113,9 +113,7 @@ impl World {
     fn release(&mut self, host: usize, outcome: Outcome) -> Checked {
         let life = self.hosts[host].life();
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
-        let before = life.device.lattice().last_checkpoint().0;
         let released = life.device.admit(|lattice| keeper.settlement.release(lattice, outcome));
-        life.device.announce_checkpoints_after(before);
         keeper.has_committed = false;
         ensure!(matches!(released, Ok(()) | Err(BooksError::Failed(_))), "the books answered {released:?}");
         self.on(host, Duration::ZERO, move |world| world.prepare(host));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_node::Message;
 use kestrel_sync::merge::{self, Delivery, Word};
-use kestrel_sync::{Peer, swarm};
+use kestrel_sync::{Peer, feed, swarm};
 
 use crate::dice::Dice;
 use crate::world::World;
@@ -154,7 +154,9 @@ impl World {
 
 /// Which of the rarer ways of travelling a message shows to have been taken.
 fn path_of(message: &Message) -> Option<Seen> {
-    let Message::Merge(message) = message else { return None };
+    let Message::Merge(message) = message else {
+        return matches!(message, Message::Feed(feed::Message::Settled(_))).then_some(Seen::Pushed);
+    };
     match message {
         merge::Message::Word { word: Word::Answer { bundle: Delivery::Inline(_), .. }, .. } => Some(Seen::Inline),
         merge::Message::Swarm(swarm::Message::Offer(..)) => Some(Seen::Offer),
