@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Deed, Hash, Ref, Verdict};
+use kestrel_lattice::{Address, BlockId, Deed, Hash, Proof, Ref, Verdict};
 use kestrel_ledger::Posting;
 
 use crate::world::World;
@@ -29,12 +29,29 @@ impl World {
                     return world.check_ending(&stranded);
                 }
                 Err(why) if world.now > world.plan.storm + PATIENCE => {
+                    world.trace_differences();
                     return Err(Broken(format!("long after the storm, {why}")));
                 }
                 Err(_) => world.await_agreement(survivors),
             }
             Ok(())
         });
+    }
+
+    fn trace_differences(&self) {
+        let lives = || self.hosts.iter().filter_map(|host| Some((&host.name, host.life.as_ref()?.device.lattice())));
+        for id in self.truth.blocks.keys() {
+            let held = lives().filter_map(|(name, lattice)| {
+                let at = lattice.find(id)?;
+                let proof = lattice.proof(at).map(|proof| matches!(proof, Proof::Signed(_)));
+                let proof = proof.map_or("unproved", |is_own| if is_own { "signed" } else { "sealed" });
+                Some(format!("{name} ({}, {proof})", lattice.standing(at).verdict))
+            });
+            let held: Vec<String> = held.collect();
+            if (1..self.plan.honest()).contains(&held.len()) {
+                trace!(self, "{id:?} is held only by {}", held.join(", "));
+            }
+        }
     }
 
     /// Fails while something is still to happen. Gives the blocks that wallets wait for in vain.

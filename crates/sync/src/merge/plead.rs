@@ -35,13 +35,16 @@ pub(super) struct Case {
     /// When its current plea was first made, and who has answered that falsely.
     since: Duration,
     liars: BTreeSet<Peer>,
+    /// Who has said that they do not hold its heads, though they claimed to have its blocks.
+    declined: BTreeSet<Peer>,
     asked: Option<Peer>,
     ask_at: Duration,
 }
 
 impl Case {
     pub fn new(now: Duration, origin: Origin, blocks: usize, doubted: Doubted) -> Self {
-        Self { origin, blocks, doubted, since: now, liars: BTreeSet::new(), asked: None, ask_at: now }
+        let (liars, declined) = Default::default();
+        Self { origin, blocks, doubted, since: now, liars, declined, asked: None, ask_at: now }
     }
 }
 
@@ -65,7 +68,14 @@ impl<D: Depot> Merge<D> {
                 let is_there = self.neighbours.contains_key(&errand.peer) && case.liars.is_empty();
                 !is_there || now > case.since + SMALL_PATIENCE
             }
-            Origin::Swarm(_) => now > case.since + LARGE_PATIENCE,
+            // If all who have its blocks deny these heads, a name in it was read wrongly here, and waiting for
+            // another answer would only hold up the rounds that can put that right.
+            Origin::Swarm(name) => {
+                let mut servers = self.swarm.servers(name).peekable();
+                let is_misread = servers.peek().is_some()
+                    && servers.all(|peer| case.declined.contains(&peer) || case.liars.contains(&peer));
+                now > case.since + if is_misread { PATIENCE } else { LARGE_PATIENCE }
+            }
         };
         for (_, case) in self.pleas.ours.extract_if(.., is_hopeless).collect::<Vec<_>>() {
             self.refuse(now, lattice, case.origin, Error::Unproved);
@@ -105,7 +115,12 @@ impl<D: Depot> Merge<D> {
             Some(mend) if may_answer => return self.jobs.push(Job(Box::new(Work::Mend(case, peer, mend)))),
             // Its own packer does not hold these heads, so a name in it was read wrongly here.
             None if giver => return self.refuse(now, lattice, case.origin, Error::Unproved),
-            None if case.asked == Some(peer) => case.ask_at = now,
+            None if case.asked == Some(peer) => {
+                let serves =
+                    matches!(case.origin, Origin::Swarm(name) if self.swarm.servers(name).any(|it| it == peer));
+                case.declined.extend(serves.then_some(peer));
+                case.ask_at = now;
+            }
             _ => {}
         }
         self.pleas.ours.insert(number, case);

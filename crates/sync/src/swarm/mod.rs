@@ -270,6 +270,12 @@ impl<D: Depot> Swarm<D> {
         self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
     }
 
+    /// The peers who say that they have this bundle's blocks.
+    pub fn servers(&self, name: Name) -> impl Iterator<Item = Peer> {
+        let serves = move |link: &Peer| Some(self.transfers.get(&name)?.stance_of(*link)?.role == Role::Serve);
+        self.peers.keys().copied().filter(move |link| serves(link) == Some(true))
+    }
+
     /// How the fetching is going, if there is any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         let mut progress = Progress::default();
