@@ -91,63 +91,58 @@ fn nodes_in(folder: &Path) -> usize {
     text(&listing).lines().filter(|line| line.contains(&format!("--data {}", folder.display()))).count()
 }
 
-/// The same, and requires that people did pay, and that these counts are what the scenario means them to be.
-fn holds(scenario: &str, counts: &[(&str, u64)]) {
-    let (printed, report) = run(&[scenario]);
-    assert!(report["saved"].as_u64().unwrap() > 0, "{printed}");
-    for (name, count) in counts {
-        assert_eq!(report[name], *count, "{name}: {printed}");
-    }
+/// Runs these side by side, as they mostly wait. Requires also that people did pay, and that these counts are what the
+/// scenarios mean them to be.
+fn holds(scenarios: &[&str], counts: &[(&str, u64)]) {
+    std::thread::scope(|scope| {
+        let runs: Vec<_> = scenarios.iter().map(|scenario| scope.spawn(move || run(&[scenario]))).collect();
+        for (printed, report) in runs.into_iter().map(|run| run.join().unwrap()) {
+            assert!(report["saved"].as_u64().unwrap() > 0, "{printed}");
+            for (name, count) in counts {
+                assert_eq!(report[name], *count, "{name}: {printed}");
+            }
+        }
+    });
 }
 
 #[test]
-fn a_saved_payment_outlives_its_senders_disk() {
-    holds("lost-sender", &[("disks_lost", 1), ("forked_accounts", 0)]);
-}
-
-#[test]
-fn a_saved_payment_outlives_its_witnesss_disk() {
-    holds("lost-witness", &[("disks_lost", 1), ("forked_accounts", 0)]);
+fn a_saved_payment_outlives_the_disk_of_its_sender_or_its_witness() {
+    holds(&["lost-sender", "lost-witness"], &[("disks_lost", 1), ("forked_accounts", 0)]);
 }
 
 #[test]
 fn a_phone_alone_never_says_saved() {
-    holds("alone", &[("crashes", 1)]);
+    holds(&["alone"], &[("crashes", 1)]);
 }
 
 #[test]
 fn sixty_unreliable_gateways_settle_nothing_twice() {
-    holds("gateway-storm", &[("processes", 123), ("disks_lost", 10)]);
+    holds(&["gateway-storm"], &[("processes", 123), ("disks_lost", 10)]);
 }
 
 #[test]
 fn an_anchor_outranks_a_lower_hash() {
-    holds("higher-hash", &[("forked_accounts", 1)]);
+    holds(&["higher-hash"], &[("forked_accounts", 1)]);
 }
 
 #[test]
 fn a_wallet_that_forgot_catches_up_before_it_signs() {
-    holds("forgetful", &[("disks_lost", 5), ("forked_accounts", 0)]);
+    holds(&["forgetful"], &[("disks_lost", 5), ("forked_accounts", 0)]);
 }
 
 #[test]
 fn the_ledger_outlives_either_of_its_disks() {
-    holds("ledger-disks", &[("disks_lost", 4)]);
+    holds(&["ledger-disks"], &[("disks_lost", 4)]);
 }
 
 #[test]
 fn the_promises_hold_in_chaos() {
-    holds("chaos", &[]);
+    holds(&["chaos"], &[]);
 }
 
 #[test]
-fn a_wiped_wallet_hears_the_one_neighbour_that_knows_better() {
-    holds("hasty", &[("disks_lost", 1), ("forked_accounts", 0)]);
-}
-
-#[test]
-fn a_rolled_back_wallet_hears_the_one_neighbour_that_knows_better() {
-    holds("hasty-old", &[("disks_lost", 1), ("forked_accounts", 0)]);
+fn a_wallet_that_forgot_hears_the_one_neighbour_that_knows_better() {
+    holds(&["hasty", "hasty-old", "hasty-lossy"], &[("disks_lost", 1), ("forked_accounts", 0)]);
 }
 
 /// No design outlives the loss of both copies, so this run must fail, and for that reason.
