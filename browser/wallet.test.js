@@ -63,7 +63,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     // Both taps get through, as they would if the first had not yet disabled the button.
     const confirmScreen = purse.url();
     await purse.locator("button.sign").evaluate((button) => [1, 2].forEach(() => button.dispatchEvent(new Event("click"))));
-    await sees(purse, ".banner", "Provisional");
+    await sees(purse, ".track [aria-current]", "Provisional");
     await shot(purse, "paid");
     await sees(till, ".banner.accept", "12.50");
     await sees(till, ".gauge", /12\.50.* of .*100\.00/);
@@ -97,7 +97,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     const film = join(rig.dir, "camera.mjpeg");
     const flags = ["--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream", `--use-file-for-fake-video-capture=${film}`];
     const { rig: filming, stall, resident } = await market(t, { flags });
-    const till = await rig.open(stall.link, { viewport: { width: 480, height: 720 } , hasTouch: true });
+    const till = await rig.open(stall.link, { viewport: { width: 480, height: 720 }, hasTouch: true });
     await ask(till, "3");
     writeFileSync(film, await till.screenshot({ type: "jpeg" }));
     const purse = await filming.open(resident.link);
@@ -107,7 +107,7 @@ describe("the wallet", { concurrency: 3 }, () => {
   });
 
   test("the stall is warned of a wrong amount and of her limit, and is told nothing by a dead node", async (t) => {
-    const { rig, stall, resident } = await market(t, { withLedger: false });
+    const { rig, stall, resident } = await market(t);
     const till = await rig.open(stall.link);
     await ask(till, "20");
     await resident.pay(stall, 200);
@@ -168,12 +168,13 @@ describe("the wallet", { concurrency: 3 }, () => {
     // Account 1 pays all that it has to 2 in the east and to 3 in the west. Each passes that on, to 4 and to 5.
     const rig = new Rig(t);
     const rows = [["east", 1, 2], ["east", 2, 4], ["west", 1, 3], ["west", 3, 5]].map((row) => `${TODAY},${row},5000,1`);
-    rig.forge([GRANTS[0], ...rows, `${TODAY},east,0,6,1,1`], [2, 3, 4, 5]);
+    rig.forge([GRANTS[0], ...rows], [2, 3, 4, 5]);
     const stalls = [await rig.phone(2, { side: "east" }), await rig.phone(3, { side: "west" })];
     const pages = await Promise.all(stalls.map((stall) => rig.open(stall.link)));
     for (const page of pages) await sees(page, ".history li.in", "Provisional");
 
     await rig.phone(4, { side: "east", peers: stalls });
+    await Promise.all(stalls.map((stall) => stall.ready()));
     const isRejected = async (stall) => (await stall.call("history?stage=rejected")).payments.length === 2;
     const loser = await until(async () => ((await isRejected(stalls[0])) ? [0] : (await isRejected(stalls[1])) && [1]));
     const [lost, won] = [pages[loser[0]], pages[1 - loser[0]]];
@@ -217,8 +218,9 @@ describe("the wallet", { concurrency: 3 }, () => {
     await found.stop();
     await found.start([stall]);
     await sees(purse, ".total", "46.75");
+    await purse.locator(".history li").nth(19).waitFor();
     await tap(purse, "Show older");
-    await sees(purse, ".history", "Relief agency");
+    await sees(purse, ".history li:last-child", "Relief agency");
     assert.equal(await purse.locator(".history li").count(), 26);
     await found.pay(stall, 1);
     assert.equal((await stall.call(`accounts/${found.address}`)).forked, false);

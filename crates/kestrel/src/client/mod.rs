@@ -14,8 +14,8 @@ use kestrel_web::wallet::Request;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-/// A wallet that has just started needs a moment before it may sign.
-const WAIT_UNTIL_READY: Duration = Duration::from_secs(10);
+/// A wallet that has just started listens to its neighbours before it may sign.
+const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -157,11 +157,11 @@ fn balance(api: &Api) -> Result<Value> {
 }
 
 fn history(api: &Api, most: usize) -> Result<Value> {
-    let (mut payments, mut before) = (Vec::new(), Some(u64::from(u32::MAX)));
-    while let Some(end) = before.filter(|_| payments.len() < most) {
-        let page = api.get(&format!("history?before={end}&limit={}", most - payments.len()))?;
+    let (mut payments, mut from) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = from.filter(|_| payments.len() < most) {
+        let page = api.get(&format!("history?limit={}{cursor}", most - payments.len()))?;
         payments.extend(words::list(&page["payments"]).cloned());
-        before = page["next"].as_u64();
+        from = page["next"].as_str().map(|next| format!("&before={next}"));
     }
     Ok(payments.into())
 }

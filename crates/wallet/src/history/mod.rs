@@ -5,6 +5,8 @@
 
 mod advice;
 
+use std::collections::BTreeSet;
+
 pub use advice::{Advice, Outlook};
 use kestrel_lattice::{Acct, Deed, Lattice, Ref, Shelf, Standing, Verdict};
 
@@ -66,6 +68,9 @@ impl State {
 pub struct Entry {
     /// Its send, or mint.
     pub at: Ref,
+    /// Where it falls in the owner's own chain: the sequence number of her send or her receive, or until she claims
+    /// it, of her last block when it arrived. That is the same on a restored phone, and trusts nobody's clock.
+    pub turn: u32,
     /// Which way it goes.
     pub direction: Direction,
     /// The account at its other end.
@@ -85,7 +90,7 @@ pub struct Entry {
 pub struct Money {
     /// What can be spent.
     pub balance: u64,
-    /// The part of it that would go if every payment to the owner that can flip did.
+    /// The part of it that flips could take: by rejecting payments to the owner, or by reviving her rejected ones.
     pub provisional: u64,
     /// Paid to the owner, and not yet in the balance.
     pub unclaimed: u64,
@@ -98,8 +103,12 @@ pub struct History {
     account: Acct,
     /// Every block below this has been looked at.
     scanned: u32,
+    /// The owner's highest sequence number among them.
+    height: u32,
     /// In order of arrival.
     entries: Vec<Entry>,
+    /// The turn and the place of each.
+    order: BTreeSet<(u32, u32)>,
     /// The places of those that can still change.
     unsettled: Vec<u32>,
     money: Money,
@@ -107,9 +116,13 @@ pub struct History {
 }
 
 impl History {
+    /// Comes after every payment, for [`History::before`].
+    pub const END: (u32, u32) = (u32::MAX, u32::MAX);
+
     /// A history that has looked at no block yet.
     pub fn new(account: Acct) -> Self {
-        Self { account, scanned: 0, entries: Vec::new(), unsettled: Vec::new(), money: Money::default(), version: 0 }
+        let (entries, order, unsettled) = Default::default();
+        Self { account, scanned: 0, height: 0, entries, order, unsettled, money: Money::default(), version: 0 }
     }
 
     /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
@@ -117,24 +130,29 @@ impl History {
         let end = lattice.len().min(self.scanned.saturating_add(most));
         for at in (self.scanned..end).map(Ref) {
             let record = lattice.record(at);
-            let (direction, other, amount) = match record.deed {
-                Deed::Send { to, amount, .. } if record.account == self.account => (Direction::Out, to, amount),
-                Deed::Send { to, amount, .. } if to == self.account => (Direction::In, record.account, amount),
-                Deed::Mint { amount } if record.account == self.account => (Direction::Mint, self.account, amount),
+            let is_own = record.account == self.account;
+            self.height = self.height.max(if is_own { record.seq } else { 0 });
+            let (direction, other, amount, turn) = match record.deed {
+                Deed::Send { to, amount, .. } if is_own => (Direction::Out, to, amount, record.seq),
+                Deed::Mint { amount } if is_own => (Direction::Mint, self.account, amount, record.seq),
+                Deed::Send { to, amount, .. } if to == self.account => {
+                    (Direction::In, record.account, amount, self.height)
+                }
                 _ => continue,
             };
             let state =
                 State { standing: lattice.standing(at), saved: Some(false), claimed: false, payer_forked: false };
-            let changed = self.version + 1;
-            self.unsettled.push(self.entries.len() as u32);
-            self.entries.push(Entry { at, direction, other, cents: amount.cents(), state, changed, flipped: 0 });
+            let (place, changed) = (self.entries.len() as u32, self.version + 1);
+            self.unsettled.push(place);
+            self.order.insert((turn, place));
+            self.entries.push(Entry { at, turn, direction, other, cents: amount.cents(), state, changed, flipped: 0 });
         }
         self.scanned = end;
         end == lattice.len()
     }
 
-    /// Brings the payments that can change up to date, reading no block. Those below `durable` are on this device's
-    /// disk, and `witnessed` knows of the owner's own.
+    /// Brings the payments that can change up to date, at a few bytes' reading for each that has not. Blocks below
+    /// `durable` are on this device's disk, and `witnessed` knows of the owner's own.
     pub fn review(&mut self, lattice: &Lattice<impl Shelf>, durable: u32, witnessed: impl Fn(Ref) -> Option<bool>) {
         let next = self.version + 1;
         let (mut flippable, mut unclaimed, mut unclaimed_flippable) = (0u64, 0u64, 0u64);
@@ -152,12 +170,19 @@ impl History {
                 _ => entry.state.saved,
             };
             let payer = if entry.direction == Direction::In { entry.other } else { self.account };
+            if claimed && !entry.state.claimed && entry.direction == Direction::In {
+                let claim = lattice.claims(entry.at).find(|claim| lattice.standing(*claim).verdict == Verdict::Applied);
+                self.order.remove(&(entry.turn, *place));
+                entry.turn = claim.map_or(entry.turn, |claim| lattice.record(claim).seq);
+                self.order.insert((entry.turn, *place));
+            }
             entry.update(State { standing, saved, claimed, payer_forked: lattice.is_forked(payer) }, next);
             self.version = self.version.max(entry.changed);
 
             let gains = applied && entry.direction != Direction::Out;
             let add = |sum: &mut u64, counts: bool| *sum = sum.saturating_add(if counts { entry.cents } else { 0 });
             add(&mut flippable, gains && claimed && !standing.is_final);
+            add(&mut flippable, entry.direction == Direction::Out && !applied && !standing.is_final);
             add(&mut unclaimed, gains && !claimed);
             add(&mut unclaimed_flippable, gains && !claimed && !standing.is_final);
             !standing.is_final || gains && !claimed || saved == Some(false)
@@ -173,7 +198,12 @@ impl History {
         self.account
     }
 
-    /// Every payment, oldest first. A payment never changes its place.
+    /// The places of the payments that come before a turn and a place, latest first.
+    pub fn before(&self, end: (u32, u32)) -> impl Iterator<Item = usize> {
+        self.order.range(..end).rev().map(|(_, place)| *place as usize)
+    }
+
+    /// Every payment, in order of arrival. A payment never changes its place.
     pub fn entries(&self) -> &[Entry] {
         &self.entries
     }

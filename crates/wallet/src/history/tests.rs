@@ -103,3 +103,16 @@ fn a_fork_is_a_warning_and_losing_it_is_a_flip() {
     assert_eq!((OUTLOOK.advise(&entry.state), entry.flipped), (Advice::Refuse, history.version()));
     assert_eq!(history.money(), Money::default());
 }
+
+#[test]
+fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
+    let mut market = Market::new();
+    let grant = Block::after(&market.agency, send(market.stall.account, 60));
+    let claim = market.add(market.stall, Body::Receive { source: market.fixture.network.id(&grant) });
+    market.add(claim, send(market.agency.account, 5));
+    market.add(market.agency, grant.body);
+    let mut history = market.history(market.stall);
+    market.look(&mut history, u32::MAX, None);
+    let latest_first: Vec<u64> = history.before(History::END).map(|place| history.entries()[place].cents).collect();
+    assert_eq!(latest_first, [5, 60]);
+}

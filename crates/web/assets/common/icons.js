@@ -28,6 +28,10 @@ const STROKES = {
   agency: "M3 21h18M12 3l9 6H3zM6 12v6M12 12v6M18 12v6",
 };
 
+const LETTERS = "qpzry9x8gf2tvdw0s3jn54khce6mua7l";
+// No green, yellow or red: those answer whether to hand over the goods.
+const FACE_COLOURS = ["#1b4fd6", "#00647d", "#6a2cc4", "#a0158f", "#7a4a1e", "#3d4452", "#10131a"];
+
 /** A small picture, the size and colour of the text beside it. */
 export function icon(name) {
   return svg(`svg.icon.icon-${name}`, { viewBox: "0 0 24 24", "aria-hidden": "true" }, svg("path", { d: STROKES[name] }));
@@ -35,14 +39,14 @@ export function icon(name) {
 
 /** A pattern that goes with an address, for people who cannot read one. It catches a mistake, not a forger. */
 export function face(address) {
-  let bits = 0;
-  for (const letter of address) bits = Math.imul(bits ^ letter.charCodeAt(0), 16777619) >>> 0;
+  // An address ends in its checksum, six letters of five evenly spread bits.
+  const bits = [...address.slice(-6)].reduce((sum, letter) => 32 * sum + LETTERS.indexOf(letter), 0);
   let d = "";
   for (let cell = 0; cell < 15; cell++) {
     const [x, y] = [cell % 3, Math.floor(cell / 3)];
-    if ((bits >>> (cell + 8)) & 1) d += `M${x} ${y}h1v1h-1zM${4 - x} ${y}h1v1h-1z`;
+    if ((bits >>> cell) & 1) d += `M${x} ${y}h1v1h-1zM${4 - x} ${y}h1v1h-1z`;
   }
-  const fill = `hsl(${(bits >>> 23) % 360} 75% 27%)`;
+  const fill = FACE_COLOURS[(bits >>> 15) % FACE_COLOURS.length];
   const ground = svg("rect", { x: -1.5, y: -1.5, width: 8, height: 8, rx: 2, fill });
   return svg("svg.face", { viewBox: "-1.5 -1.5 8 8", "aria-hidden": "true" }, ground, svg("path", { d, fill: "#fff" }));
 }

@@ -10,6 +10,7 @@ import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
 
 const PAGE = 20;
+const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
 export function home(_, { watch }) {
   const [near, balance] = [h("span.row.near"), h("section.stack.balance")];
@@ -51,8 +52,10 @@ function history(watch) {
   let overtaken = new Map();
 
   const draw = () => {
-    const newestFirst = [...payments.values()].filter(({ number }) => number >= (older ?? 0)).sort((a, b) => b.number - a.number);
-    show(list, newestFirst.length ? newestFirst.map(row) : !isStale && h("li.soft.empty", {}, t("history-empty")));
+    const [turn, number] = (older ?? "0-0").split("-").map(Number);
+    const shown = [...payments.values()].filter((payment) => latestFirst(payment, { turn, number }) <= 0).sort(latestFirst);
+    const isEmpty = state.wallet.money && state.wallet.payments === 0;
+    show(list, shown.map(row), isEmpty && h("li.soft.empty", {}, t("history-empty")));
     more.hidden = older === null;
   };
   const load = oneAtATime(async () => {
@@ -70,8 +73,8 @@ function history(watch) {
   watch((event, payment) => {
     if (event === "payment" || event === "flip") {
       for (const known of [payments, overtaken]) known.set(payment.number, payment);
-      draw();
     }
+    draw();
     isStale ||= event === "reset";
     if (isStale) load();
   });

@@ -1,5 +1,6 @@
 //! The owner's payments, a page at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
@@ -7,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kestrel_lattice::{Address, BlockId};
 use kestrel_node::api::Problem;
-use kestrel_wallet::history::{Direction, Entry};
+use kestrel_wallet::history::{Direction, Entry, History};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -22,7 +23,7 @@ const PAYEES: usize = 12;
 #[into_params(parameter_in = Query)]
 pub struct Filter {
     /// The `next` of the page before.
-    before: Option<usize>,
+    before: Option<String>,
     /// How many: 50 if not given, and at most 500.
     limit: Option<usize>,
     /// Only payments at this stage.
@@ -36,10 +37,10 @@ pub struct Filter {
 #[derive(Serialize, ToSchema)]
 #[schema(as = HistoryPage)]
 pub struct Page {
-    /// Newest first, by when they reached this device.
+    /// Latest first.
     payments: Vec<Payment>,
     /// If there are older ones, the `before` that gets them.
-    next: Option<usize>,
+    next: Option<String>,
 }
 
 /// The payments made by and to the owner, whether claimed, unclaimed or rejected
@@ -50,6 +51,8 @@ pub struct Page {
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
     let with: Option<Address> = filter.with.map(|text| text.parse()).transpose()?;
+    let end = filter.before.as_deref().map_or(Some(History::END), cursor);
+    let end = end.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
     let page = wallet.look(move |view| {
         let with = with.map(|address| view.device.lattice().account(&address));
@@ -59,10 +62,10 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
                 && with.is_none_or(|with| with == Some(entry.other))
         };
         let entries = view.history.entries();
-        let end = filter.before.unwrap_or(usize::MAX).min(entries.len());
-        let mut numbers = (0..end).rev().filter(|number| wanted(&entries[*number]));
-        let payments = numbers.by_ref().take(limit).map(|number| view.payment(number)).collect();
-        Page { payments, next: numbers.next().map(|older| older + 1) }
+        let mut numbers = view.history.before(end).filter(|number| wanted(&entries[*number]));
+        let listed: Vec<usize> = numbers.by_ref().take(limit).collect();
+        let next = numbers.next().and(listed.last()).map(|last| format!("{}-{last}", entries[*last].turn));
+        Page { payments: listed.into_iter().map(|number| view.payment(number)).collect(), next }
     });
     page.await.map(Json)
 }
@@ -83,15 +86,17 @@ pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> R
 #[utoipa::path(get, path = "/v1/payees", responses((status = 200, description = "Newest first", body = Vec<Payment>)))]
 pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Payment>>, Problem> {
     let payees = wallet.look(|view| {
-        let mut seen = std::collections::BTreeSet::new();
-        let made =
-            view.history.entries().iter().enumerate().rev().filter(|(_, entry)| entry.direction == Direction::Out);
-        made.filter(|(_, entry)| seen.insert(entry.other))
-            .take(PAYEES)
-            .map(|(number, _)| view.payment(number))
-            .collect()
+        let (entries, mut seen) = (view.history.entries(), BTreeSet::new());
+        let made = view.history.before(History::END).filter(|number| entries[*number].direction == Direction::Out);
+        let to_each = made.filter(|number| seen.insert(entries[*number].other));
+        to_each.take(PAYEES).map(|number| view.payment(number)).collect()
     });
     payees.await.map(Json)
+}
+
+fn cursor(text: &str) -> Option<(u32, u32)> {
+    let (turn, number) = text.split_once('-')?;
+    Some((turn.parse().ok()?, number.parse().ok()?))
 }
 
 fn one_of(names: &[&str], given: Option<String>) -> Result<Option<usize>, Problem> {

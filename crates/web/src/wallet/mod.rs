@@ -27,7 +27,7 @@ use utoipa_axum::routes;
 use view::{Summary, View};
 
 /// The blocks that one turn on the device's thread may look through, so that payments and links get theirs too.
-const SLICE: u32 = 50_000;
+const SLICE: u32 = 20_000;
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
 const MOST_STREAMS: usize = 64;
@@ -106,15 +106,13 @@ impl Kept {
     fn catch_up(&mut self, device: &mut Device<Folder>, owner: &Address) -> Option<&History> {
         let account = device.lattice().account(owner).expect("a wallet's device holds its open");
         let history = self.history.get_or_insert_with(|| History::new(account));
-        if !history.scan(device.lattice(), SLICE) {
-            return None;
-        }
+        let is_whole = history.scan(device.lattice(), SLICE);
         // A payment that came by gossip and cannot be claimed yet has been written, but not synced.
         if history.entries().last().is_some_and(|newest| newest.at.0 >= self.durable) && device.keep_all() {
             self.durable = device.lattice().len();
         }
         history.review(device.lattice(), self.durable, |at| device.is_saved(&device.lattice().id(at)));
-        Some(history)
+        is_whole.then_some(history)
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Summary {
 struct Money {
     /// What can be spent: `final` and `provisional` together.
     balance: u64,
-    /// What is left even if every payment to the owner that can flip does. Unlike an account's `final_balance`, it
+    /// What is left whichever of the owner's payments flip. Unlike an account's `final_balance`, it
     /// leaves out what she has spent since the last checkpoint.
     #[serde(rename = "final")]
     safe: u64,
@@ -57,8 +57,10 @@ struct Money {
 pub struct Payment {
     /// The id of its send.
     id: String,
-    /// Its place in the history, from 0. It means nothing on another device.
+    /// Counts payments as they reach this device, from 0.
     number: usize,
+    /// Where it falls in the owner's own chain. The history is in the order of this, and then of `number`.
+    turn: u32,
     /// `in`, `out` or `mint`.
     direction: &'static str,
     /// The address at its other end.
@@ -107,12 +109,13 @@ impl View<'_> {
 
     pub fn payment(&self, number: usize) -> Payment {
         let lattice = self.device.lattice();
-        let Entry { at, direction, other, cents, state, .. } = self.history.entries()[number];
+        let Entry { at, turn, direction, other, cents, state, .. } = self.history.entries()[number];
         let payer = if direction == Direction::In { other } else { self.history.account() };
         let is_applied = state.standing.verdict == kestrel_lattice::Verdict::Applied;
         Payment {
             id: lattice.id(at).to_string(),
             number,
+            turn,
             direction: direction_name(direction),
             with: lattice.address(other).to_string(),
             amount: cents,

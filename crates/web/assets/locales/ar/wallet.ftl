@@ -37,7 +37,7 @@ how-much = كم المبلغ؟
 too-much = رصيدك { $balance } فقط.
 confirm = هل هذا صحيح؟
 pay-amount = ادفع { $amount }
-new-payee = شخص جديد. تأكد أن هاتفه يعرض هذه الصورة.
+new-payee = شخص جديد. هل هذه الصورة على هاتفه؟
 warn-may-flip = دفعتك المرفوضة بمبلغ { $amount } قد تُقبل لاحقًا، وعندها تكون قد دفعت مرتين.
 warn-still-sending = دفعتك السابقة بمبلغ { $amount } ما زالت قيد الإرسال. هذه دفعة ثانية.
 warn-repeat = دفعت لهذا الشخص { $amount } قبل قليل. هذه دفعة ثانية.
@@ -69,7 +69,7 @@ check-waiting = لم يتم التحقق من رصيد الدافع بعد
 check-behind = هاتفك ما زال قيد التحديث
 check-never-forked = لا يُعرف عنه صرف مزدوج
 check-forked = هذا الدافع صرف المال نفسه مرتين
-check-within-limit = المؤقت: { $held } من { $limit }
+check-within-limit = ضمن حدّك: { $held } من { $limit }
 check-over-limit = تجاوزت حدّك: { $held } من { $limit }
 check-other-amount = أنت طلبت { $asked }
 check-old = تاريخها { $time }. هل هي من هذا الزبون؟
@@ -77,12 +77,13 @@ check-old = تاريخها { $time }. هل هي من هذا الزبون؟
 ## One payment
 
 payment = الدفعة
+paid = تم الدفع
 mark = الهاتف الآخر يعرض العلامة نفسها
 name-them = الاسم الذي تختاره لهذا الشخص
 pay-again = ادفع مرة أخرى
 means-sending = على هاتفك فقط حتى الآن. ابقَ قرب هاتف آخر وستُرسل تلقائيًا. لا تدفع مرة أخرى.
-means-saved = تم الدفع وحُفظ على هاتف آخر أيضًا. لم يُستلم بعد.
-means-provisional = تم الدفع. يصبح نهائيًا عندما يصل إلى الهيئة.
+means-saved = محفوظ على هاتف آخر أيضًا. لم يُستلم بعد.
+means-provisional = يصبح نهائيًا عندما يصل إلى الهيئة.
 means-final = لن يتغير أبدًا.
 can-flip-until-final = قد يتغير إلى أن يصبح نهائيًا.
 

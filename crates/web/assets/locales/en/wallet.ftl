@@ -34,7 +34,7 @@ how-much = How much?
 too-much = You have only { $balance }.
 confirm = Is this right?
 pay-amount = Pay { $amount }
-new-payee = Someone new. Check that their phone shows this picture.
+new-payee = New to you. Is this picture on their phone?
 warn-may-flip = Your rejected payment of { $amount } may still go through. Then you will have paid twice.
 warn-still-sending = Your last payment of { $amount } is still sending. This would be a second one.
 warn-repeat = You have just paid them { $amount }. This would be a second payment.
@@ -66,7 +66,7 @@ check-waiting = The payer’s money is not checked yet
 check-behind = Your phone is still catching up
 check-never-forked = No double spend known
 check-forked = This payer has spent money twice
-check-within-limit = Provisional: { $held } of { $limit }
+check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
 check-other-amount = You asked for { $asked }
 check-old = Dated { $time }. Is it this customer’s?
@@ -74,12 +74,13 @@ check-old = Dated { $time }. Is it this customer’s?
 ## One payment
 
 payment = Payment
+paid = Paid
 mark = The other phone shows the same mark
 name-them = Your name for them
 pay-again = Pay again
 means-sending = Only on your phone so far. Stay near another phone: it goes by itself. Do not pay again.
-means-saved = Paid, and kept on another phone too. Not collected yet.
-means-provisional = Paid. It becomes final when it reaches the agency.
+means-saved = It is kept on another phone too. Not collected yet.
+means-provisional = It becomes final when it reaches the agency.
 means-final = It can never change.
 can-flip-until-final = It can change until it is final.
 
