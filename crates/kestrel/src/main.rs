@@ -71,6 +71,9 @@ enum Command {
         #[arg(long, value_name = "URL")]
         database: Option<String>,
     },
+    /// Print the text of the QR code in a picture, for the wallet's page
+    #[command(name = kestrel_web::wallet::scan::COMMAND, hide = true)]
+    FindCode { width: usize },
     /// Print the script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -115,6 +118,7 @@ fn run(command: Command) -> Result<()> {
         Command::Node { device, peer, ledger } => run_node(&device.config([peer, ledger].concat())?),
         Command::Client(command) => client::run(command),
         Command::Key(command) => key::run(command),
+        Command::FindCode { width } => Ok(kestrel_web::wallet::scan::filter(width)?),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "kestrel", &mut std::io::stdout());
             Ok(())

@@ -3,6 +3,7 @@
 mod events;
 mod history;
 mod request;
+pub mod scan;
 mod view;
 
 use std::fs;
@@ -48,8 +49,8 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         scanner: Semaphore::new(1),
     };
     let calls = OpenApiRouter::new()
-        .routes(routes!(request::scan))
-        .layer(DefaultBodyLimit::max(request::MOST_PIXELS))
+        .routes(routes!(scan::scan))
+        .layer(DefaultBodyLimit::max(scan::MOST_PIXELS))
         .routes(routes!(request::make))
         .routes(routes!(request::read))
         .routes(routes!(summary))

@@ -1,13 +1,11 @@
-//! A request for payment: as text, as a QR code, and back from a camera's picture.
+//! A request for payment: as text and as a QR code.
 
 use std::fmt::{self, Write};
 use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::Bytes;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
 use kestrel_lattice::{Address, Amount, BadText};
 use kestrel_node::api::Problem;
 use kestrel_wallet::Refusal;
@@ -18,7 +16,6 @@ use utoipa::{IntoParams, ToSchema};
 use super::Wallet;
 
 const SCHEME: &str = "kestrel:";
-pub(super) const MOST_PIXELS: usize = 1280 * 1280;
 
 /// `kestrel:ADDRESS?amount=CENTS`. A bare address is a request too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -85,7 +82,7 @@ pub(super) async fn make(
 
 #[derive(Serialize, Deserialize, ToSchema)]
 pub(super) struct Text {
-    text: String,
+    pub text: String,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -109,40 +106,6 @@ pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Tex
         return Err(Refusal::UnknownPayee.into());
     }
     Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents) }))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub(super) struct Picture {
-    /// In pixels.
-    width: usize,
-}
-
-/// Find a QR code in a picture
-///
-/// The body is one byte of brightness for each pixel, row by row, and at most 1280 by 1280 of them.
-#[utoipa::path(post, path = "/v1/request/scan", operation_id = "scan_request", params(Picture),
-    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
-    responses(
-        (status = 200, description = "What the code says", body = Text),
-        (status = 422, description = "No code could be read"),
-    ),
-)]
-pub(super) async fn scan(
-    State(wallet): State<Arc<Wallet>>,
-    Query(Picture { width }): Query<Picture>,
-    pixels: Bytes,
-) -> Result<Json<Text>, Problem> {
-    let _turn = wallet.scanner.acquire().await;
-    let text = tokio::task::spawn_blocking(move || find_code(&pixels, width)).await.ok().flatten();
-    let none = || Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "no QR code could be read there").code("no-code");
-    Ok(Json(Text { text: text.ok_or_else(none)? }))
-}
-
-fn find_code(pixels: &[u8], width: usize) -> Option<String> {
-    let height = pixels.len().checked_div(width).filter(|height| *height > 0)?;
-    let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, height, |x, y| pixels[y * width + x]);
-    picture.detect_grids().into_iter().find_map(|grid| Some(grid.decode().ok()?.1))
 }
 
 #[cfg(test)]

@@ -1,0 +1,180 @@
+//! A running node does what its `/openapi.json` says, and says all that it does.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+
+use reqwest::blocking::{Client, RequestBuilder, Response};
+use serde_json::{Value, json};
+
+use crate::Town;
+
+/// Makes calls, and holds each answer against the description.
+struct Examiner {
+    http: Client,
+    at: String,
+    token: String,
+    description: Value,
+    /// The operations that have not succeeded yet.
+    untried: BTreeSet<String>,
+}
+
+impl Examiner {
+    fn new(at: String, token: String) -> Self {
+        let http = Client::builder().no_proxy().build().unwrap();
+        let mut description: Value = http.get(format!("http://{at}/openapi.json")).send().unwrap().json().unwrap();
+        for schema in description["components"]["schemas"].as_object_mut().unwrap().values_mut() {
+            schema["additionalProperties"] = false.into();
+        }
+        let paths = description["paths"].as_object().unwrap().iter();
+        let untried =
+            paths.flat_map(|(path, item)| item.as_object().unwrap().keys().map(move |verb| format!("{verb} {path}")));
+        Self { http, at, token, untried: untried.collect(), description }
+    }
+
+    fn bare(&self, line: &str) -> RequestBuilder {
+        let (verb, path) = line.split_once(' ').unwrap();
+        self.http.request(verb.to_uppercase().parse().unwrap(), format!("http://{}{path}", self.at))
+    }
+
+    fn request(&self, line: &str) -> RequestBuilder {
+        self.bare(line).bearer_auth(&self.token)
+    }
+
+    fn get(&mut self, path: &str, status: u16) -> Value {
+        self.check(self.request(&format!("get /v1/{path}")), status)
+    }
+
+    fn post(&mut self, path: &str, body: Value, status: u16) -> Value {
+        self.check(self.request(&format!("post /v1/{path}")).header("Idempotency-Key", "one").json(&body), status)
+    }
+
+    fn check(&mut self, request: RequestBuilder, status: u16) -> Value {
+        let (response, schema) = self.send(request, status);
+        let body = response.json().unwrap();
+        self.validate(&schema, &body);
+        body
+    }
+
+    /// Returns the answer, and the schema that is promised for its status and its media type.
+    fn send(&mut self, request: RequestBuilder, status: u16) -> (Response, Value) {
+        let request = request.build().unwrap();
+        let (verb, path) = (request.method().as_str().to_lowercase(), request.url().path().to_owned());
+        let response = self.http.execute(request).unwrap();
+        assert_eq!(response.status(), status, "{verb} {path}");
+        let fits = |pattern: &str| {
+            pattern == path || pattern.split_once('{').is_some_and(|(fixed, _)| path.starts_with(fixed))
+        };
+        let (pattern, item) =
+            self.description["paths"].as_object().unwrap().iter().find(|(pattern, _)| fits(pattern)).unwrap();
+        let kind = response.headers()["content-type"].to_str().unwrap();
+        let schema = &item[&verb]["responses"][status.to_string()]["content"][kind]["schema"];
+        assert!(schema.is_object(), "{verb} {path} does not promise {status} as {kind}");
+        if status < 300 {
+            self.untried.remove(&format!("{verb} {pattern}"));
+        }
+        (response, schema.clone())
+    }
+
+    fn validate(&self, schema: &Value, value: &Value) {
+        let (mut schemas, mut compiler) = (boon::Schemas::new(), boon::Compiler::new());
+        compiler
+            .add_resource("urn:api", json!({ "allOf": [schema], "components": self.description["components"] }))
+            .unwrap();
+        let schema = compiler.compile("urn:api", &mut schemas).unwrap();
+        schemas.validate(value, schema).unwrap_or_else(|error| panic!("{value}: {error:#}"));
+    }
+
+    fn validate_as(&self, name: &str, value: &Value) {
+        self.validate(&json!({ "$ref": format!("#/components/schemas/{name}") }), value);
+    }
+}
+
+#[test]
+fn the_description_is_true() {
+    let mut town = Town::new();
+    let (payer, _) = town.start_both();
+    let stall = town.run("key address --key net/keys/2.key");
+    let mut api = Examiner::new(payer, town.read("net/all/api-token"));
+    for operation in api.untried.clone() {
+        api.check(api.bare(&operation.replace(['{', '}'], "")), 401);
+    }
+    let stream = api.send(api.request("get /v1/events"), 200).0;
+    let mut lines = BufReader::new(stream).lines().map(Result::unwrap).take(500);
+    let mut next_event = |name: &str| {
+        lines.find(|line| *line == format!("event: {name}")).unwrap();
+        serde_json::from_str::<Value>(lines.next().unwrap().strip_prefix("data: ").unwrap()).unwrap()
+    };
+    api.validate_as("Wallet", &next_event("wallet"));
+
+    let order = |amount| json!({ "to": stall, "amount": amount });
+    api.post("payments", order(0), 422);
+    api.check(api.request("post /v1/payments").json(&order(7)), 400);
+    crate::eventually(|| {
+        api.request("post /v1/payments").header("Idempotency-Key", "one").json(&order(7)).send().unwrap().status()
+            == 201
+    });
+    let id = api.post("payments", order(7), 201)["id"].as_str().unwrap().to_owned();
+    let told = next_event("payment");
+    api.validate_as("HistoryEntry", &told);
+    assert_eq!(told["id"], id);
+
+    let unknown = id.replace(".2.", ".9.");
+    for (path, status) in [(&id, 200), (&unknown, 404), (&stall, 422)] {
+        api.get(&format!("payments/{path}"), status);
+        api.get(&format!("history/{path}"), status);
+    }
+    for (path, status) in
+        [("status", 200), ("wallet", 200), ("accounts/x", 422), ("history?stage=x", 422), ("request?amount=0", 422)]
+    {
+        api.get(path, status);
+    }
+    api.get(&format!("accounts/{stall}"), 200);
+    assert_eq!(api.get("payees", 200)[0]["with"], stall);
+    let next = api.get("history?limit=1", 200)["next"].as_str().unwrap().to_owned();
+    let last = api.get(&format!("history?limit=1&before={next}"), 200);
+    assert_eq!((&last["payments"][0]["amount"], &last["next"]), (&json!(5000), &Value::Null));
+    assert_eq!(api.check(api.request("put /v1/wallet/limit").json(&json!({ "limit": 3 })), 200)["limit"], 3);
+    examine_requests(&mut api);
+    assert_eq!(api.untried, BTreeSet::new());
+    examine_refusals(&api, &order(1));
+
+    let metrics = api.bare("get /metrics").send().unwrap().text().unwrap();
+    assert!(
+        metrics.contains("\nkestrel_peers 1\n") && metrics.contains(r#"_count{route="/v1/payments",status="201"} 2"#),
+        "{metrics}"
+    );
+}
+
+fn examine_requests(api: &mut Examiner) {
+    const ZOOM: usize = 4;
+    let code = api.get("request?amount=250", 200);
+    let (path, width) = (code["path"].as_str().unwrap(), ZOOM * (code["size"].as_u64().unwrap() as usize + 8));
+    let is_dark = |x: usize, y: usize| path.contains(&format!("M{} {}h", x.wrapping_sub(4), y.wrapping_sub(4)));
+    let pixels = (0..width * width).map(|at| if is_dark(at % width / ZOOM, at / width / ZOOM) { 0 } else { 255 });
+    let scan =
+        |api: &Examiner, pixels: Vec<u8>| api.request(&format!("post /v1/request/scan?width={width}")).body(pixels);
+    let read = api.check(scan(api, pixels.collect()), 200);
+    assert_eq!(api.post("request/read", read, 200)["amount"], 250);
+    api.check(scan(api, vec![128; 4 * width]), 422);
+    api.post("request/read", json!({ "text": "https://example.org" }), 422);
+}
+
+/// What the router and the guard refuse is a problem too.
+fn examine_refusals(api: &Examiner, order: &Value) {
+    let pay = || api.request("post /v1/payments").header("Idempotency-Key", "theft").json(order);
+    for (request, status) in [
+        (pay().header("Origin", "http://evil.example"), 403),
+        (pay().header("Origin", "null"), 403),
+        (pay().header("Host", "evil.example").header("Origin", "http://evil.example"), 403),
+        (api.request("get /nothing"), 404),
+        (api.request("delete /v1/status"), 405),
+        (api.request("get /v1/history?limit=x"), 400),
+        (api.request("put /v1/wallet/limit").body("3"), 415),
+        (pay().body(vec![b' '; 17 << 10]), 413),
+    ] {
+        let response = request.send().unwrap();
+        assert_eq!(response.status(), status);
+        assert_eq!(response.headers()["content-type"], "application/problem+json");
+        api.validate_as("Problem", &response.json().unwrap());
+    }
+}

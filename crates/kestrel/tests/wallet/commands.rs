@@ -1,0 +1,97 @@
+//! Paying from a terminal, and keeping a key.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::{Town, eventually};
+
+#[test]
+fn a_script_pays_once_and_is_told_what_went_wrong() {
+    let mut town = Town::new();
+    assert!(town.complaint("balance --data nowhere", "").contains("no node has run in nowhere"));
+    town.start_both();
+    let stall = town.run("key address --key net/keys/2.key");
+    let pay = format!("pay --config payer.toml {stall}");
+
+    let paid = town.json(&format!("{pay} 1250 --idempotency-key rice"));
+    assert_eq!(town.json(&format!("{pay} 1250 --idempotency-key rice"))["id"], paid["id"].as_str().unwrap());
+    town.run(&format!("pay --config payer.toml kestrel:{stall}?amount=50"));
+    assert!(town.complaint(&format!("{pay} 12.50"), "").contains("whole cents"));
+    assert!(town.complaint(&format!("{pay}x 1"), "").contains("mistyped"));
+    assert_eq!(town.json(&format!("{pay} 9999"))["code"], "too-little");
+
+    assert!(town.run("balance --config payer.toml").contains("37.00"));
+    eventually(|| town.json("balance --data stall")["provisional"] == 1300);
+    assert_eq!(town.json("balance --config payer.toml --data stall")["final"], 0, "a flag beats the file");
+    let history = town.json("history --data stall");
+    assert_eq!((&history[1]["id"], &history[1]["advice"]), (&paid["id"], &"accept".into()));
+    assert_eq!(town.run("history --config payer.toml --last 2").matches(&stall).count(), 2);
+    assert!(town.run("status --data stall").contains("ready"));
+    assert!(town.run("page --data stall").ends_with(&format!("/#token={}", town.read("stall/api-token"))));
+
+    town.nodes[0].kill().unwrap();
+    town.nodes[0].wait().unwrap();
+    assert!(town.complaint(&format!("{pay} 1"), "").contains("--idempotency-key"));
+}
+
+#[test]
+fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
+    let mut town = Town::new();
+    let (_, stall) = town.start_both();
+    let pay = format!("pay {} 100", town.run("key address --key net/keys/2.key"));
+    town.run(&format!("{pay} --config payer.toml"));
+    eventually(|| town.json("balance --data stall")["balance"] == 100);
+    town.nodes[0].kill().unwrap();
+
+    town.write("passphrase", "correct horse\n");
+    let restore = format!("key restore --network net/network.json --peer {stall} --passphrase-file passphrase");
+    let restored = town.feed(&format!("{restore} --key found.key"), &town.run("key phrase --key net/keys/1.key"));
+    assert!(restored.status.success(), "{restored:?}");
+    town.start(
+        "found",
+        &format!("key = 'found.key'\npassphrase-file = 'passphrase'\ndata = 'found'\npeer = '{stall}'"),
+    );
+
+    town.run("key new --key stranger.key");
+    let never_enrolled = town.run("key phrase --key stranger.key");
+    assert!(
+        town.complaint(&format!("{restore} --key no.key --wait 4"), &never_enrolled).contains("no peer that knows")
+    );
+    eventually(|| town.json(&format!("{pay} --config found.toml --idempotency-key again"))["saved"] == true);
+    eventually(|| town.json("balance --data stall")["balance"] == 200);
+    assert_eq!(town.json("history --data stall")[0]["payer_forked"], false);
+}
+
+#[test]
+fn a_key_is_private_is_never_overwritten_and_opens_only_with_its_passphrase() {
+    let town = Town::new();
+    town.write("right", "correct horse\n");
+    town.write("wrong", "battery staple\n");
+    let address = town.run("key new --key a.key --passphrase-file right");
+    assert_eq!(town.dir.path().join("a.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    assert!(town.complaint("key new --key a.key", "").contains("never overwritten"));
+    assert!(town.complaint("key phrase --key a.key", "").contains("--passphrase-file"));
+    assert!(town.complaint("key phrase --key a.key --passphrase-file wrong", "").contains("not the passphrase"));
+
+    let phrase = town.run("key phrase --key a.key --passphrase-file right");
+    let restore = "key restore --network net/network.json --key b.key";
+    assert!(town.complaint(restore, &format!("zzz{phrase}")).contains("word 1"));
+    assert!(town.feed(restore, &phrase).status.success());
+    assert_eq!(town.run("key address --key b.key"), address);
+}
+
+#[test]
+fn settings_are_checked_and_the_shipped_ones_are_sound() {
+    let town = Town::new();
+    town.write("typo.toml", "daat = 'x'");
+    assert!(town.complaint("status --config typo.toml", "").contains("typo.toml: `daat` is not a setting"));
+    for (command, settings) in [
+        ("node", include_str!("../../../../deploy/kiosk.toml")),
+        ("ledger", include_str!("../../../../deploy/ledger.toml")),
+    ] {
+        town.write("shipped.toml", settings);
+        let complaint = town.complaint(&format!("{command} --config shipped.toml"), "");
+        assert!(complaint.contains("network.json: No such file"), "{complaint}");
+    }
+    assert!(town.run("node --help").contains("[default: 127.0.0.1:"));
+    assert!(town.run("completions bash").contains("--idempotency-key"));
+}

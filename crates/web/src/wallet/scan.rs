@@ -1,0 +1,77 @@
+//! Finding a QR code in a camera's picture.
+//!
+//! The decoder panics on about one rough picture in two thousand, and a panic ends a node. Pictures are of whatever a
+//! stranger holds up. So it runs in a child process, which also gives all its memory back.
+
+use std::io::{self, Read, Write};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use kestrel_node::api::Problem;
+use serde::Deserialize;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+use utoipa::IntoParams;
+
+use super::Wallet;
+use super::request::Text;
+
+/// The binary that serves the wallet must run [`filter`] when it is given this word and a width.
+pub const COMMAND: &str = "find-code";
+pub(super) const MOST_PIXELS: usize = 1280 * 1280;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Picture {
+    /// In pixels.
+    width: usize,
+}
+
+/// Find a QR code in a picture
+///
+/// The body is one byte of brightness for each pixel, row by row, and at most 1280 by 1280 of them.
+#[utoipa::path(post, path = "/v1/request/scan", operation_id = "scan_request", params(Picture),
+    request_body(content = Vec<u8>, content_type = "application/octet-stream"),
+    responses(
+        (status = 200, description = "What the code says", body = Text),
+        (status = 422, description = "No code could be read"),
+    ),
+)]
+pub(super) async fn scan(
+    State(wallet): State<Arc<Wallet>>,
+    Query(Picture { width }): Query<Picture>,
+    pixels: Bytes,
+) -> Result<Json<Text>, Problem> {
+    let _turn = wallet.scanner.acquire().await;
+    let text = tokio::time::timeout(GIVE_UP_AFTER, ask_child(&pixels, width)).await.unwrap_or(Ok(String::new()));
+    match text.map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, format!("cannot scan: {error}")))? {
+        text if text.is_empty() => {
+            Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "no QR code could be read there").code("no-code"))
+        }
+        text => Ok(Json(Text { text })),
+    }
+}
+
+async fn ask_child(pixels: &[u8], width: usize) -> io::Result<String> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args([COMMAND, &width.to_string()]).env_clear().kill_on_drop(true);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
+    child.stdin.take().expect("it was piped").write_all(pixels).await?;
+    Ok(String::from_utf8_lossy(&child.wait_with_output().await?.stdout).into())
+}
+
+/// Reads pixels from standard input, and prints the text of the code in them, if there is one.
+pub fn filter(width: usize) -> io::Result<()> {
+    let mut pixels = Vec::new();
+    io::stdin().take(MOST_PIXELS as u64).read_to_end(&mut pixels)?;
+    let Some(height) = pixels.len().checked_div(width).filter(|height| *height > 0) else { return Ok(()) };
+    let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, height, |x, y| pixels[y * width + x]);
+    let text = picture.detect_grids().into_iter().find_map(|grid| Some(grid.decode().ok()?.1));
+    io::stdout().write_all(text.unwrap_or_default().as_bytes())
+}
