@@ -111,6 +111,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     const till = await rig.open(stall.link);
     await ask(till, "20");
     await resident.pay(stall, 200);
+    await tap(till, "not what you asked");
     await sees(till, ".banner.risky", "2.00");
     await sees(till, ".checks", /You asked for .*20\.00/);
 
@@ -258,6 +259,8 @@ describe("the wallet", { concurrency: 3 }, () => {
       return Promise.allSettled(["cors", "no-cors"].map((mode) => fetch(url, { ...order, mode }))).then((all) => all.map(({ status }) => status));
     }, [`http://${resident.at}/v1/payments`, resident.token, stall.address]);
     assert.deepEqual(outcomes, ["rejected", "rejected"]);
+    await page.goto(`http://${resident.at}/#/confirm?key=theft&to=${stall.address}&amount=1`);
+    await sees(page, ".balance", "50.00");
     assert.deepEqual(await paymentsMade(resident), []);
     await sees(await rig.open(`http://${resident.at}/`), "#notices", "This page is locked");
   });

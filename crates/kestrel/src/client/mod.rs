@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use api::{Api, Problem};
+use indicatif::{ProgressBar, ProgressFinish};
 use kestrel_lattice::Amount;
 use kestrel_web::wallet::Request;
 use reqwest::Method;
@@ -116,6 +117,8 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
     }
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
     let deadline = Instant::now() + WAIT_UNTIL_READY;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    let spinner = spinner.with_message("waiting for another device to confirm this wallet's last block");
     loop {
         let request = api.request(Method::POST, "payments").header("Idempotency-Key", &key);
         let error = match api.send(request.json(&json!({ "to": to, "amount": amount.cents() }))) {
@@ -123,7 +126,10 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
             Err(error) => error,
         };
         match error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str()) {
-            Some("not-ready") if Instant::now() < deadline => std::thread::sleep(Duration::from_millis(200)),
+            Some("not-ready") if Instant::now() < deadline => {
+                spinner.tick();
+                std::thread::sleep(Duration::from_millis(200));
+            }
             Some(_) => return Err(error),
             None => {
                 return Err(anyhow!(

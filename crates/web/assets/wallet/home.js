@@ -22,7 +22,7 @@ export function home(_, { watch }) {
   const order = unanswered();
   return [
     h("header.row", {}, h("div.grow", {}, person(state.wallet.address)), languageButtons()),
-    order && h("a.plain", { href: to("confirm", order) }, note("care", "unknown", t("notice-unanswered", { amount: money(order.amount) }))),
+    order && h("a.plain", { href: to("confirm", { key: order.key }) }, note("care", "unknown", t("notice-unanswered", { amount: money(order.amount) }))),
     balance,
     h("nav.actions", {},
       h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),

@@ -43,18 +43,25 @@ export function amount({ to: payee = "" }) {
   return [heading(t("pay"), to("pay")), person(payee), amountForm({ label: t("how-much"), action: t("next"), done })];
 }
 
-/** The idempotency key is part of the screen's address, so every tap, reload and return to it is one payment. */
+/**
+ * Drafts an order. Its idempotency key is the screen's address, so every tap, reload and return to it is one payment.
+ * The rest stays in storage, so that another site cannot link to a payment that is one tap from signed.
+ */
 function toConfirm(payee, cents) {
   const last = unanswered();
   const fresh = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join("-");
-  return to("confirm", { to: payee, amount: cents, key: last?.to === payee && last.amount === cents ? last.key : fresh });
+  const key = last?.to === payee && last.amount === cents ? last.key : fresh;
+  remember("draft", { to: payee, amount: cents, key });
+  return to("confirm", { key });
 }
 
 /** The order that was sent to the node and never answered, if there is one. It may have been signed. */
 export const unanswered = () => recall("unanswered", null);
 
-export function confirm({ to: payee = "", amount: typed, key }, { watch, left }) {
-  const order = { to: payee, amount: Number(typed), key };
+export function confirm({ key }, { watch, left }) {
+  const order = [recall("draft", null), unanswered()].find((known) => known && known.key === key);
+  if (!order) return location.replace(to(""));
+  const payee = order.to;
   const [advice, complaint] = [h("div.stack", { role: "status" }), h("div.stack", { role: "alert" })];
   const button = h("button.main.sign", { disabled: true }, icon("yes"), t("pay-amount", { amount: money(order.amount) }));
   const waitingFor = new Set(["pause", "warnings"]);

@@ -61,10 +61,10 @@ function received(payment, asked, opened) {
 function sent(payment) {
   const reached = TRACK.indexOf(payment.stage);
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
-  // To its payer, a payment that is saved is paid. The track below says how much further it has got.
+  // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
   const headline = { sending: ["wait", "sending", t("stage-sending")], rejected: ["refuse", "no", t("stage-rejected")] };
   return [
-    banner(...(headline[payment.stage] ?? ["paid", "yes", t("paid")]), payment),
+    banner(...(headline[payment.stage] ?? ["paid", "saved", t("paid")]), payment),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${payment.stage}`))],
     payment.stage === "rejected" && payment.direction === "out" && h("a.button", { href: to("amount", { to: payment.with }) }, t("pay-again")),
   ];

@@ -23,19 +23,24 @@ export function request() {
 
 /** Shows the code until a payment comes, and then the answer. */
 export function till({ amount, from }, { watch, left }) {
-  const [code, copy] = [h("div.stack"), h("div.stack")];
+  const [code, others, copy] = [h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
   watch(oneAtATime(async () => {
     if (!code.querySelector(".qr")) await draw(code, copy, amount);
     const { payments } = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
     const fresh = payments.filter(({ number }) => number >= Number(from));
-    const answer = fresh.findLast((payment) => payment.amount === Number(amount)) ?? fresh.at(-1);
-    if (answer && !left.aborted) location.replace(to("payment", { id: answer.id, asked: amount ?? 0 }));
+    const judge = ({ id }) => to("payment", { id, asked: amount ?? 0 });
+    const answer = fresh.findLast((payment) => !amount || payment.amount === Number(amount));
+    if (answer && !left.aborted) location.replace(judge(answer));
+    // Another amount may be a short payment, or somebody else's that has only now got here. The code stays up.
+    const other = (payment) => note("care", "warning", t("other-amount-came", { amount: money(payment.amount) }));
+    show(others, fresh.slice(0, 2).map((payment) => h("a.plain", { href: judge(payment) }, other(payment))));
   }));
   return [
     heading(t("request")),
     h("div.row.asking", {}, person(state.wallet.address), amount && h("p.total", {}, money(Number(amount)))),
     code,
     note("plain", "wait", t("not-paid-yet")),
+    others,
     copy,
   ];
 }

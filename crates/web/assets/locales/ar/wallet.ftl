@@ -50,6 +50,7 @@ show-code = اعرض رمزي
 any-amount = دع الدافع يحدد المبلغ
 code = رمز الدفع لك
 not-paid-yet = لم يُدفع بعد
+other-amount-came = وصل { $amount }، وليس المبلغ الذي طلبته
 next-customer = الزبون التالي
 limit = حدّك
 limit-is = حدّك: { $limit }

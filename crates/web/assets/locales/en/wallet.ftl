@@ -47,6 +47,7 @@ show-code = Show my code
 any-amount = Let them choose
 code = QR code to pay you
 not-paid-yet = Not paid yet
+other-amount-came = { $amount } came in: not what you asked
 next-customer = Next customer
 limit = Your limit
 limit-is = Your limit: { $limit }
