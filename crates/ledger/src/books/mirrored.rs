@@ -44,6 +44,7 @@ impl<B: Books> Books for Mirrored<B> {
         })
     }
 
+    /// One after the other, so that the main copy alone decides between two entries with one number.
     fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
         self.main.append(entry)?;
         self.mirror.append(entry).map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))

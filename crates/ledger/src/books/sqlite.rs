@@ -8,9 +8,11 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionB
 use super::{Books, BooksError, Posting, Tip};
 use crate::Entry;
 
-/// The cache holds the address index and the balances of a million accounts.
+/// The cache holds the address index and the balances of a million accounts. The log holds several large
+/// commits, so that the balances, which each of them rewrites, are copied out of it less often.
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
-    PRAGMA foreign_keys = ON; PRAGMA cache_size = -131072; PRAGMA temp_store = MEMORY;";
+    PRAGMA foreign_keys = ON; PRAGMA cache_size = -131072; PRAGMA temp_store = MEMORY;
+    PRAGMA wal_autocheckpoint = 16384;";
 
 /// Books in one SQLite file.
 pub struct Sqlite {
