@@ -125,3 +125,14 @@ fn copies_that_disagree_are_refused() {
     }
     assert!(matches!(open(&dirs[0], Some(&dirs[1]), &network), Err(BooksError::Diverged(_))));
 }
+
+#[test]
+fn a_mirror_takes_nothing_that_the_main_copy_refused() {
+    let network = Fixture::new(1).network;
+    let [mut main, mut other, mirror] = [(); 3].map(|()| Sqlite::create(Path::new(":memory:"), &network).unwrap());
+    settle(&mut Economy::new(1), &mut main);
+    settle(&mut Economy::new(2), &mut other);
+    let mut books = Mirrored { main, mirror };
+    assert_eq!(books.append(&other.entry(1).unwrap()), Err(BooksError::Overtaken));
+    assert_eq!(books.mirror.tip(), Ok(Tip::default()));
+}

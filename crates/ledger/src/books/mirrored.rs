@@ -1,5 +1,7 @@
 //! Two copies of the books, so that one that has gone back in time is noticed.
 
+use std::sync::OnceLock;
+
 use kestrel_lattice::Network;
 
 use super::{Books, BooksError, Posting, Tip};
@@ -7,13 +9,13 @@ use crate::Entry;
 
 /// Books whose entries are safe only once both copies have them.
 pub struct Mirrored<B> {
-    /// The copy that is written first.
+    /// The copy that commits first.
     pub main: B,
     /// The other.
     pub mirror: B,
 }
 
-impl<B: Books> Books for Mirrored<B> {
+impl<B: Books + Send> Books for Mirrored<B> {
     fn network(&self) -> &Network {
         self.main.network()
     }
@@ -44,10 +46,16 @@ impl<B: Books> Books for Mirrored<B> {
         })
     }
 
-    /// One after the other, so that the main copy alone decides between two entries with one number.
+    /// Both work at once, but the main copy commits first, so that it alone decides between two entries with one
+    /// number.
     fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
-        self.main.append(entry)?;
-        self.mirror.append(entry).map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
+        let main = OnceLock::new();
+        let mirror = std::thread::scope(|scope| {
+            scope.spawn(|| main.set(self.main.append(entry)));
+            self.mirror.append_after(entry, &mut || main.wait().clone())
+        });
+        main.wait().clone()?;
+        mirror.map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
     }
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
