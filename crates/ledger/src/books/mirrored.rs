@@ -1,7 +1,5 @@
 //! Two copies of the books, so that one that has gone back in time is noticed.
 
-use std::sync::OnceLock;
-
 use kestrel_lattice::Network;
 
 use super::{Books, BooksError, Posting, Tip};
@@ -9,13 +7,13 @@ use crate::Entry;
 
 /// Books whose entries are safe only once both copies have them.
 pub struct Mirrored<B> {
-    /// The copy that commits first.
+    /// The copy that is written first.
     pub main: B,
     /// The other.
     pub mirror: B,
 }
 
-impl<B: Books + Send> Books for Mirrored<B> {
+impl<B: Books> Books for Mirrored<B> {
     fn network(&self) -> &Network {
         self.main.network()
     }
@@ -46,16 +44,10 @@ impl<B: Books + Send> Books for Mirrored<B> {
         })
     }
 
-    /// Both work at once, but the main copy commits first, so that it alone decides between two entries with one
-    /// number.
+    /// One after the other, so that the main copy alone decides between two entries with one number.
     fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
-        let main = OnceLock::new();
-        let mirror = std::thread::scope(|scope| {
-            scope.spawn(|| main.set(self.main.append(entry)));
-            self.mirror.append_after(entry, &mut || main.wait().clone())
-        });
-        main.wait().clone()?;
-        mirror.map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
+        self.main.append(entry)?;
+        self.mirror.append(entry).map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
     }
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {

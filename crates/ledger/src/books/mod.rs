@@ -31,15 +31,6 @@ pub trait Books {
     /// error it may or may not be there.
     fn append(&mut self, entry: &Entry) -> Result<(), BooksError>;
 
-    /// [`Books::append`], but only if `first` succeeds. Books that can, do all but commit before they wait for it.
-    fn append_after(
-        &mut self,
-        entry: &Entry,
-        first: &mut dyn FnMut() -> Result<(), BooksError>,
-    ) -> Result<(), BooksError> {
-        first().and_then(|()| self.append(entry))
-    }
-
     /// Up to `most` postings in the order applied, leaving out the first `skip`.
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError>;
 }

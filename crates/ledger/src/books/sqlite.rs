@@ -71,14 +71,6 @@ impl Books for Sqlite {
     }
 
     fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
-        self.append_after(entry, &mut || Ok(()))
-    }
-
-    fn append_after(
-        &mut self,
-        entry: &Entry,
-        first: &mut dyn FnMut() -> Result<(), BooksError>,
-    ) -> Result<(), BooksError> {
         let (checkpoint, hash) = (entry.checkpoint(), entry.tip(&self.network).hash);
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if tip(&transaction)? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
@@ -105,7 +97,6 @@ impl Books for Sqlite {
                 post.execute(params![number, id.account.0, id.seq, id.hash.0, change])?;
             }
         }
-        first()?;
         Ok(transaction.commit()?)
     }
 
