@@ -58,7 +58,7 @@ Twenty-four words are the key. A link needs a voucher too, and that was on the l
 | Put it in the phrase | The signature alone is 48 more words. |
 | Enrol again at a kiosk | It works, and stays as the fallback. But the kiosk may be across the river. |
 | Let any key link, to ask | Strangers would get links. |
-| **Turn the key away once, look it up, and let it in when it redials** | Chosen. A key with no `open` here never gets a link. |
+| **Turn the key away once, look it up, and let it in when it redials** | Chosen. It takes 4 s. A key with no `open` here never gets a link. |
 
 ## Paying once
 The idempotency key is made when the confirm screen opens, and is that screen's address. Two taps, a reload and the Back

@@ -51,14 +51,27 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
         &format!("key = 'found.key'\npassphrase-file = 'passphrase'\ndata = 'found'\npeer = '{stall}'"),
     );
 
-    town.run("key new --key stranger.key");
-    let never_enrolled = town.run("key phrase --key stranger.key");
-    assert!(
-        town.complaint(&format!("{restore} --key no.key --wait 4"), &never_enrolled).contains("no peer that knows")
-    );
     eventually(|| town.json(&format!("{pay} --config found.toml --idempotency-key again"))["saved"] == true);
     eventually(|| town.json("balance --data stall")["balance"] == 200);
     assert_eq!(town.json("history --data stall")[0]["payer_forked"], false);
+}
+
+#[test]
+fn a_key_that_was_never_enrolled_gets_no_link_by_saying_that_it_is_returning() {
+    let mut town = Town::new();
+    let kiosk = town.start("kiosk", "key = 'net/keys/2.key'\ndata = 'net/all'");
+    town.run("key new --key stranger.key");
+    let phrase = town.run("key phrase --key stranger.key");
+    // Long enough to dial three times. An enrolled key is let in at its second.
+    let restore = format!("key restore --network net/network.json --key no.key --peer {kiosk} --wait 10");
+    std::thread::scope(|scope| {
+        let stranger = scope.spawn(|| town.complaint(&restore, &phrase));
+        while !stranger.is_finished() {
+            assert_eq!(town.json("status --data net/all")["peers"], 0);
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+        assert!(stranger.join().unwrap().contains("no peer that knows"));
+    });
 }
 
 #[test]
