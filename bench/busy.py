@@ -10,6 +10,7 @@ plain     nothing goes wrong; afterwards a third phone of valley b catches up fr
 kill-a    a0, which dials, is killed half way and started again
 kill-b    b0 is
 takeover  a0 is killed half way for good, and a1 dials b0
+stranger  the same, but a1 was out of a0's range
 alone     only a0 and b0, so that each payment's witness is across the busy link
 
 Prints one line of JSON a case; exits 1 on a wrong answer.
@@ -32,7 +33,7 @@ import rule
 DELAY_S = 0.15
 LISTEN_S = 7  # a wallet listens for its neighbours after each start, before it signs
 NEAR = {"rate": 1_000_000, "delay_s": 0.005}  # inside a valley
-CASES = ("plain", "kill-a", "kill-b", "takeover", "alone")
+CASES = ("plain", "kill-a", "kill-b", "takeover", "stranger", "alone")
 
 
 def cast(trace):
@@ -104,7 +105,7 @@ class Run:
             node = self.nodes[name] = rig.Node(args.kestrel, forged, data, people[name[0]][int(name[1])])
             if name[1] != "0":
                 self.near[name] = rig.Link(self.nodes[name[0] + "0"], **NEAR)
-                self.near[name].up = name[1] == "1"
+                self.near[name].up = name[1] == "1" and (name, case) != ("a1", "stranger")
                 node.flags += ["--peer", self.near[name].address]
             if args.pay and name[1] != "2":
                 self.payers.append(Payer(name, node, [addresses[who] for who in people[name[0]]], args.pay))
@@ -144,7 +145,7 @@ class Run:
     def disturb(self):
         node = self.nodes["b0" if self.case == "kill-b" else "a0"]
         node.kill()
-        if self.case == "takeover":
+        if self.case in ("takeover", "stranger"):
             self.live.remove(node)
             self.slow[1].up = True
         else:

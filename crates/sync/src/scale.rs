@@ -12,6 +12,8 @@ pub struct Scale {
     pub heavy: usize,
     /// This many new blocks, or checkpoints, are passed on as live news. More are worth a round with each neighbour.
     pub few: u32,
+    /// A large bundle is admitted so many blocks at a time, so that no payment waits for it.
+    pub slice: usize,
     /// How many heads go under one seal.
     pub seal: usize,
 }
@@ -19,5 +21,6 @@ pub struct Scale {
 impl Scale {
     /// Inline is five seconds of a radio link. Larger seals save under a byte a head, and cost more each time that one
     /// is passed on for the sake of a few heads.
-    pub const REAL: Self = Self { inline: 96 << 10, piece: crate::swarm::PIECE, heavy: 4096, few: 256, seal: 64 };
+    pub const REAL: Self =
+        Self { inline: 96 << 10, piece: crate::swarm::PIECE, heavy: 4096, few: 256, slice: 25_000, seal: 64 };
 }

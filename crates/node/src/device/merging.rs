@@ -28,6 +28,14 @@ impl<D: Disk> Device<D> {
         self.merge.progress(self.now)
     }
 
+    fn sync_merge(&mut self) {
+        self.commit();
+        self.sync_log();
+        if !self.storage_full && self.failure.is_none() {
+            self.merge.synced();
+        }
+    }
+
     pub(super) fn keep_up(&mut self) {
         for job in self.take_jobs() {
             self.finish(job.run());
@@ -44,6 +52,7 @@ impl<D: Disk> Device<D> {
                     tracing::info!(link = peer.0, giving, getting, "compared blocks with a peer");
                 }
                 Event::Admitted(new) if new.blocks > 1000 => tracing::info!(new.blocks, new.checkpoints, "merged"),
+                Event::WorthSyncing => self.sync_merge(),
                 Event::Refused(error) => tracing::warn!("dropped a bundle: {error}"),
                 Event::Compared { .. } | Event::Admitted(_) => tracing::debug!(?event),
             }

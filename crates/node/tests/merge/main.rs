@@ -94,6 +94,35 @@ fn a_long_chain_that_the_other_valley_lacks_is_not_pushed_at_it_with_each_paymen
 }
 
 #[test]
+fn a_phone_that_never_saw_the_bundle_takes_over_although_fork_points_have_crossed() {
+    let [a, b] = VALLEYS.each_ref().map(Some);
+    for restarts in [&[0][..], &[0, 1]] {
+        let mut mesh = Mesh::new(&[a, b, a]);
+        mesh.join(0, 1, SLOW);
+        let progress = |mesh: &Mesh| mesh.phones[1].merge_progress().unwrap_or_default();
+        mesh.until(|mesh| 2 * progress(mesh).held > progress(mesh).total);
+        let (left, before) = (progress(&mesh).total - progress(&mesh).held, mesh.bytes_to(1));
+        assert_eq!(forks(&mesh, 1), 10);
+        restarts.iter().for_each(|phone| mesh.restart(*phone));
+        mesh.join(2, 1, SLOW);
+        mesh.until(|mesh| mesh.phones[1].lattice().digest() == mesh.phones[2].lattice().digest());
+        assert!(mesh.bytes_to(1) - before < left as usize + 10_000, "{} for {left}", mesh.bytes_to(1) - before);
+    }
+}
+
+#[test]
+fn a_phone_that_dies_with_part_of_a_bundle_admitted_finishes_by_itself() {
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&VALLEYS[0])]);
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.phones[0].lattice().len() > 20_000);
+    mesh.restart(0);
+    assert!(mesh.phones[0].lattice().len() > 20_000 && !mesh.agrees());
+    mesh.until(|mesh| mesh.agrees());
+    mesh.restart(0);
+    assert_eq!(mesh.phones[0].merge_progress(), None, "it knows that it has finished");
+}
+
+#[test]
 fn lost_repeated_and_overtaken_messages_cost_only_time() {
     let [a, b] = VALLEYS.each_ref().map(Some);
     let mut mesh = Mesh::new(&[a, b, None]);

@@ -92,6 +92,7 @@ type Meddler = Box<dyn FnMut(usize, Message) -> Vec<Message>>;
 pub struct Mesh {
     pub fixture: Fixture,
     pub phones: Vec<Device<MemoryDisk>>,
+    disks: Vec<MemoryDisk>,
     wires: Vec<Wire>,
     pub now: Duration,
     pub meddler: Meddler,
@@ -105,9 +106,11 @@ impl Mesh {
     pub fn new(histories: &[Option<&History>]) -> Self {
         let fixture = Fixture::new(1);
         let keys: Vec<_> = (0..PEOPLE).map(|who| fixture.key(who)).collect();
+        let disks: Vec<_> = histories.iter().map(|_| MemoryDisk::default()).collect();
         let phone = |(history, who): (&Option<&History>, u64)| {
             let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
-            let mut device = Device::open(MemoryDisk::default(), &fixture.network, identity, [who as u8; 32]).unwrap();
+            let mut device =
+                Device::open(disks[who as usize - 1].clone(), &fixture.network, identity, [who as u8; 32]).unwrap();
             device.admit(|lattice| {
                 for (who, id, block) in history.iter().flat_map(|history| &history.blocks) {
                     let signature = keys[*who as usize].sign(Domain::Block, &id.hash);
@@ -128,6 +131,7 @@ impl Mesh {
         Self {
             phones: histories.iter().zip(1..).map(phone).collect(),
             fixture,
+            disks,
             wires: Vec::new(),
             now: Duration::ZERO,
             meddler: Box::new(|_, message| vec![message]),
@@ -143,6 +147,16 @@ impl Mesh {
             self.phones[near].link_up(Peer(self.wires.len() as u64), key);
         }
         self.wires.push(Wire { ends: [a, b], rate, ways: Default::default() });
+    }
+
+    /// Kills a phone, and starts it again with no links.
+    pub fn restart(&mut self, phone: usize) {
+        for (wire, peer) in self.wires.iter_mut().zip((0..).map(Peer)).filter(|(wire, _)| wire.ends.contains(&phone)) {
+            wire.ends.iter().for_each(|end| self.phones[*end].link_down(peer));
+            wire.ways = wire.ways.each_ref().map(|way| Way { bytes: way.bytes, ..Way::default() });
+        }
+        let identity = self.phones[phone].identity().clone();
+        self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
     }
 
     pub fn pay(&mut self, phone: usize) -> Result<BlockId, Refusal> {

@@ -1,7 +1,7 @@
 //! From a verified bundle into the lattice.
 
 use kestrel_coder::Step;
-use kestrel_lattice::{Amount, Block, Deed, Lattice, Ref, Shelf};
+use kestrel_lattice::{Amount, Block, Deed, Hash, Lattice, Ref, Shelf};
 
 use super::Verified;
 use super::contents::NONE;
@@ -16,23 +16,38 @@ pub struct Admitted {
     pub checkpoints: u32,
 }
 
+/// A bundle that is going into the lattice a slice at a time, so that the device can do other things in between.
+///
+/// Until the last slice some heads have no proof. They are authentic, but cannot be passed on, so whoever commits part
+/// of a bundle must be able to admit all of it again after a crash.
+#[derive(Debug)]
+pub struct Admission {
+    hashed: Hashed,
+    starts: Vec<(u64, Hash)>,
+    proofs: Vec<u32>,
+    refs: Vec<Ref>,
+    /// How many opens, steps and checkpoints have gone in.
+    done: [usize; 3],
+    admitted: Admitted,
+}
+
 impl Verified {
-    /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one: part of a bundle
-    /// has heads that nothing proves.
-    pub fn admit<S: Shelf>(mut self, lattice: &mut Lattice<S>) -> Admitted {
-        let proofs = self.keep_proofs(lattice);
-        let (mut hashed, before) = (self.hashed, lattice.len());
-        for open in std::mem::take(&mut hashed.graph.opens).into_iter().map(Block::open) {
-            lattice.insert(&lattice.network().id(&open), &open, None);
+    /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one.
+    pub fn admit<S: Shelf>(self, lattice: &mut Lattice<S>) -> Admitted {
+        self.begin(lattice).advance(lattice, usize::MAX).expect("that slice has room for everything")
+    }
+
+    /// [`Verified::admit`], in slices.
+    pub fn begin<S: Shelf>(mut self, lattice: &mut Lattice<S>) -> Admission {
+        let (proofs, refs) = (self.keep_proofs(lattice), vec![Ref(NONE); self.hashed.hashes.len()]);
+        Admission {
+            hashed: self.hashed,
+            starts: self.starts,
+            proofs,
+            refs,
+            done: [0; 3],
+            admitted: Admitted::default(),
         }
-        insert_steps(&mut hashed, &proofs, lattice);
-        let mut admitted = Admitted { blocks: lattice.len() - before, checkpoints: 0 };
-        for (index, start) in self.starts.into_iter().enumerate() {
-            admitted.checkpoints += u32::from(lattice.insert_checkpoint(&hashed.checkpoint(index, start)));
-        }
-        drop(hashed);
-        lattice.settle();
-        admitted
     }
 
     /// Shelves the seals that are news, and makes the proofs name them there. Returns each lane's proof, or [`NONE`].
@@ -52,11 +67,34 @@ impl Verified {
     }
 }
 
-fn insert_steps<S: Shelf>(hashed: &mut Hashed, proofs: &[u32], lattice: &mut Lattice<S>) {
-    let mut refs = vec![Ref(NONE); hashed.hashes.len()];
-    let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
+impl Admission {
+    /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
+    pub fn advance<S: Shelf>(&mut self, lattice: &mut Lattice<S>, mut slice: usize) -> Option<Admitted> {
+        let before = lattice.len();
+        while slice > 0 {
+            let [opens, steps, checkpoints] = &mut self.done;
+            if let Some(open) = self.hashed.graph.opens.get(*opens).cloned().map(Block::open) {
+                lattice.insert(&lattice.network().id(&open), &open, None);
+                (*opens, slice) = (*opens + 1, slice.saturating_sub(4));
+            } else if let Some(&lane) = self.hashed.order.get(*steps) {
+                (*steps, slice) = (*steps + 1, slice - 1);
+                self.insert_step(lattice, lane as usize);
+            } else if let Some(&start) = self.starts.get(*checkpoints) {
+                let checkpoint = self.hashed.checkpoint(*checkpoints, start);
+                self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
+                (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));
+            } else {
+                break;
+            }
+        }
+        self.admitted.blocks += lattice.len() - before;
+        lattice.settle();
+        (slice > 0).then_some(self.admitted)
+    }
 
-    for lane in std::mem::take(&mut hashed.order).into_iter().map(|lane| lane as usize) {
+    fn insert_step<S: Shelf>(&mut self, lattice: &mut Lattice<S>, lane: usize) {
+        let Self { hashed, proofs, refs, .. } = self;
+        let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
         let cursor = &hashed.lanes[lane];
         let step = cursor.next as usize;
         let locate = |target| match target {

@@ -28,7 +28,7 @@ mod roster;
 mod sealing;
 mod verify;
 
-pub use admit::Admitted;
+pub use admit::{Admission, Admitted};
 pub use extract::Draft;
 use kestrel_lattice::{Lattice, RECENTLY_ANCHORED, Shelf};
 pub use mend::{Doubted, Inquiry, Mend, Plea};

@@ -87,17 +87,27 @@ enum Stage {
 impl Round {
     /// Starts a round, and returns its first messages. One end leads and the other follows.
     pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_among(lattice, key, &cut::first_cuts(lattice.len()))
+        Self::lead_below(lattice, lattice.len(), key)
+    }
+
+    /// [`Round::lead`], as if only the blocks below `mark` were held.
+    pub fn lead_below<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key) -> (Self, Vec<Message>) {
+        Self::lead_among(lattice, mark, key, &cut::first_cuts(mark))
     }
 
     /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
     pub fn lead_at<S: Shelf>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_among(lattice, key, &[cut])
+        Self::lead_among(lattice, lattice.len(), key, &[cut])
     }
 
     /// Joins a round whose first message is about to be given to [`Round::receive`].
     pub fn follow<S: Shelf>(lattice: &Lattice<S>) -> Self {
-        Self { mark: lattice.len(), post: Post::default(), stage: Stage::Idle, fork_points: Vec::new() }
+        Self::follow_below(lattice.len())
+    }
+
+    /// [`Round::follow`], as if only the blocks below `mark` were held.
+    pub fn follow_below(mark: u32) -> Self {
+        Self { mark, post: Post::default(), stage: Stage::Idle, fork_points: Vec::new() }
     }
 
     /// Takes the peer's next message, and returns ours, which must all be sent, in order, even if the round is done.
@@ -136,8 +146,8 @@ impl Round {
         }
     }
 
-    fn lead_among<S: Shelf>(lattice: &Lattice<S>, key: Key, cuts: &[u32]) -> (Self, Vec<Message>) {
-        let (mut round, (talk, awaited)) = (Self::follow(lattice), Talk::lead(lattice, key, cuts));
+    fn lead_among<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, cuts: &[u32]) -> (Self, Vec<Message>) {
+        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, mark, key, cuts));
         let messages = round.go_on(talk, awaited);
         (round, messages)
     }

@@ -40,8 +40,8 @@ pub(super) enum Awaited {
 }
 
 impl Talk {
-    pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key, cuts: &[u32]) -> (Box<Self>, Awaited) {
-        let mut talk = Self::new(lattice, key, lattice.len(), true);
+    pub fn lead<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, cuts: &[u32]) -> (Box<Self>, Awaited) {
+        let mut talk = Self::new(lattice, key, mark, true);
         let (digest, log) = (talk.snapshot.digest(lattice, |_| true), Log::new(lattice, &talk.snapshot));
         talk.out.push(Note::Open { key, digest, hello: talk.hello(lattice), ladder: log.ladder(cuts) });
         (talk, Awaited::Hello(log, digest))

@@ -8,9 +8,9 @@ use super::job::{Errand, Job, Origin, Promise, Work};
 use super::message::{Delivery, Word};
 use super::talk::{Getting, Stage};
 use super::{Event, Merge};
-use crate::bundle::{Error, Verified};
+use crate::bundle::{Admission, Admitted, Error, Verified};
 use crate::gossip::{Gossip, Item};
-use crate::swarm::Depot;
+use crate::swarm::{Depot, Name};
 use crate::{Peer, Scale};
 
 /// How long one neighbour's answer is waited for, before another is asked for what looks like the same news.
@@ -75,7 +75,7 @@ impl<D: Depot> Merge<D> {
                 // It counts as a miss until it is admitted, so that a bundle that always fails is not asked for always.
                 (neighbour.hush, neighbour.misses) = (true, neighbour.misses.saturating_add(1));
                 if self.admitted_len <= neighbour.talk.mark || lattice.len() - neighbour.talk.mark <= blocks / 2 {
-                    self.swarm.insist(now, lattice, peer, name);
+                    self.swarm.insist(now, lattice, peer, name, neighbour.talk.round_mark);
                 }
                 self.promised.insert(peer, (name, promise));
                 self.turn.iter_mut().filter(|turn| turn.peer == peer).for_each(|turn| turn.until = now + HEARSAY);
@@ -85,8 +85,8 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Starts on a large bundle that has all arrived, if no other heavy work is going on.
-    pub(super) fn unpack(&mut self) {
-        if let Some((name, bytes)) = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe()).flatten() {
+    pub(super) fn unpack(&mut self, now: Duration) {
+        if let Some((name, bytes)) = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now)).flatten() {
             self.is_labouring = true;
             self.jobs.push(Job(Box::new(Work::Decode(Origin::Swarm(name), bytes))));
         }
@@ -100,37 +100,59 @@ impl<D: Depot> Merge<D> {
         origin: Origin,
         (blocks, verified): (usize, Verified),
     ) {
+        let (errand, promise) = match origin {
+            Origin::Inline(errand, promise) => (errand, promise),
+            Origin::Swarm(name) => {
+                let admission = verified.begin(lattice);
+                return self.admit_slice(now, lattice, name, blocks, admission);
+            }
+        };
         let before = lattice.len();
         let admitted = verified.admit(lattice);
-        let from = if let Origin::Inline(errand, _) = origin { Some(errand.peer) } else { None };
         let new = (before..lattice.len()).map(Ref);
         // Live news of a sealed block would bring the whole seal with it, each time.
         let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
         if admitted.blocks + admitted.checkpoints <= self.packer.scale.few && !new.clone().any(is_sealed) {
-            let heads = new
-                .filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0)
-                .map(|at| Item::head(lattice, at));
-            heads.for_each(|item| gossip.announce(item, from));
+            let heads = new.filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0);
+            heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(errand.peer)));
         } else {
-            let others = self.neighbours.iter_mut().filter(|(peer, _)| Some(**peer) != from);
+            let others = self.neighbours.iter_mut().filter(|(peer, _)| **peer != errand.peer);
             others.for_each(|(_, neighbour)| neighbour.is_owed = true);
         }
+        self.note_admitted(lattice, admitted);
+        self.conclude(errand, promise, Some(blocks));
+    }
+
+    /// The bundle stays on the disk until the log has all of it, and after a crash it is admitted again.
+    pub(super) fn admit_slice<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        name: Name,
+        blocks: usize,
+        mut admission: Admission,
+    ) {
+        let admitted = admission.advance(lattice, self.packer.scale.slice);
+        self.is_admitting = admitted.is_none();
+        let Some(admitted) = admitted else {
+            return self.jobs.push(Job(Box::new(Work::Pause(name, blocks, admission))));
+        };
+        (self.is_labouring, self.merged_at) = (false, Some(now));
+        self.neighbours.values_mut().for_each(|neighbour| neighbour.is_owed = true);
+        self.note_admitted(lattice, admitted);
+        self.events.push(Event::WorthSyncing);
+        self.swarm.admitted(now, lattice, name);
+        for (peer, (_, promise)) in self.promised.extract_if(.., |_, (promised, _)| *promised == name) {
+            self.neighbours.entry(peer).and_modify(|neighbour| neighbour.misses = 0);
+            self.events.extend((promise.caught_up && blocks >= promise.blocks as usize).then_some(Event::CaughtUp));
+        }
+    }
+
+    fn note_admitted<S: Shelf>(&mut self, lattice: &Lattice<S>, admitted: Admitted) {
         if admitted.blocks > self.packer.scale.few / 8 {
             self.admitted_len = lattice.len();
         }
         self.events.push(Event::Admitted(admitted));
-        match origin {
-            Origin::Inline(errand, promise) => self.conclude(errand, promise, Some(blocks)),
-            Origin::Swarm(name) => {
-                (self.is_labouring, self.merged_at) = (false, Some(now));
-                self.swarm.admitted(now, lattice, name);
-                for (peer, (_, promise)) in self.promised.extract_if(.., |_, (promised, _)| *promised == name) {
-                    self.neighbours.entry(peer).and_modify(|neighbour| neighbour.misses = 0);
-                    self.events
-                        .extend((promise.caught_up && blocks >= promise.blocks as usize).then_some(Event::CaughtUp));
-                }
-            }
-        }
     }
 
     pub(super) fn refuse<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, error: Error) {

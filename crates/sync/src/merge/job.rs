@@ -3,7 +3,7 @@
 use kestrel_lattice::{Enrolment, Network, SecretKey};
 
 use super::plead::Case;
-use crate::bundle::{Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
+use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
 use crate::swarm::{Name, Parcel, Sample};
 use crate::{Peer, Scale};
 
@@ -51,6 +51,8 @@ pub(super) enum Work {
     Verify(Origin, usize, Resolved),
     Inquire(Peer, u32, Inquiry),
     Mend(Case, Peer, Mend),
+    /// Nothing to do: the next slice just goes to the back of the queue.
+    Pause(Name, usize, Admission),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
@@ -61,6 +63,7 @@ pub(super) enum Product {
     Concluded(Peer, u32, Mend),
     /// The peer's answer was false.
     Unmended(Case, Peer),
+    Paused(Name, usize, Admission),
 }
 
 pub(super) enum Packed {
@@ -84,6 +87,7 @@ impl Job {
             }
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
             Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
+            Work::Pause(name, blocks, admission) => Product::Paused(name, blocks, admission),
             Work::Inquire(peer, number, inquiry) => Product::Concluded(peer, number, inquiry.conclude()),
             Work::Mend(mut case, peer, mend) => match case.doubted.mend(mend) {
                 Ok(()) => Product::Checked(case.origin, case.blocks, Ok(case.doubted.review())),

@@ -59,6 +59,8 @@ pub enum Event {
     },
     /// A bundle is in the lattice.
     Admitted(bundle::Admitted),
+    /// That was a large one. Commit and sync the log, and then call [`Merge::synced`].
+    WorthSyncing,
     /// A bundle was dropped, and another round will follow.
     Refused(bundle::Error),
 }
@@ -84,6 +86,8 @@ pub struct Merge<D> {
     pleas: Pleas,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
+    /// Part of it is in the lattice, which is no state to begin a round in.
+    is_admitting: bool,
     has_room: bool,
     /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
     admitted_len: u32,
@@ -114,6 +118,7 @@ impl<D: Depot> Merge<D> {
             turn: None,
             pleas: Pleas::default(),
             is_labouring: false,
+            is_admitting: false,
             has_room: true,
             admitted_len: 0,
             merged_at: None,
@@ -184,7 +189,7 @@ impl<D: Depot> Merge<D> {
         Ok(())
     }
 
-    /// Takes the result of a job. If that admits a bundle, commit the lattice before adding anything else of value.
+    /// Takes the result of a job.
     pub fn finish<S: Shelf>(
         &mut self,
         now: Duration,
@@ -207,6 +212,7 @@ impl<D: Depot> Merge<D> {
                 self.pleas.open(Case::new(now, origin, blocks, doubted))
             }
             Product::Checked(origin, _, Err(error)) => self.refuse(now, lattice, origin, error),
+            Product::Paused(name, blocks, admission) => self.admit_slice(now, lattice, name, blocks, admission),
             Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
             Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
         }
@@ -226,7 +232,7 @@ impl<D: Depot> Merge<D> {
             self.swarm.tick(now, lattice);
         }
         self.collect_swarm();
-        self.unpack();
+        self.unpack(now);
         self.plead(now, lattice);
         let digest = lattice.digest().0.into_iter().zip(u64::from(lattice.len()).to_le_bytes()).map(|(a, b)| a ^ b);
         let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up };
@@ -249,6 +255,11 @@ impl<D: Depot> Merge<D> {
             self.out.extend(neighbour.pulse(now, us).map(|pulse| (peer, Message::Pulse(pulse))));
         }
         std::mem::take(&mut self.out)
+    }
+
+    /// All that has been admitted is durable.
+    pub fn synced(&mut self) {
+        self.swarm.synced();
     }
 
     /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
@@ -278,16 +289,26 @@ impl<D: Depot> Merge<D> {
         }
         let straggles = self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
         let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
-        if neighbour.is_due(now, us, blocked) {
+        let leads = neighbour.is_due(now, us, blocked || self.is_admitting);
+        let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
+        if !leads && (!follows || self.is_admitting) {
+            return;
+        }
+        // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
+        // for makes it pack the very same one. Even a fork point that has come since would change every byte.
+        let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);
+        let mark = earlier.unwrap_or(us.blocks);
+        if leads {
             let mut key = difference::Key::default();
             self.keys.fill(&mut key);
-            let (round, messages) = Round::lead(lattice, key);
+            let (round, messages) = Round::lead_below(lattice, mark, key);
             neighbour.talk = Talk::new(now, neighbour.next_talk());
-            neighbour.begin(now, us, round, true);
+            neighbour.begin(now, us, mark, round, true);
             self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
-        } else if matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us) {
-            neighbour.begin(now, us, Round::follow(lattice), false);
         } else {
+            neighbour.begin(now, us, mark, Round::follow_below(mark), false);
+        }
+        if earlier.is_some() {
             return;
         }
         // A round compares checkpoints only by number, so it would miss two that the ledger signed with the same.

@@ -31,6 +31,8 @@ pub(super) struct Neighbour {
     pub misses: u32,
     /// How many blocks its last large bundle had, and until when it is not packed such another.
     pub packed: (usize, Duration),
+    /// A round on this link has spoken of an earlier moment. One is all that can help.
+    pub has_rewound: bool,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
     talked_at: Option<Duration>,
@@ -61,6 +63,7 @@ impl Neighbour {
             is_owed: true,
             misses: 0,
             packed: (0, now),
+            has_rewound: false,
             theirs: None,
             ours: None,
             talked_at: None,
@@ -136,10 +139,12 @@ impl Neighbour {
         next.saturating_add(u32::from((next % 2 == 1) != self.goes_first))
     }
 
-    /// The round of the current talk begins.
-    pub fn begin(&mut self, now: Duration, us: Us, round: Round, led: bool) {
+    /// The round of the current talk begins. It speaks of the blocks below `mark`.
+    pub fn begin(&mut self, now: Duration, us: Us, mark: u32, round: Round, led: bool) {
         (self.talk.stage, self.led) = (Stage::Comparing(Box::new(round)), led);
-        (self.talk.mark, self.talk.caught_up) = (us.blocks, us.caught_up);
+        (self.talk.mark, self.talk.round_mark) = (us.blocks, mark);
+        self.has_rewound |= mark < us.blocks;
+        self.talk.caught_up = us.caught_up && mark == us.blocks;
         (self.talked_at, self.level_at, self.still_since, self.is_owed) = (Some(now), now, None, false);
     }
 

@@ -18,8 +18,10 @@ pub(super) struct Talk {
     /// Grows with each talk on a link. When both ends begin one at once, the higher goes on.
     pub id: u32,
     pub stage: Stage,
-    /// How many blocks were held when the round began, and whether we were caught up.
+    /// How many blocks were held when the round began, how many of them it speaks of, and whether that is all that
+    /// a device held which was caught up.
     pub mark: u32,
+    pub round_mark: u32,
     pub caught_up: bool,
     began: Duration,
     heard_at: Duration,

@@ -28,7 +28,7 @@ pub use message::{Message, Stance};
 pub use pieces::Pieces;
 pub use sample::Sample;
 pub use stock::Depot;
-use stock::Stock;
+use stock::{Memo, Stock};
 use transfer::Transfer;
 
 use crate::Peer;
@@ -43,6 +43,10 @@ const MOST_PIECES: u32 = (2 * LARGEST / PIECE) as u32;
 const KEPT: Duration = Duration::from_secs(24 * 3600);
 const REMEMBERED: Duration = Duration::from_secs(600);
 const MOST_FAILURES: usize = 256;
+/// How long a peer takes to learn of a bundle and say where it stands.
+const EXPLANATION: Duration = Duration::from_secs(3);
+/// After a bundle has failed, the next of its packer waits this long, so that there is time for other work.
+const DISGRACE: Duration = Duration::from_secs(10);
 const REPEAT: Duration = Duration::from_secs(20);
 /// The rate of arrival is measured over this long.
 const RECENT: Duration = Duration::from_secs(20);
@@ -62,7 +66,7 @@ pub struct Swarm<D> {
 
 struct Contact {
     address: Address,
-    /// It has spoken of a bundle whose manifest we are waiting for, until then.
+    /// One of us has spoken of a bundle that the other may not know yet, and has until then to learn of it.
     unexplained_until: Duration,
     /// The bundle that it has answered a round with, if that came before the manifest.
     answer: Option<Name>,
@@ -99,13 +103,18 @@ impl<D: Depot> Swarm<D> {
                 None => swarm.depot.remove(name),
             }
         }
+        swarm.transfers.values_mut().for_each(|transfer| transfer.brisk_until = now);
         swarm.review(now, lattice);
         swarm
     }
 
     /// A link has come up.
     pub fn link_up(&mut self, now: Duration, link: Peer, address: Address) {
-        self.peers.insert(link, Contact { address, unexplained_until: now, answer: None });
+        let is_fetching = self.transfers.values().any(|one| one.role == Role::Fetch && one.stock.held.count() > 1);
+        self.peers.insert(
+            link,
+            Contact { address, unexplained_until: now + EXPLANATION * u32::from(is_fetching), answer: None },
+        );
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.entry(link).or_default();
             transfer.advance(now, &self.depot, &mut self.out);
@@ -116,7 +125,7 @@ impl<D: Depot> Swarm<D> {
     pub fn link_down(&mut self, now: Duration, link: Peer) {
         self.peers.remove(&link);
         for transfer in self.transfers.values_mut() {
-            transfer.neighbours.remove(&link);
+            transfer.part(now, link);
             transfer.advance(now, &self.depot, &mut self.out);
         }
     }
@@ -126,7 +135,6 @@ impl<D: Depot> Swarm<D> {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         let name = match &message {
             Message::Offer(manifest, ..) => {
-                peer.unexplained_until = now;
                 let (sender, insisted) = (peer.address, peer.answer.take_if(|name| *name == manifest.name()).is_some());
                 self.learn(now, lattice, sender, manifest, insisted)
             }
@@ -198,12 +206,15 @@ impl<D: Depot> Swarm<D> {
         true
     }
 
-    /// Fetches this bundle whatever its sample suggests, because it answers a round. Holds until any is admitted.
-    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name) {
+    /// Fetches this bundle whatever its sample suggests, until any is admitted: it answers our round at `mark`.
+    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
         self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
         match self.transfers.get_mut(&name) {
-            Some(transfer) => transfer.insisted = true,
+            Some(transfer) => {
+                transfer.insisted = true;
+                transfer.stock.remember(&mut self.depot, Memo { asked_at: Some(mark), ..transfer.stock.memo });
+            }
             None => {
                 self.peers.entry(link).and_modify(|peer| peer.answer = Some(name));
                 self.enquire(now, link, name);
@@ -213,9 +224,14 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
-    pub fn ripe(&mut self) -> Option<(Name, Vec<u8>)> {
-        let mut whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
-        whole.find_map(|transfer| Some((transfer.stock.name, transfer.stock.read_bundle(&self.depot)?)))
+    pub fn ripe(&mut self, now: Duration) -> Option<(Name, Vec<u8>)> {
+        let failed_at = |one: &Transfer| {
+            self.failures.iter().find(|(_, packer, _)| *packer == one.stock.manifest.packer()).map(|(.., at)| *at)
+        };
+        let whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
+        let rested = whole.filter(|one| failed_at(one).is_none_or(|at| now >= at + DISGRACE));
+        let transfer = rested.min_by_key(|one| failed_at(one))?;
+        Some((transfer.stock.name, transfer.stock.read_bundle(&self.depot)?))
     }
 
     /// A bundle's blocks are now in the lattice. It is kept for others.
@@ -228,6 +244,13 @@ impl<D: Depot> Swarm<D> {
             }
         }
         self.review(now, lattice);
+    }
+
+    /// The bundles that have been admitted need not be unpacked again after a crash.
+    pub fn synced(&mut self) {
+        for transfer in self.transfers.values_mut().filter(|one| one.role == Role::Serve) {
+            transfer.stock.remember(&mut self.depot, Memo::default());
+        }
     }
 
     /// A bundle did not unpack. It is refused for a while, and nothing waits for its packer's bundles again.
@@ -259,9 +282,20 @@ impl<D: Depot> Swarm<D> {
         self.transfers.values().any(brings)
     }
 
-    /// Whether this peer has just spoken of a bundle that we know nothing of yet.
+    /// Whether it is too soon to tell what this peer can bring.
     pub fn is_unexplained(&self, now: Duration, link: Peer) -> bool {
         self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until)
+    }
+
+    /// The mark of the round that asked for a bundle which has stalled, if this peer has its blocks.
+    pub fn asked_at(&self, now: Duration, link: Peer) -> Option<u32> {
+        let has_blocks = |one: &&Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Serve);
+        let stalled = self.transfers.values().filter(|one| one.role == Role::Fetch && !one.is_brisk(now));
+        stalled
+            .filter(has_blocks)
+            .filter_map(|one| Some((one.progress(), one.stock.memo.asked_at?)))
+            .max()
+            .map(|(_, mark)| mark)
     }
 
     /// Whether this peer is fetching a bundle of blocks that we hold.
@@ -314,7 +348,7 @@ impl<D: Depot> Swarm<D> {
     fn enquire(&mut self, now: Duration, link: Peer, name: Name) {
         if !self.is_refused(now, name) {
             self.out.push((link, Message::Which(name)));
-            self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + Duration::from_secs(3));
+            self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + EXPLANATION);
         }
     }
 
@@ -389,7 +423,10 @@ impl<D: Depot> Swarm<D> {
                 role => role,
             };
             fetched.extend((role == Role::Fetch).then_some(name));
-            self.transfers.entry(name).and_modify(|transfer| transfer.role = role);
+            let transfer = self.transfers.get_mut(&name).expect("it was just ranked");
+            let is_due = role.needs() || transfer.stock.memo.is_due && transfer.stock.is_complete();
+            transfer.stock.remember(&mut self.depot, Memo { is_due, ..transfer.stock.memo });
+            transfer.role = role;
         }
         self.transfers.values_mut().for_each(|transfer| transfer.advance(now, &self.depot, &mut self.out));
     }
@@ -410,7 +447,7 @@ impl<D: Depot> Swarm<D> {
 /// What a bundle is to this device, taken by itself.
 fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
     let manifest = &transfer.stock.manifest;
-    if transfer.admitted || transfer.insisted {
+    if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
         return if transfer.admitted { Role::Serve } else { Role::Fetch };
     }
     // A fresh bundle of just what is lacking would be about `lacking` hundredths of this one.

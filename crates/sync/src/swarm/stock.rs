@@ -6,12 +6,14 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::Network;
+use serde::{Deserialize, Serialize};
 
 use super::pieces::Pieces;
 use super::{Manifest, Name, Parcel};
 
-/// The room for the manifest at the start of the file.
+/// The room for the manifest and the memo at the start of the file, and where the memo is.
 const HEAD: usize = 2048;
+const MEMO: usize = HEAD - 8;
 
 /// One file for each large bundle. It may lose or spoil anything, at the cost of fetching it again.
 pub trait Depot {
@@ -55,7 +57,17 @@ pub(super) enum Unkept {
     NoRoom,
 }
 
+/// What this device would like to remember of a bundle. A wrong one costs only time.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Memo {
+    /// It was fetched for its blocks, and they are not known to be all in the log.
+    pub is_due: bool,
+    /// The mark of the round that it answered, if that was ours.
+    pub asked_at: Option<u32>,
+}
+
 pub(super) struct Stock {
+    pub memo: Memo,
     pub name: Name,
     pub manifest: Manifest,
     pub held: Pieces,
@@ -65,13 +77,14 @@ pub(super) struct Stock {
 
 impl Stock {
     pub fn empty(manifest: Manifest) -> Self {
-        Self { name: manifest.name(), manifest, held: Pieces::default(), index: Vec::new() }
+        Self { memo: Memo::default(), name: manifest.name(), manifest, held: Pieces::default(), index: Vec::new() }
     }
 
     /// Whatever is sound in a file that an earlier run left.
     pub fn recover(depot: &impl Depot, network: &Network, name: Name) -> Option<Self> {
         let manifest: Manifest = postcard::from_bytes(&depot.read(name, 0, HEAD)?).ok()?;
         let mut stock = (manifest.name() == name && manifest.is_authentic(network)).then(|| Self::empty(manifest))?;
+        stock.memo = postcard::from_bytes(&depot.read(name, MEMO, HEAD - MEMO)?).unwrap_or_default();
         stock.index = stock.read(depot, 0)?;
         for piece in 0..stock.manifest.pieces() {
             if stock.read(depot, piece).is_some() {
@@ -79,6 +92,12 @@ impl Stock {
             }
         }
         Some(stock)
+    }
+
+    pub fn remember(&mut self, depot: &mut impl Depot, memo: Memo) {
+        if std::mem::replace(&mut self.memo, memo) != memo && !self.index.is_empty() {
+            depot.write(self.name, MEMO, &postcard::to_stdvec(&memo).expect("a memo is plain data"));
+        }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -104,7 +123,9 @@ impl Stock {
         }
         if piece == 0 {
             let mut head = postcard::to_stdvec(&self.manifest).expect("a manifest is plain data");
-            assert!(head.len() <= HEAD, "an authentic manifest is bounded");
+            assert!(head.len() <= MEMO, "an authentic manifest is bounded");
+            head.resize(MEMO, 0);
+            head.extend(postcard::to_stdvec(&self.memo).expect("a memo is plain data"));
             head.resize(HEAD, 0);
             depot.write(self.name, 0, &head).then_some(()).ok_or(Unkept::NoRoom)?;
             self.index = bytes.to_vec();

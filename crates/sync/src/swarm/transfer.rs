@@ -104,6 +104,13 @@ impl Transfer {
         self.neighbours.get(&link).filter(|them| !them.forges)?.stance
     }
 
+    /// Without a link that it was coming over, it has to show afresh that it is brisk.
+    pub fn part(&mut self, now: Duration, link: Peer) {
+        if self.neighbours.remove(&link).is_some_and(|them| !them.asked.is_empty()) {
+            self.brisk_until = self.brisk_until.min(now + BRISK_PIECE);
+        }
+    }
+
     pub fn hear(&mut self, link: Peer, stance: Stance, held: &Pieces) {
         let all = Pieces::all(self.stock.manifest.pieces());
         let them = self.neighbours.entry(link).or_default();
