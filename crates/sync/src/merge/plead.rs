@@ -6,6 +6,7 @@ use std::time::Duration;
 use kestrel_lattice::{Lattice, Shelf};
 
 use super::job::{Job, Origin, Work};
+use super::talk::{Giving, Stage};
 use super::{Merge, Message};
 use crate::Peer;
 use crate::bundle::{Doubted, Error, Mend, Plea};
@@ -63,6 +64,9 @@ impl Pleas {
 impl<D: Depot> Merge<D> {
     /// Asks whoever gave each doubted bundle. For a large one, any neighbour will do, so they are asked in turn.
     pub(super) fn plead<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        // A doubted bundle holds the one place for heavy work, so it gives way when there is other.
+        let is_asked = |stage: &Stage| matches!(stage, Stage::Trading(Giving::Asked(offer), _) if offer.lack.blocks.len() > self.packer.scale.heavy);
+        let is_in_the_way = self.swarm.whole() > 1 || self.neighbours.values().any(|them| is_asked(&them.talk.stage));
         let is_hopeless = |_: &u32, case: &mut Case| match case.origin {
             Origin::Inline(errand, _) => {
                 let is_there = self.neighbours.contains_key(&errand.peer) && case.liars.is_empty();
@@ -74,7 +78,14 @@ impl<D: Depot> Merge<D> {
                 let mut servers = self.swarm.servers(name).peekable();
                 let is_misread = servers.peek().is_some()
                     && servers.all(|peer| case.declined.contains(&peer) || case.liars.contains(&peer));
-                now > case.since + if is_misread { PATIENCE } else { LARGE_PATIENCE }
+                now > case.since
+                    + if is_misread {
+                        PATIENCE
+                    } else if is_in_the_way {
+                        SMALL_PATIENCE
+                    } else {
+                        LARGE_PATIENCE
+                    }
             }
         };
         for (_, case) in self.pleas.ours.extract_if(.., is_hopeless).collect::<Vec<_>>() {

@@ -310,6 +310,11 @@ impl<D: Depot> Swarm<D> {
         self.peers.keys().copied().filter(move |link| serves(link) == Some(true))
     }
 
+    /// How many bundles are needed and all here.
+    pub fn whole(&self) -> usize {
+        self.transfers.values().filter(|one| one.role.needs() && one.stock.is_complete()).count()
+    }
+
     /// How the fetching is going, if there is any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         let mut progress = Progress::default();
