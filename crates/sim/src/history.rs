@@ -220,6 +220,12 @@ pub struct Status {
     pub digest: String,
     /// Beyond the contract: whether its wallet has caught up. A run's clock starts only when all have.
     pub may_sign: Option<bool>,
+    /// Beyond the contract, for the report only: blocks that it received and already held, since its start.
+    #[serde(default)]
+    pub repeats: u64,
+    /// Likewise: the bytes that it received, by purpose.
+    #[serde(default)]
+    pub heard_bytes: std::collections::BTreeMap<String, u64>,
 }
 
 /// Writes a history as it happens, so that an interrupted run leaves one too.

@@ -8,6 +8,7 @@ use serde::Serialize;
 use crate::check::Findings;
 use crate::check::record::{Kind, Record};
 use crate::history::{Event, Reach, Verdict};
+use crate::plan::Role;
 
 /// A payment that is not saved this long after it was due is a miss, and its client stops asking.
 pub(crate) const PATIENCE_SECONDS: f64 = 10.0;
@@ -42,6 +43,9 @@ pub(crate) struct Report {
     links: usize,
     link_bytes_per_payment: f64,
     busiest_link_bytes_per_payment: f64,
+    /// These two are as told by the phones that ran throughout, and are means over them.
+    copies_per_block: f64,
+    phone_bytes_per_payment: BTreeMap<String, u64>,
 }
 
 #[derive(Default)]
@@ -71,6 +75,7 @@ impl Report {
             *report.verdicts.entry(block.verdict).or_default() += 1;
         }
         report.time(record);
+        report.count_traffic(record);
         for entry in &record.history {
             if let Event::Traffic { links, bytes, busiest } = entry.event {
                 let each = |bytes| (bytes as f64 / report.payments.max(1) as f64).round();
@@ -79,6 +84,26 @@ impl Report {
             }
         }
         report
+    }
+
+    fn count_traffic(&mut self, record: &Record) {
+        let ran_throughout =
+            |name: &str| record.nodes.get(name).is_some_and(|node| node.role == Role::Phone && node.crashes.is_empty());
+        let told =
+            record.history.iter().filter(|entry| ran_throughout(&entry.node)).filter_map(|entry| match &entry.event {
+                Event::Status(call) => Some((&entry.node, call.told.as_ref()?)),
+                _ => None,
+            });
+        let last: BTreeMap<_, _> = told.collect();
+        let repeats: u64 = last.values().map(|status| status.repeats).sum();
+        let signed = last.len() * self.blocks.saturating_sub(record.before.len());
+        self.copies_per_block = (100.0 + 100.0 * repeats as f64 / signed.max(1) as f64).round() / 100.0;
+        for (purpose, bytes) in last.values().flat_map(|status| &status.heard_bytes) {
+            *self.phone_bytes_per_payment.entry(purpose.clone()).or_default() += bytes;
+        }
+        self.phone_bytes_per_payment
+            .values_mut()
+            .for_each(|bytes| *bytes /= (last.len() * self.payments).max(1) as u64);
     }
 
     fn time(&mut self, record: &Record) {
@@ -167,6 +192,8 @@ impl fmt::Display for Report {
             writeln!(out, "Of those times, the driver's own lateness: p99 {} s.", self.sent_late_p99_s)?;
             let Self { links, link_bytes_per_payment: all, busiest_link_bytes_per_payment: busiest, .. } = self;
             writeln!(out, "Bytes a payment: {all} over all {links} links, {busiest} one way on the busiest.")?;
+            let (copies, bytes) = (self.copies_per_block, self.phone_bytes_per_payment.values().sum::<u64>());
+            writeln!(out, "A phone received {bytes} bytes of messages a payment, and {copies} copies of a block.")?;
         }
         Ok(())
     }

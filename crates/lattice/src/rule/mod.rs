@@ -45,6 +45,7 @@ pub struct Lattice<S> {
     checkpoints: Checkpoints,
     minted: u64,
     visits: u64,
+    repeats: u64,
 }
 
 #[derive(Default)]
@@ -83,6 +84,7 @@ impl<S: Shelf> Lattice<S> {
             checkpoints: Checkpoints::default(),
             minted: 0,
             visits: 0,
+            repeats: 0,
         };
         for index in 0..lattice.shelf.checkpoints() {
             lattice.replay_to(lattice.shelf.blocks_before(index));
@@ -98,6 +100,7 @@ impl<S: Shelf> Lattice<S> {
     pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
+            self.repeats += 1;
             return held;
         }
         let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
@@ -118,6 +121,7 @@ impl<S: Shelf> Lattice<S> {
     pub fn insert_after(&mut self, prev: Ref, hash: Hash, deed: Deed, proof: Option<&Proof>) -> Ref {
         let Record { account, seq, .. } = self.record(prev);
         if let Some(held) = self.find_in(account, seq + 1, &hash) {
+            self.repeats += 1;
             return held;
         }
         let deed = match deed {

@@ -58,6 +58,11 @@ impl<S: Shelf> Lattice<S> {
         self.standings.revisions
     }
 
+    /// How many times a block was inserted that was held already.
+    pub fn repeats(&self) -> u64 {
+        self.repeats
+    }
+
     /// How many times the rule has looked at a block: the measure of its work.
     pub fn visits(&self) -> u64 {
         self.visits

@@ -1,5 +1,7 @@
 //! What a node says of itself, and of an account.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -33,6 +35,10 @@ pub struct Status {
     dropped_bytes: usize,
     /// The number that the ledger signed twice, if it has.
     schism: Option<u64>,
+    /// Bytes of messages received since the start, by what they were for.
+    heard_bytes: BTreeMap<&'static str, u64>,
+    /// Blocks received since the start that were held already.
+    repeats: u64,
     /// The large merge that is under way, if one is.
     merge: Option<Merge>,
     /// On a ledger, `signing` or the reason why not.
@@ -75,6 +81,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.shelf().dropped(),
             schism: lattice.schism(),
+            heard_bytes: device.heard().clone(),
+            repeats: lattice.repeats(),
             merge: device.merge_progress().map(|progress| Merge {
                 bytes_held: progress.held,
                 bytes_total: progress.total,

@@ -59,6 +59,18 @@ impl Message {
         postcard::from_bytes(bytes).ok()
     }
 
+    /// What it is for, in a word, to account for bytes.
+    pub fn purpose(&self) -> &'static str {
+        match self {
+            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Want(_)) => "news",
+            Self::Gossip(_) => "runs",
+            Self::Feed(_) => "feed",
+            Self::Merge(merge::Message::Swarm(_)) => "swarm",
+            Self::Merge(_) => "rounds",
+            _ => "wallet",
+        }
+    }
+
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {

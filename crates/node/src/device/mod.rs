@@ -54,6 +54,7 @@ pub struct Device<D: Disk> {
     failure: Option<io::Error>,
     storage_full: bool,
     alarmed: bool,
+    heard: BTreeMap<&'static str, u64>,
     settlement: Option<&'static str>,
     /// Last, so that the folder stays locked until its files are closed.
     _disk: D,
@@ -111,6 +112,7 @@ impl<D: Disk> Device<D> {
             failure: None,
             storage_full: false,
             alarmed: false,
+            heard: BTreeMap::new(),
             settlement: None,
             _disk: disk,
         })
@@ -138,8 +140,9 @@ impl<D: Disk> Device<D> {
         if !self.neighbours.contains_key(&peer) {
             return;
         }
-        let handled =
-            Message::decode(bytes).ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
+        let message = Message::decode(bytes);
+        *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
+        let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
         self.lattice.settle();
         if let Err(offence) = handled {
             tracing::warn!(peer = %self.neighbours[&peer].key.address(), "hanging up on a peer that sent {offence}");
@@ -209,6 +212,11 @@ impl<D: Disk> Device<D> {
     /// The keys at the other ends of its links.
     pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
         self.neighbours.values().map(|neighbour| &neighbour.key)
+    }
+
+    /// The bytes received since the start, by [`Message::purpose`].
+    pub fn heard(&self) -> &BTreeMap<&'static str, u64> {
+        &self.heard
     }
 
     /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
