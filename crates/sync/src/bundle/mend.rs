@@ -4,7 +4,7 @@
 //! whoever gave it. The giver finds the garbled shares by halving, seals the rest again, and sends those heads' Ed25519
 //! signatures. It needs only its lattice for that, so a relay or another phone of the same valley can answer too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::{BlockId, Lattice, Proof, PublicKey, Ref, Seal, Share, Shelf, Signed};
 use rayon::prelude::*;
@@ -16,6 +16,8 @@ use super::{Checked, Error, Verified};
 
 /// Bounds a plea's size, and the work that it asks for. More doubts take more pleas.
 const MOST_DOUBTS: usize = 32;
+/// Enough to find four garbled shares in a seal. Where there are more, looking further would save few bytes.
+const PAIRINGS_A_HEAD: usize = 4;
 
 /// A bundle that is sound but for some seals.
 #[derive(Debug)]
@@ -144,13 +146,13 @@ impl Doubt {
 }
 
 impl Inquiry {
-    /// Finds the garbled shares. Heavy: about three pairings for each head asked about.
+    /// Finds the garbled shares. Heavy: two to four pairings for each head asked about.
     pub fn conclude(self) -> Mend {
         Mend(self.0.into_par_iter().map(|(suspects, sums)| acquit(&suspects, sums)).collect())
     }
 }
 
-/// Seals every share that is sound, and leaves the other heads their signatures.
+/// Seals the shares that are found to be sound, and leaves the other heads their signatures.
 fn acquit(suspects: &[Suspect], mut sums: Vec<Share>) -> (Vec<Proof>, Vec<Share>) {
     let (mut proofs, mut shares): (Vec<Proof>, Vec<(usize, Share)>) = (Vec::new(), Vec::new());
     for (index, suspect) in suspects.iter().enumerate() {
@@ -170,17 +172,24 @@ fn acquit(suspects: &[Suspect], mut sums: Vec<Share>) -> (Vec<Proof>, Vec<Share>
         sum(part).is_some_and(|sum| Seal { heads, sum }.holds(&keys))
     };
 
-    let (mut sound, mut parts) = (Vec::new(), vec![&shares[..]]);
-    while let Some(part) = parts.pop() {
+    // The whole is said to have failed, so the halves come first. Whatever is left unchecked keeps its signatures.
+    let (mut sound, mut parts) = (Vec::new(), VecDeque::from(halves(&shares)));
+    let mut pairings = PAIRINGS_A_HEAD * shares.len();
+    while let Some(part) = parts.pop_front().filter(|part| part.len() <= pairings) {
+        pairings -= part.len();
         if holds(part) {
             sound.extend(part);
         } else if part.len() > 1 {
-            parts.extend(<[_; 2]>::from(part.split_at(part.len() / 2)));
+            parts.extend(halves(part));
         }
     }
     sound.iter().for_each(|(index, _)| proofs[*index] = Proof::Sealed(sums.len() as u32));
     sums.extend(sum(&sound));
     (proofs, sums)
+}
+
+fn halves<T>(whole: &[T]) -> [&[T]; 2] {
+    whole.split_at(whole.len() / 2).into()
 }
 
 fn first_at<S: Shelf>(lattice: &Lattice<S>, start: &[u8; 16], seq: u32) -> Option<Ref> {
