@@ -68,12 +68,12 @@ pub(crate) fn raise_open_file_limit() {
 /// Loopback addresses that are free for both TCP and UDP.
 ///
 /// Each mesh takes a loopback host of its own where the system has many, so that no other mesh can take a port while
-/// its node is down. The ports lie below the ephemeral range for the same reason.
+/// its node is down. The ports lie below every usual ephemeral range for the same reason.
 pub(crate) fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
     let own = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
     let host = IpAddr::V4(if UdpSocket::bind((own, 0)).is_ok() { own } else { Ipv4Addr::LOCALHOST });
     let free = |address: &SocketAddr| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok();
-    let ports = rand::random_range(10_000..20_000)..32_768;
+    let ports = rand::random_range(2_000..10_000)..16_384;
     let found: Vec<_> = ports.map(|port| SocketAddr::new(host, port)).filter(free).take(count).collect();
     ensure!(found.len() == count, "there are too few free ports on {host}");
     Ok(found)
