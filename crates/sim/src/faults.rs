@@ -1,5 +1,6 @@
 //! The timeline: turns a scenario's faults, and those that chaos draws, into things done to a running mesh.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -21,8 +22,8 @@ const ONWARD_SECONDS: f64 = 10.0;
 
 /// One fault, with its nodes chosen.
 pub(crate) struct Step {
-    fault: Fault,
-    nodes: Vec<usize>,
+    pub fault: Fault,
+    pub nodes: Vec<usize>,
 }
 
 /// Every fault of a run, in order. The seed alone decides them.
@@ -125,7 +126,7 @@ fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
     format!("{who}{disk}: {what}{from}{lasts}")
 }
 
-async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Result<()> {
+pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Result<()> {
     let (node, disk) = (nodes[0], if fault.mirror { Disk::Mirror } else { Disk::Main });
     match fault.action {
         Action::Kill => block_in_place(|| mesh.kill(node))?,
@@ -137,7 +138,8 @@ async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Result<()> {
             return block_in_place(|| mesh.replace_disk(node, disk, Some(&old)).and_then(|()| mesh.restart(node)));
         }
         Action::Cut => {
-            let others = fault.from.as_deref().map(|from| mesh.plan.select(from)).transpose()?;
+            let nodes = BTreeSet::from_iter(nodes.iter().copied());
+            let others = fault.from.as_deref().map(|from| mesh.plan.select(from)).transpose()?.map(BTreeSet::from_iter);
             let is_other = |node| others.as_ref().map_or(!nodes.contains(&node), |others| others.contains(&node));
             let leaves = |from, to| nodes.contains(&from) && is_other(to);
             let cut = mesh.cut(|from, to| leaves(from, to) || (!fault.one_way && leaves(to, from)));

@@ -84,8 +84,12 @@ pub enum Event {
         file: String,
         /// Taken after the mesh settled, not from the disk that a crash left.
         last: bool,
+        /// For the disk that a power cut left: a time after the cut, when the node had not yet started again.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        down_at: Option<f64>,
     },
-    /// What the links carried from the start of the load until the mesh settled, headers included.
+    /// What the links carried from the start of the load until the mesh settled, headers included. Each machine tells
+    /// of its own.
     Traffic {
         /// How many links there are.
         links: usize,

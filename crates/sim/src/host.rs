@@ -79,6 +79,13 @@ pub(crate) fn free_addresses(count: usize) -> Result<Vec<SocketAddr>> {
     Ok(found)
 }
 
+/// Makes a folder, and fails if it has anything in it already.
+pub(crate) fn empty_folder(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder)?;
+    ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
+    Ok(())
+}
+
 /// Makes `to` a copy of the folder `from`, or an empty folder.
 pub(crate) fn replace_folder(to: &Path, from: Option<&Path>) -> Result<()> {
     match fs::remove_dir_all(to) {

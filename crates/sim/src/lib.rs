@@ -11,6 +11,7 @@ mod client;
 mod faults;
 pub mod history;
 mod host;
+mod hosts;
 mod load;
 pub mod mesh;
 pub mod plan;
@@ -29,6 +30,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::check::record::Record;
+use crate::faults::Step;
 use crate::history::Event;
 use crate::load::People;
 use crate::mesh::Mesh;
@@ -67,6 +69,8 @@ pub struct Args {
     /// Run nothing, and check the record in this folder
     #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "out"])]
     check: Option<PathBuf>,
+    #[command(flatten)]
+    hosts: hosts::Args,
     /// List the built-in scenarios
     #[arg(long, exclusive = true)]
     list: bool,
@@ -89,16 +93,20 @@ pub fn run(args: Args) -> Result<()> {
     let (scenario, plan) = Source::find(name)?.plan(seed, |scenario| args.adjust(scenario))?;
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
 
+    if args.hosts.are_given() {
+        return hosts::run(&args, &binary, scenario, plan, seed);
+    }
+
+    let steps = faults::timeline(&scenario, &plan, seed)?;
     let scratch = tempfile::Builder::new().prefix("kestrel-sim-").tempdir()?;
     let folder = args.out.clone().unwrap_or_else(|| scratch.path().to_owned());
     println!("Scenario {name}, seed {seed}: {} processes, {} links.", plan.nodes.len(), plan.links.len());
-    let workers = std::thread::available_parallelism().map_or(2, |cores| cores.get().clamp(2, 8));
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let runtime = runtime()?;
     let played = runtime.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mesh = Arc::new(Mesh::start(&binary, &folder, plan, scenario.load.grant.into(), seed)?);
         tokio::select! {
-            outcome = play(&mesh, &scenario, seed) => {
+            outcome = play(&mesh, &scenario, steps, seed, || {}) => {
                 if let Err(error) = outcome {
                     mesh.history.record("", Event::Trouble { what: format!("{error:#}") });
                 }
@@ -130,17 +138,21 @@ impl Args {
     }
 }
 
-async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, seed: u64) -> Result<()> {
+fn runtime() -> Result<tokio::runtime::Runtime> {
+    let workers = std::thread::available_parallelism().map_or(2, |cores| cores.get().clamp(2, 8));
+    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?)
+}
+
+async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>, seed: u64, begin: impl FnOnce()) -> Result<()> {
     let say = |line: &str| println!("{line}");
-    let steps = faults::timeline(scenario, &mesh.plan, seed)?;
     mesh.settle(scenario.settle_seconds).await.context("before the first payment")?;
-    let carried = || (0..mesh.plan.links.len()).flat_map(|link| mesh.bytes(link));
-    let before: Vec<u64> = carried().collect();
+    let before = mesh.carried();
     if scenario.story {
         story::tell(mesh, &say).await?;
     } else {
         say(&format!("The grants are settled after {:.1} s. Paying for {} s.", mesh.history.now(), scenario.seconds));
         let people = People::new(mesh);
+        begin();
         let busy = async {
             tokio::join!(people.pay(&scenario.load, scenario.seconds, seed), faults::inflict(mesh, steps, say))
         };
@@ -156,9 +168,7 @@ async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, seed: u64) -> Result<()> {
         tokio::select! { outcome = settled => outcome?, () = people.clone().ask_around(seed) => {} }
         people.finish(report::PATIENCE_SECONDS).await;
     }
-    let bytes: Vec<u64> = carried().zip(before).map(|(after, before)| after - before).collect();
-    let (links, busiest) = (mesh.plan.links.len(), bytes.iter().copied().max().unwrap_or(0));
-    mesh.history.record("", Event::Traffic { links, bytes: bytes.iter().sum(), busiest });
+    mesh.record_traffic(&before);
     mesh.ask_last_questions().await;
     Ok(())
 }

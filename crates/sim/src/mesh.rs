@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::fs::{self, OpenOptions};
+use std::mem::replace;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Child;
@@ -18,11 +19,11 @@ use crate::check::record::{BEFORE, DUMP, POSTINGS};
 use crate::history::{Event, Reach, Recorder};
 use crate::host::{self, Launcher};
 use crate::locked;
-use crate::plan::{Plan, Role};
+use crate::plan::{Link, Plan, Role};
 use crate::relay::Relays;
 
 /// The disks that the first crashes leave are kept, and checked at the end.
-const MOST_WRECKS: usize = 24;
+pub(crate) const MOST_WRECKS: usize = 24;
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 
 /// A ledger, gateways and phones, with shaped links between them. Dropping it ends every process.
@@ -37,19 +38,40 @@ pub struct Mesh {
     pub grant: u64,
     pub(crate) http: reqwest::Client,
     pub(crate) keys_used: AtomicUsize,
-    folder: PathBuf,
+    pub(crate) folder: PathBuf,
+    forged: PathBuf,
     devices: Vec<Device>,
     network: Mutex<Network>,
-    wrecks: Mutex<Vec<(usize, PathBuf)>>,
+    pub(crate) wrecks: Mutex<Vec<Wreck>>,
     copies: AtomicUsize,
     relays: Relays,
     launcher: Launcher,
+}
+
+/// Where the nodes of a mesh are, seen from one machine.
+pub(crate) struct Site {
+    /// The folder that [`forge`] filled.
+    pub forged: PathBuf,
+    pub sockets: Vec<SocketAddr>,
+    /// Which nodes run on this machine.
+    pub here: Vec<bool>,
+}
+
+/// A copy of the disk that a crash left.
+pub(crate) struct Wreck {
+    pub node: usize,
+    pub disk: PathBuf,
+    /// After a power cut, a time when the node was still down.
+    pub down_at: Option<f64>,
 }
 
 struct Device {
     address: String,
     /// UDP for links, and TCP for the API.
     socket: SocketAddr,
+    is_here: bool,
+    /// Of a node on another machine.
+    token: Mutex<Option<String>>,
     process: Mutex<Option<Child>>,
     disks_lost: AtomicUsize,
 }
@@ -78,45 +100,88 @@ pub enum Disk {
 impl Mesh {
     /// Forges a network in an empty folder, with a grant for each account, and starts every process.
     pub fn start(binary: &Path, folder: &Path, plan: Plan, grant: u64, seed: u64) -> Result<Self> {
-        host::raise_open_file_limit();
-        fs::create_dir_all(folder)?;
-        ensure!(fs::read_dir(folder)?.next().is_none(), "{} is not empty", folder.display());
-        for part in ["data", "logs", "dumps"] {
-            fs::create_dir(folder.join(part))?;
-        }
-        let launcher = Launcher::new(binary, plan.nodes.len())?;
-        let addresses = forge(&launcher, folder, &plan, grant)?;
+        forge(binary, folder, &plan, grant)?;
         let sockets = host::free_addresses(plan.nodes.len())?;
-        let links: Vec<_> = plan.links.iter().map(|link| (sockets[link.ends[1]], link.profile)).collect();
-        let devices = plan.nodes.iter().zip(&sockets).map(|(node, &socket)| Device {
+        let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
+        let mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
+        mesh.here().into_par_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
+        Ok(mesh)
+    }
+
+    /// Opens the history, and the links that this machine's nodes dial. It starts no node.
+    pub(crate) fn lay_out(
+        binary: &Path,
+        folder: &Path,
+        plan: Plan,
+        grant: u64,
+        seed: u64,
+        site: &Site,
+    ) -> Result<Self> {
+        host::raise_open_file_limit();
+        for part in ["data", "logs", "dumps"] {
+            fs::create_dir_all(folder.join(part))?;
+        }
+        let (Site { sockets, here, .. }, forged) = (site, site.forged.join("forged"));
+        let addresses: BTreeMap<usize, String> =
+            csv::Reader::from_path(forged.join("accounts.csv"))?.deserialize().collect::<Result<_, _>>()?;
+        ensure!(addresses.len() == plan.accounts + 1, "{} was forged for another scenario", forged.display());
+        let dials = |link: &Link| here[link.ends[0]].then(|| (sockets[link.ends[1]], link.profile));
+        let links: Vec<_> = plan.links.iter().map(dials).collect();
+        let own = sockets[here.iter().position(|&is_here| is_here).unwrap_or(0)].ip();
+        let devices = plan.nodes.iter().zip(sockets).zip(here).map(|((node, &socket), &is_here)| Device {
             address: node.account.and_then(|number| addresses.get(&number)).cloned().unwrap_or_default(),
             socket,
+            is_here,
+            token: Mutex::new(None),
             process: Mutex::new(None),
             disks_lost: AtomicUsize::new(0),
         });
-        let (running, reach) = (vec![false; sockets.len()], vec![Reach::All; sockets.len()]);
+        let (running, reach) = (vec![true; sockets.len()], vec![Reach::All; sockets.len()]);
+        // Each kept connection is an open file, and a process may have few more than it has nodes.
+        let idle = if sockets.len() > 4000 { 1 } else { 2 };
         let mesh = Self {
             history: Recorder::create(folder)?,
             grant,
-            http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(2).build()?,
+            http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(idle).build()?,
             keys_used: AtomicUsize::new(0),
             folder: folder.to_owned(),
+            forged,
             devices: devices.collect(),
             network: Mutex::new(Network { running, reach, cuts: BTreeMap::new(), cuts_made: 0 }),
             wrecks: Mutex::default(),
             copies: AtomicUsize::new(0),
-            relays: Relays::start(sockets[0].ip(), &links, seed)?,
-            launcher,
+            relays: Relays::start(own, &links, seed)?,
+            launcher: Launcher::new(binary, plan.nodes.len())?,
             plan,
         };
-        locked(&mesh.network).running.fill(true);
-        mesh.plan.nodes.par_iter().enumerate().try_for_each(|(node, planned)| {
+        for (node, planned) in mesh.plan.nodes.iter().enumerate() {
             mesh.record(node, Event::Node { role: planned.role, address: mesh.address(node).to_owned() });
-            let forged = folder.join("forged").join(if node == Plan::LEDGER { "ledger" } else { "all" });
-            host::replace_folder(&mesh.disk(node, Disk::Main), Some(&forged))?;
-            mesh.restart(node)
-        })?;
+        }
         Ok(mesh)
+    }
+
+    /// The nodes that run on this machine.
+    pub(crate) fn here(&self) -> Vec<usize> {
+        (0..self.devices.len()).filter(|&node| self.devices[node].is_here).collect()
+    }
+
+    /// Gives the node the forged history.
+    pub(crate) fn install(&self, node: usize) -> Result<()> {
+        let forged = self.forged.join(if node == Plan::LEDGER { "ledger" } else { "all" });
+        host::replace_folder(&self.disk(node, Disk::Main), Some(&forged))
+    }
+
+    /// Notes whether these nodes of another machine run, and the tokens of those that do.
+    pub(crate) fn hear_of(&self, nodes: &[usize], tokens: Option<&[Option<String>]>) {
+        let network = &mut *locked(&self.network);
+        let changed =
+            nodes.iter().filter(|&&node| replace(&mut network.running[node], tokens.is_some()) != tokens.is_some());
+        if changed.count() > 0 {
+            self.record_reach(network);
+        }
+        for (place, &node) in nodes.iter().enumerate() {
+            *locked(&self.devices[node].token) = tokens.and_then(|tokens| tokens.get(place)?.clone());
+        }
     }
 
     /// Such as `phone-7`.
@@ -136,6 +201,9 @@ impl Mesh {
 
     /// The node's API token, once it has written one.
     pub fn token(&self, node: usize) -> Option<String> {
+        if !self.devices[node].is_here {
+            return locked(&self.devices[node].token).clone();
+        }
         Some(fs::read_to_string(self.disk(node, Disk::Main).join("api-token")).ok()?.trim().to_owned())
     }
 
@@ -154,6 +222,18 @@ impl Mesh {
         self.relays.wires[link].bytes.each_ref().map(|bytes| bytes.load(SeqCst))
     }
 
+    /// The bytes so far in each direction of each link.
+    pub(crate) fn carried(&self) -> Vec<u64> {
+        (0..self.plan.links.len()).flat_map(|link| self.bytes(link)).collect()
+    }
+
+    /// Records what this machine's links have carried since `before`.
+    pub(crate) fn record_traffic(&self, before: &[u64]) {
+        let bytes: Vec<u64> = self.carried().iter().zip(before).map(|(after, before)| after - before).collect();
+        let (links, busiest) = (self.plan.links.len(), bytes.iter().copied().max().unwrap_or(0));
+        self.history.record("", Event::Traffic { links, bytes: bytes.iter().sum(), busiest });
+    }
+
     /// Changes whenever the node's disk, and with it its memory of idempotency keys, is lost.
     pub(crate) fn disks_lost(&self, node: usize) -> usize {
         self.devices[node].disks_lost.load(SeqCst)
@@ -163,7 +243,7 @@ impl Mesh {
         self.history.record(self.name(node), event);
     }
 
-    fn disk(&self, node: usize, disk: Disk) -> PathBuf {
+    pub(crate) fn disk(&self, node: usize, disk: Disk) -> PathBuf {
         self.folder.join("data").join(if disk == Disk::Mirror { "mirror" } else { self.name(node) })
     }
 
@@ -197,7 +277,7 @@ impl Mesh {
     pub fn heal_all(&self) -> Result<()> {
         let cuts: Vec<_> = locked(&self.network).cuts.keys().copied().collect();
         cuts.into_iter().for_each(|cut| self.heal(cut));
-        (0..self.devices.len()).try_for_each(|node| self.restart(node))
+        self.here().into_iter().try_for_each(|node| self.restart(node))
     }
 
     fn open_lanes(&self, network: &Network) -> Vec<[bool; 2]> {
@@ -230,7 +310,7 @@ impl Mesh {
                 (true, true, false) => Reach::Some,
                 _ => Reach::Alone,
             };
-            if std::mem::replace(&mut network.reach[node], reach) != reach {
+            if replace(&mut network.reach[node], reach) != reach {
                 self.record(node, Event::Reach { reach });
             }
         }
@@ -238,7 +318,7 @@ impl Mesh {
 
     fn set_running(&self, node: usize, running: bool) {
         let network = &mut *locked(&self.network);
-        if std::mem::replace(&mut network.running[node], running) != running {
+        if replace(&mut network.running[node], running) != running {
             self.record_reach(network);
         }
     }
@@ -250,7 +330,7 @@ impl Mesh {
         if let Some(child) = process {
             return signal(child, Signal::CONT);
         }
-        let (forged, socket) = (self.folder.join("forged"), self.api(node).to_string());
+        let (forged, socket) = (&self.forged, self.api(node).to_string());
         let account = self.plan.nodes[node].account;
         let key = account.map_or("ledger.key".into(), |number| format!("{number}.key"));
         let mut command = self.launcher.command(if account.is_some() { "node" } else { "ledger" });
@@ -296,7 +376,7 @@ impl Mesh {
         // A node that has not yet written its token may have been killed before it had a store to dump.
         if node != Plan::LEDGER && self.token(node).is_some() && locked(&self.wrecks).len() < MOST_WRECKS {
             let wreck = self.copy(node, Disk::Main)?;
-            locked(&self.wrecks).push((node, wreck));
+            locked(&self.wrecks).push(Wreck { node, disk: wreck, down_at: None });
         }
         Ok(())
     }
@@ -344,9 +424,13 @@ impl Mesh {
     pub fn replace_disk(&self, node: usize, disk: Disk, old: Option<&Path>) -> Result<()> {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
-        self.devices[node].disks_lost.fetch_add(1, SeqCst);
-        self.record(node, Event::DiskLost { empty: old.is_none() });
+        self.note_lost_disk(node, old.is_none());
         host::replace_folder(&self.disk(node, disk), old)
+    }
+
+    pub(crate) fn note_lost_disk(&self, node: usize, empty: bool) {
+        self.devices[node].disks_lost.fetch_add(1, SeqCst);
+        self.record(node, Event::DiskLost { empty });
     }
 
     /// Stops every node with SIGTERM, and leaves the dumps and the postings beside the history.
@@ -375,25 +459,31 @@ impl Mesh {
 
     fn export(&self) -> Result<()> {
         let print = |what, data: &Path| host::output(self.launcher.command(what).arg("--data").arg(data));
-        let ledger = self.disk(Plan::LEDGER, Disk::Main);
-        fs::write(self.folder.join(POSTINGS), print("postings", &ledger)?)?;
-        let dump = print("dump", &ledger)?;
-        fs::write(self.folder.join(DUMP), &dump)?;
-
         // A thousand equal dumps would fill the disk, so each different one is kept once.
-        let files = Mutex::new(BTreeMap::from([(fingerprint(&dump), DUMP.to_owned())]));
-        let mut disks: Vec<_> = (0..self.devices.len()).map(|node| (node, self.disk(node, Disk::Main), true)).collect();
-        disks.extend(locked(&self.wrecks).drain(..).map(|(node, wreck)| (node, wreck, false)));
-        disks.into_par_iter().try_for_each(|(node, disk, last)| {
+        let files = Mutex::new(BTreeMap::new());
+        if self.devices[Plan::LEDGER].is_here {
+            let ledger = self.disk(Plan::LEDGER, Disk::Main);
+            fs::write(self.folder.join(POSTINGS), print("postings", &ledger)?)?;
+            let dump = print("dump", &ledger)?;
+            fs::write(self.folder.join(DUMP), &dump)?;
+            locked(&files).insert(fingerprint(&dump), DUMP.to_owned());
+        }
+        let last = |node| (Wreck { node, disk: self.disk(node, Disk::Main), down_at: None }, true);
+        let mut disks: Vec<_> = self.here().into_iter().map(last).collect();
+        disks.extend(locked(&self.wrecks).drain(..).map(|wreck| (wreck, false)));
+        disks.into_par_iter().try_for_each(|(Wreck { node, disk, down_at }, last)| {
             let event = match print("dump", &disk) {
                 Ok(dump) => {
-                    let own = format!("dumps/{}.csv", disk.file_name().unwrap_or_default().display());
-                    let print = fingerprint(&dump);
-                    let file = locked(&files).entry(print).or_insert(own.clone()).clone();
-                    if file == own {
+                    let (print, mut is_new) = (fingerprint(&dump), false);
+                    let name = || {
+                        is_new = true;
+                        format!("dumps/{print}.csv")
+                    };
+                    let file = locked(&files).entry(print.clone()).or_insert_with(name).clone();
+                    if is_new {
                         fs::write(self.folder.join(&file), dump)?;
                     }
-                    Event::Dump { file, last }
+                    Event::Dump { file, last, down_at }
                 }
                 Err(error) => Event::Trouble { what: format!("{error:#}") },
             };
@@ -417,17 +507,19 @@ fn signal(child: &Child, signal: Signal) -> Result<()> {
 }
 
 /// Equal for dumps that have the same rows in any order.
-fn fingerprint(dump: &str) -> [u8; 32] {
+fn fingerprint(dump: &str) -> String {
     let (mut rows, mut hasher) = (dump.lines().collect::<Vec<_>>(), blake3::Hasher::new());
     rows.sort_unstable();
     for row in rows {
         hasher.update(row.as_bytes()).update(b"\n");
     }
-    hasher.finalize().into()
+    hasher.finalize().to_hex()[..32].to_owned()
 }
 
-/// Enrols and funds every account, and returns their addresses by number.
-fn forge(launcher: &Launcher, folder: &Path, plan: &Plan, grant: u64) -> Result<BTreeMap<usize, String>> {
+/// Enrols and funds every account, in an empty folder.
+pub(crate) fn forge(binary: &Path, folder: &Path, plan: &Plan, grant: u64) -> Result<()> {
+    host::empty_folder(folder)?;
+    let launcher = Launcher::new(binary, 1)?;
     let mut trace = String::from("time,side,payer,payee,amount,received\n");
     for account in 1..=plan.accounts {
         writeln!(trace, "0,all,0,{account},{grant},1")?;
@@ -438,5 +530,5 @@ fn forge(launcher: &Launcher, folder: &Path, plan: &Plan, grant: u64) -> Result<
     let keys: BTreeSet<_> = live.filter_map(|node| node.account).map(|number| number.to_string()).collect();
     host::output(launcher.command("forge").arg(grants).arg(&forged).arg("--keys").arg(Vec::from_iter(keys).join(",")))?;
     fs::write(folder.join(BEFORE), host::output(launcher.command("dump").arg("--data").arg(forged.join("all")))?)?;
-    Ok(csv::Reader::from_path(forged.join("accounts.csv"))?.deserialize().collect::<Result<_, _>>()?)
+    Ok(())
 }

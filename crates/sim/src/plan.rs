@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::scenario::{Links, Topology};
 use crate::shape::Profile;
 
-const MOST_NODES: usize = 10_000;
+const MOST_NODES: usize = 20_000;
 const PHONES_A_VILLAGE: usize = 16;
 const PHONES_A_GATEWAY_HEARS: usize = 3;
 
@@ -168,10 +168,14 @@ impl Plan {
         }
     }
 
-    /// The nodes that a target names: one node, `phones`, `gateways`, `cheats`, `cheat-N`, `village-N` or `valley-N`.
+    /// The nodes that a target names: one node, `phones`, `gateways`, `cheats`, `cheat-N`, `village-N`, `valley-N` or
+    /// `valley-N..M`.
     pub fn select(&self, target: &str) -> Result<Vec<usize>> {
         let number = |prefix| target.strip_prefix(prefix).and_then(|rest: &str| rest.parse::<usize>().ok());
+        let ends = target.strip_prefix("valley-").and_then(|rest| rest.split_once(".."));
+        let valleys = ends.and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
         let found = self.all(|node| match target {
+            _ if valleys.is_some() => valleys.as_ref().zip(node.valley).is_some_and(|(all, own)| all.contains(&own)),
             "phones" => node.role == Role::Phone,
             "gateways" => node.role == Role::Gateway,
             "cheats" => node.role == Role::Cheat,

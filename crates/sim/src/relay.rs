@@ -37,17 +37,21 @@ pub(crate) struct Relays {
 }
 
 impl Relays {
-    /// Opens one link towards each of these addresses.
-    pub fn start(host: IpAddr, links: &[(SocketAddr, Profile)], seed: u64) -> Result<Self> {
-        let (alive, mut wires) = (Arc::new(()), Vec::new());
+    /// Opens one link towards each of these addresses. A link that another machine carries has none, and no socket.
+    pub fn start(host: IpAddr, links: &[Option<(SocketAddr, Profile)>], seed: u64) -> Result<Self> {
+        let wire = |address| {
+            let (open, bytes) = ([true, true].map(AtomicBool::new), Default::default());
+            Arc::new(Wire { address, open, bytes, saw_oversize: false.into() })
+        };
+        let (alive, mut wires) = (Arc::new(()), vec![wire((host, 0).into()); links.len()]);
+        let links: Vec<_> = links.iter().enumerate().filter_map(|(link, dialled)| Some((link, (*dialled)?))).collect();
         for (number, share) in (0..).zip(links.chunks(LINKS_A_THREAD)) {
             let (poll, mut relays) = (Poll::new()?, Vec::new());
-            for &(target, profile) in share {
+            for &(link, (target, profile)) in share {
                 let mut socket = UdpSocket::bind((host, 0).into()).context("opening a socket for a link")?;
                 poll.registry().register(&mut socket, Token(relays.len()), Interest::READABLE)?;
-                let (open, bytes) = ([true, true].map(AtomicBool::new), Default::default());
-                let wire = Arc::new(Wire { address: socket.local_addr()?, open, bytes, saw_oversize: false.into() });
-                wires.push(wire.clone());
+                let wire = wire(socket.local_addr()?);
+                wires[link] = wire.clone();
                 relays.push(Relay { socket, wire, profile, towards: [Some(target), None], lanes: Default::default() });
             }
             let (alive, rng) = (Arc::downgrade(&alive), ChaCha8Rng::seed_from_u64(seed.wrapping_add(number)));
@@ -132,7 +136,7 @@ mod tests {
     fn a_link_carries_both_ways_and_can_be_cut_one_way() {
         let [dialler, target] = [(); 2].map(|()| std::net::UdpSocket::bind("127.0.0.1:0").unwrap());
         let (address, profile) = (target.local_addr().unwrap(), Profile { loss: 0.0, ..Profile::default() });
-        let relays = Relays::start(address.ip(), &[(address, profile)], 1).unwrap();
+        let relays = Relays::start(address.ip(), &[Some((address, profile))], 1).unwrap();
         let (wire, buffer) = (&relays.wires[0], &mut [0; 9]);
         wire.open[1].store(false, SeqCst);
         target.send_to(b"cut", wire.address).unwrap();

@@ -76,13 +76,14 @@ impl Report {
         }
         report.time(record);
         report.count_traffic(record);
+        let (mut all, mut most) = (0, 0);
         for entry in &record.history {
             if let Event::Traffic { links, bytes, busiest } = entry.event {
-                let each = |bytes| (bytes as f64 / report.payments.max(1) as f64).round();
-                (report.link_bytes_per_payment, report.busiest_link_bytes_per_payment) = (each(bytes), each(busiest));
-                report.links = links;
+                (all, most, report.links) = (all + bytes, most.max(busiest), links);
             }
         }
+        let each = |bytes| (bytes as f64 / report.payments.max(1) as f64).round();
+        (report.link_bytes_per_payment, report.busiest_link_bytes_per_payment) = (each(all), each(most));
         report
     }
 

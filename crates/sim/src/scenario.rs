@@ -24,6 +24,8 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
     ("chaos", include_str!("../../../scenarios/chaos.toml")),
     ("peak", include_str!("../../../scenarios/peak.toml")),
+    ("power-cuts", include_str!("../../../scenarios/power-cuts.toml")),
+    ("whole-valley", include_str!("../../../scenarios/whole-valley.toml")),
 ];
 
 const MOST_SECONDS: f64 = 30.0 * 86_400.0;
@@ -79,6 +81,8 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// On many machines, each of these targets has one to itself.
+    pub apart: Vec<String>,
 }
 
 /// One profile for each kind of link.
@@ -211,6 +215,7 @@ impl Default for Topology {
             neighbours: 4,
             bridges: 2,
             mirror: true,
+            apart: Vec::new(),
         }
     }
 }

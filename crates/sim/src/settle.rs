@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::client::sleep;
@@ -11,15 +12,24 @@ use crate::history::Event;
 use crate::mesh::Mesh;
 use crate::plan::Role;
 
+/// More new connections than this at once measure the driver's network, and not the mesh.
+const MOST_QUESTIONS_AT_ONCE: usize = 512;
+const SECONDS_BETWEEN_NOTES: f64 = 15.0;
+
 impl Mesh {
     /// Waits until all nodes hold the same blocks, all of them final, and all money that was sent has been claimed.
     pub async fn settle(self: &Arc<Self>, seconds: f64) -> Result<()> {
         let deadline = self.history.now() + seconds;
+        let mut noted = self.history.now();
         loop {
             ensure!(!self.notice_deaths(), "a node ended by itself");
             let Err(why) = self.is_at_rest().await else { return Ok(()) };
             ensure!(self.history.now() < deadline, "the mesh did not settle in {seconds:.0} s: {why}");
-            sleep(0.2 + self.plan.nodes.len() as f64 / 1000.0).await;
+            if self.history.now() > noted + SECONDS_BETWEEN_NOTES {
+                noted = self.history.now();
+                self.history.record("", Event::Note { what: format!("not yet settled: {why}") });
+            }
+            sleep(0.2 + (self.plan.nodes.len() as f64 / 1000.0).min(2.0)).await;
         }
     }
 
@@ -70,14 +80,22 @@ impl Mesh {
         self.ask_each(self.plan.all(|_| true), ask).await;
     }
 
-    /// Asks these nodes all at once.
+    /// Asks these nodes, many at once.
     pub(crate) async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         self: &Arc<Self>,
         nodes: Vec<usize>,
         ask: impl Fn(Arc<Self>, usize) -> F,
     ) -> BTreeMap<usize, T> {
         let questions = nodes.into_iter().map(|node| (node, ask(self.clone(), node)));
-        let asked: JoinSet<_> = questions.map(|(node, answer)| async move { (node, answer.await) }).collect();
+        let turns = Arc::new(Semaphore::new(MOST_QUESTIONS_AT_ONCE));
+        let in_turn = questions.map(|(node, answer)| {
+            let turns = turns.clone();
+            async move {
+                let _turn = turns.acquire().await;
+                (node, answer.await)
+            }
+        });
+        let asked: JoinSet<_> = in_turn.collect();
         asked.join_all().await.into_iter().collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod payments;
+mod power;
 pub mod record;
 mod rule;
 mod settlement;
@@ -76,6 +77,7 @@ pub fn check(record: &Record) -> Findings {
     let outcomes = rule::check(record::DUMP, &record.ledger, &mut findings);
     let balances = settlement::check(record, &outcomes, &mut findings);
     payments::check(record, &mut findings);
+    power::check(record, &mut findings);
     answers::check(record, &balances, &mut findings);
     findings
 }

@@ -82,7 +82,7 @@ fn all_is_settled(record: &Record, findings: &mut Findings) {
 fn last_dumps_agree(record: &Record, findings: &mut Findings) {
     let mut files = BTreeMap::new();
     for entry in &record.history {
-        if let Event::Dump { file, last: true } = &entry.event {
+        if let Event::Dump { file, last: true, .. } = &entry.event {
             files.insert(&entry.node, file);
         }
     }

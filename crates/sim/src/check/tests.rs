@@ -123,6 +123,29 @@ fn a_saved_payment_must_be_on_two_devices_and_stay() {
 }
 
 #[test]
+fn a_power_cut_must_leave_what_was_confirmed() {
+    let cut = [
+        "{'t':30,'node':'a','event':'dump','file':'dump.csv','last':false,'down_at':10}",
+        "{'t':30,'node':'b','event':'dump','file':'dump.csv','last':false,'down_at':10}",
+        "{'t':30,'node':'c1','event':'dump','file':'before.csv','last':false,'down_at':10}",
+        "{'t':30,'node':'c2','event':'dump','file':'dump.csv','last':false,'down_at':10}",
+        "{'t':30,'node':'l','event':'dump','file':'dump.csv','last':false,'down_at':10}",
+    ]
+    .map(|line| ("history", "", line));
+    assert_eq!(judge(&cut).breaches, []);
+    let [a, b, c2, l] = [
+        ("'a','event':'dump','file':'dump.csv','last':false", "'a','event':'dump','file':'before.csv','last':false"),
+        ("'b','event':'dump','file':'dump.csv','last':false", "'b','event':'dump','file':'before.csv','last':false"),
+        ("'c2','event':'dump','file':'dump.csv','last':false", "'c2','event':'dump','file':'before.csv','last':false"),
+        ("'l','event':'dump','file':'dump.csv','last':false", "'l','event':'dump','file':'before.csv','last':false"),
+    ]
+    .map(|(this, that)| ("history", this, that));
+    let with = |forgetful: &[Edit]| [&cut, forgetful].concat();
+    breaks(Promise::Saved, &[("off its disk", &with(&[a])), ("A.2.a on no other disk", &with(&[b, c2, l]))]);
+    breaks(Promise::Finality, &[("took its anchor", &with(&[l]))]);
+}
+
+#[test]
 fn nodes_must_agree_with_the_rule_and_each_other() {
     let unanchored = ("a.csv", "send,A,100,,3,applied,1", "send,A,100,,,applied,0");
     breaks(
