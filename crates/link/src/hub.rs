@@ -98,6 +98,13 @@ impl Hub {
         }
     }
 
+    /// See [`Links::hold`](crate::Links::hold).
+    pub fn hold(&mut self, link: LinkId, is_held: bool) {
+        if let Some(link) = self.find(link) {
+            link.is_unread = is_held;
+        }
+    }
+
     /// Ends every link, in a way that has the peers start knocking at once.
     pub fn shutdown(&mut self, now: Instant) {
         self.links.values_mut().for_each(|link| link.close(now, End::Gone));

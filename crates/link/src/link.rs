@@ -65,6 +65,7 @@ pub(crate) struct Link {
     pub(crate) dial: Option<usize>,
     pub(crate) connection: Connection,
     pub(crate) end: Option<End>,
+    pub(crate) is_unread: bool,
     /// Present once the peer is proven.
     up: Option<Up>,
     flight: Option<Flight>,
@@ -92,6 +93,7 @@ impl Link {
             dial,
             connection,
             end: None,
+            is_unread: false,
             up: None,
             flight: Some(flight),
             began: now,
@@ -148,7 +150,7 @@ impl Link {
 
     /// `Up` once the peer is proven, and after that its messages.
     pub(crate) fn event<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
-        if self.end.is_some() || self.connection.is_handshaking() {
+        if self.end.is_some() || self.is_unread || self.connection.is_handshaking() {
             return None;
         }
         let Some(up) = &mut self.up else { return self.admit(now, gate) };

@@ -92,6 +92,12 @@ impl Links {
         self.0.wake.notify_one();
     }
 
+    /// Stops reading a link's messages, which soon stops its peer sending any, or reads them again.
+    pub fn hold(&self, link: LinkId, is_held: bool) {
+        self.hub().hold(link, is_held);
+        self.0.wake.notify_one();
+    }
+
     /// How a link is doing, or `None` if it is down.
     pub fn stats(&self, link: LinkId) -> Option<Stats> {
         self.hub().stats(link)

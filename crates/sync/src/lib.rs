@@ -3,17 +3,22 @@
 //! A node takes a block only if it holds the one before it in its account. So each account is a tree that goes back
 //! to its `open`, and its heads say all there is to say about it.
 
+mod bounded;
+mod budget;
 pub mod bundle;
 pub mod difference;
 pub mod feed;
 pub mod gossip;
 mod lack;
 pub mod merge;
+mod meter;
 mod run;
 mod scale;
 pub mod swarm;
 
+pub use budget::Budgets;
 pub use lack::Lack;
+pub use meter::Meter;
 pub use run::{BadRun, Run};
 pub use scale::Scale;
 

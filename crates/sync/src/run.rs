@@ -6,10 +6,14 @@ use kestrel_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::bounded::at_most;
+
 /// A run is cut at the last proof within this many blocks,
 const USUAL_LENGTH: usize = 256;
 /// or else at the first within this many.
 const LONGEST: usize = 4096;
+/// The most blocks that are looked at in one go. No honest message has as many.
+const MOST_BLOCKS: usize = 2 * LONGEST;
 /// A seal takes as long to check as a thousand signatures, so only this many are checked at a time.
 const MOST_SEALS: usize = 4;
 
@@ -20,7 +24,7 @@ pub enum BadRun {
     #[error("the block before it is not held")]
     Unrooted,
     /// See the message.
-    #[error("its seal names an account that is not known here, or came with too many others")]
+    #[error("its seal names an account that is not known here, or it came with too many others")]
     Unchecked,
     /// See the message.
     #[error("it is empty or too long")]
@@ -43,6 +47,7 @@ pub struct Run {
     /// The hash of the block before the first.
     pub prev: Hash,
     /// What each one says.
+    #[serde(deserialize_with = "at_most::<_, _, LONGEST>")]
     pub bodies: Vec<Body>,
     /// The last one's proof. A lone `open` has its voucher instead.
     pub warrant: Option<Warrant>,
@@ -100,7 +105,12 @@ impl Run {
         runs: impl Iterator<Item = &'a Self>,
     ) -> Vec<Result<Ref, BadRun>> {
         let runs: Vec<&Self> = runs.collect();
-        let examined: Vec<_> = runs.iter().map(|run| run.examine(lattice)).collect();
+        let mut blocks = 0;
+        let examine = |run: &&'a Self| {
+            blocks += run.bodies.len().min(LONGEST);
+            if blocks <= MOST_BLOCKS { run.examine(lattice) } else { Err(BadRun::Unchecked) }
+        };
+        let examined: Vec<_> = runs.iter().map(examine).collect();
         let signed = |run: &Unsigned| match run.claim? {
             (key, hash, Warrant::Signed(signed)) => Some((key, hash, signed.signature)),
             (.., Warrant::Sealed(_)) => None,

@@ -1,6 +1,6 @@
 //! One account's signing: paying, claiming, and knowing which payments are saved.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
     Acct, Address, Amount, Block, BlockId, Body, Deed, Hash, Lattice, Proof, PublicKey, Ref, SecretKey, Shelf, Signed,
@@ -78,10 +78,10 @@ pub struct Wallet {
     unplaced: BTreeMap<BlockId, (Block, Signed)>,
     /// Every block below this has been looked at for money to claim.
     scanned: u32,
-    /// Sends to this account that are, or may yet become, claimable.
-    incoming: Vec<Ref>,
+    /// Sends to this account that are, or may yet become, claimable. Each comes with its payer.
+    incoming: Vec<(Acct, Ref)>,
     /// Those of them worth a look, as of that many revisions of the lattice.
-    due: VecDeque<Ref>,
+    due: BTreeSet<(Acct, Ref)>,
     revisions: u64,
 }
 
@@ -97,7 +97,7 @@ impl Wallet {
             unplaced: BTreeMap::new(),
             scanned: 0,
             incoming: Vec::new(),
-            due: VecDeque::new(),
+            due: BTreeSet::new(),
             revisions: 0,
         }
     }
@@ -130,14 +130,21 @@ impl Wallet {
         Ok(self.sign(lattice, Block::after(&head, body), Some(order.request)))
     }
 
-    /// Proposes a receive for the next send that this account can claim.
-    pub fn claim(&mut self, lattice: &Lattice<impl Shelf>) -> Option<Note> {
+    /// Proposes a receive for the next send that this account can claim, from a payer that `has_turn`.
+    pub fn claim(&mut self, lattice: &Lattice<impl Shelf>, mut has_turn: impl FnMut(Address) -> bool) -> Option<Note> {
         self.scan(lattice);
-        while !lattice.is_claimable(*self.due.front()?) {
-            self.due.pop_front();
+        let mut first = Acct(0);
+        loop {
+            let (payer, send) = *self.due.range((first, Ref(0))..).next()?;
+            if !lattice.is_claimable(send) {
+                self.due.remove(&(payer, send));
+            } else if has_turn(lattice.address(payer)) {
+                let body = Body::Receive { source: lattice.id(send) };
+                return Some(self.sign(lattice, Block::after(&self.head(lattice)?, body), None));
+            } else {
+                first = Acct(payer.0 + 1);
+            }
         }
-        let body = Body::Receive { source: lattice.id(*self.due.front()?) };
-        Some(self.sign(lattice, Block::after(&self.head(lattice)?, body), None))
     }
 
     /// Takes in a note that is on the disk. Returns the payments that it saves.
@@ -207,13 +214,14 @@ impl Wallet {
                 standing if standing.verdict != Verdict::Applied => standing.is_final,
                 _ => !lattice.is_claimable(send) && lattice.claims(send).all(|claim| lattice.standing(claim).is_final),
             };
-            self.incoming.retain(|send| !done(*send));
-            self.due = self.incoming.iter().copied().collect();
+            self.incoming.retain(|(_, send)| !done(*send));
+            self.due = self.incoming.iter().copied().filter(|(_, send)| lattice.is_claimable(*send)).collect();
         }
         for at in (self.scanned..lattice.len()).map(Ref) {
-            if matches!(lattice.record(at).deed, Deed::Send { to, .. } if to == self.account) {
-                self.incoming.push(at);
-                self.due.push_back(at);
+            let record = lattice.record(at);
+            if matches!(record.deed, Deed::Send { to, .. } if to == self.account) {
+                self.incoming.push((record.account, at));
+                self.due.insert((record.account, at));
             }
         }
         self.scanned = lattice.len();

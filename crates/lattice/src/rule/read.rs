@@ -119,6 +119,14 @@ impl<S: Shelf> Lattice<S> {
         self.winners(account).get(seq as usize).into_iter().chain(others.map(|(_, at)| at)).copied()
     }
 
+    /// Those of [`Lattice::at_seq`] whose hash starts so, however many rivals they have.
+    pub fn starting_with(&self, account: Acct, seq: u32, start: &[u8]) -> impl Iterator<Item = Ref> {
+        let padded = |fill| (account, seq, Hash(std::array::from_fn(|i| start.get(i).copied().unwrap_or(fill))));
+        let others = self.others.range(padded(0)..=padded(0xff)).map(|(_, at)| *at);
+        let first = self.at_seq(account, seq).next().filter(|at| self.record(*at).hash.0.starts_with(start));
+        first.into_iter().chain(others.filter(move |at| Some(*at) != first))
+    }
+
     /// The blocks of an account that nothing followed when `mark` blocks were held. A forked account has several.
     pub fn heads(&self, account: Acct, mark: u32) -> impl Iterator<Item = Ref> {
         let mut winner = self.winners(account).iter().rev().find(|at| at.0 < mark).copied();

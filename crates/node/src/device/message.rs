@@ -71,6 +71,11 @@ impl Message {
         }
     }
 
+    /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
+    pub(super) fn has_runs(&self) -> bool {
+        matches!(self, Self::Keep(_) | Self::Gossip(gossip::Message::Runs(_)) | Self::Merge(merge::Message::Forks(_)))
+    }
+
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {

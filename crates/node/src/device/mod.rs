@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
+mod door;
 mod merging;
 mod message;
 mod paying;
@@ -14,12 +15,12 @@ use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
-use kestrel_sync::Peer;
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::merge::{Job, Merge};
+use kestrel_sync::{Meter, Peer};
 use kestrel_wallet::{Identity, Wallet};
-pub use message::Message;
+pub use message::{Evidence, Message};
 
 /// What the world is to do for a device.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -39,6 +40,7 @@ pub struct Device<D: Disk> {
     /// The ledger has none.
     owner: Option<Owner<D>>,
     neighbours: BTreeMap<Peer, Neighbour>,
+    knocks: Meter,
     gossip: Gossip,
     feed: Feed,
     merge: Merge<D::Depot>,
@@ -64,6 +66,8 @@ struct Owner<D: Disk> {
     wallet: Wallet,
     diary: Diary<D::File>,
     memory: recall::Memory,
+    /// How many payments of each payer have been claimed lately.
+    claimed: Meter,
     last_signed: Option<BlockId>,
     /// Whether a block has been signed since the diary was last synced.
     has_signed: bool,
@@ -94,7 +98,8 @@ impl<D: Disk> Device<D> {
             }
             lattice.settle();
             let memory = recall::Memory::new(lattice.shelf().is_caught_up());
-            owner = Some(Owner { wallet, diary, memory, last_signed: None, has_signed: false });
+            owner =
+                Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
@@ -104,6 +109,7 @@ impl<D: Disk> Device<D> {
             owner,
             neighbours: BTreeMap::new(),
             feed: Feed::default(),
+            knocks: door::knocks(),
             jobs: Vec::new(),
             now: Duration::ZERO,
             actions: Vec::new(),
@@ -120,6 +126,9 @@ impl<D: Disk> Device<D> {
 
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        if !self.lets_in(&key) {
+            return self.actions.push(Action::Close(peer));
+        }
         self.neighbours.insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default() });
         self.gossip.meet(peer, key == *self.lattice.network().ledger());
         self.feed.meet(peer);
@@ -137,17 +146,14 @@ impl<D: Disk> Device<D> {
     /// Handles a peer's bytes.
     pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
         self.now = self.now.max(now);
-        if !self.neighbours.contains_key(&peer) {
-            return;
-        }
+        let Some(key) = self.neighbours.get(&peer).map(|neighbour| neighbour.key) else { return };
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
         self.lattice.settle();
         if let Err(offence) = handled {
-            tracing::warn!(peer = %self.neighbours[&peer].key.address(), "hanging up on a peer that sent {offence}");
-            self.link_down(peer);
-            self.actions.push(Action::Close(peer));
+            tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
+            self.shut_out(&key);
         }
     }
 
@@ -225,6 +231,19 @@ impl<D: Disk> Device<D> {
     }
 
     fn handle(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
+        if !message.has_runs() {
+            return self.dispatch(peer, message, now);
+        }
+        let (key, known) = (self.neighbours[&peer].key.address(), self.lattice.len());
+        if !self.merge.budgets().has_some(self.now, &key) {
+            return Ok(());
+        }
+        let handled = self.dispatch(peer, message, now);
+        self.merge.budgets().charge(self.now, &self.lattice, key, known);
+        handled
+    }
+
+    fn dispatch(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
         match message {
             Message::Keep(_)
             | Message::Feed(feed::Message::Settled(_))

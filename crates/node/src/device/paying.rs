@@ -1,7 +1,10 @@
 //! Signing: payments when a client asks, and receives by itself.
 
+use std::time::Duration;
+
 use kestrel_lattice::{BlockId, Body};
 use kestrel_store::Disk;
+use kestrel_sync::Meter;
 use kestrel_sync::gossip::Item;
 use kestrel_wallet::{Note, Order, Refusal};
 
@@ -9,6 +12,12 @@ use super::Device;
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
 const CLAIMS_A_FLUSH: usize = 64;
+
+/// Every receive must reach a witness before the next payment can be saved. So one payer's payments are claimed no
+/// faster than a radio link can carry the claims.
+pub(super) fn claims() -> Meter {
+    Meter::new(2048, Duration::from_millis(16))
+}
 
 impl<D: Disk> Device<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
@@ -47,7 +56,11 @@ impl<D: Disk> Device<D> {
         }
         for _ in 0..CLAIMS_A_FLUSH {
             let may_sign = self.may_sign();
-            let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| owner.wallet.claim(&self.lattice));
+            let receive = self
+                .owner
+                .as_mut()
+                .filter(|_| may_sign)
+                .and_then(|owner| owner.wallet.claim(&self.lattice, |payer| owner.claimed.take(self.now, payer)));
             if receive.is_none_or(|note| self.sign(note).is_err()) {
                 return;
             }

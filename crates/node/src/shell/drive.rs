@@ -11,6 +11,7 @@ use kestrel_store::Folder;
 use kestrel_sync::Peer;
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
+use super::turns::Turns;
 use crate::{Action, Device};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -91,7 +92,16 @@ pub fn spawn(
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
-    let driver = Driver { device, links, events, calls: incoming, saved, stop, started: Instant::now() };
+    let driver = Driver {
+        device,
+        links,
+        events,
+        turns: Turns::default(),
+        calls: incoming,
+        saved,
+        stop,
+        started: Instant::now(),
+    };
     let thread = std::thread::Builder::new()
         .name("device".into())
         .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
@@ -102,6 +112,7 @@ struct Driver {
     device: Device<Folder>,
     links: Links,
     events: Events<PublicKey>,
+    turns: Turns,
     calls: mpsc::Receiver<Call>,
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
@@ -120,16 +131,20 @@ impl Driver {
                 Some(finished) = finished.recv() => self.device.finish(finished),
                 Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
                 Some(event) = self.events.recv() => self.hear(event),
+                () = std::future::ready(()), if !self.turns.is_empty() => {}
                 () = tokio::time::sleep(TICK) => {}
             }
             let began = Instant::now();
             while began.elapsed() < BATCH {
-                let (call, event) = (self.calls.try_recv().ok(), self.events.try_recv().ok());
-                if call.is_none() && event.is_none() {
+                for _ in 0..self.events.len() {
+                    self.events.try_recv().into_iter().for_each(|event| self.hear(event));
+                }
+                let call = self.calls.try_recv().ok();
+                if call.is_none() && self.turns.is_empty() {
                     break;
                 }
                 replies.extend(call.map(|call| call(&mut self.device)));
-                event.into_iter().for_each(|event| self.hear(event));
+                self.take_turn();
             }
             for action in self.device.flush(self.started.elapsed())? {
                 self.act(action);
@@ -144,10 +159,30 @@ impl Driver {
 
     fn hear(&mut self, event: Event<PublicKey>) {
         match event {
-            Event::Up { link, peer, .. } => self.device.link_up(Peer(link.0), peer),
-            Event::Message { link, bytes } => self.device.receive(Peer(link.0), &bytes, self.started.elapsed()),
-            Event::Down { link } => self.device.link_down(Peer(link.0)),
+            Event::Up { link, peer, .. } => {
+                self.turns.link_up(link, peer.address());
+                self.device.link_up(Peer(link.0), peer);
+            }
+            Event::Message { link, bytes } => self.turns.push((link, Some(bytes))),
+            Event::Down { link } => self.turns.push((link, None)),
         }
+        self.hold_links();
+    }
+
+    fn take_turn(&mut self) {
+        self.turns.serve(|(link, message)| {
+            let began = Instant::now();
+            match message {
+                Some(bytes) => self.device.receive(Peer(link.0), &bytes, began - self.started),
+                None => self.device.link_down(Peer(link.0)),
+            }
+            began.elapsed()
+        });
+        self.hold_links();
+    }
+
+    fn hold_links(&mut self) {
+        self.turns.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
     }
 
     fn act(&self, action: Action) {

@@ -3,6 +3,7 @@
 mod drive;
 mod gate;
 mod restore;
+mod turns;
 
 use std::io;
 use std::net::SocketAddr;

@@ -7,6 +7,7 @@ use kestrel_lattice::{
 
 use super::Error;
 use super::contents::{CheckpointStub, NONE, Place, SealStub, spans};
+use crate::budget::Load;
 
 /// [`super::contents::Contents`], with every name resolved.
 #[derive(Debug)]
@@ -69,6 +70,25 @@ pub(super) struct Cursor {
     pub next: u32,
     first_source: u32,
     next_source: u32,
+}
+
+impl Graph {
+    /// What one account's owner has added unprompted: not what is anchored, and not the claims of what others sent it.
+    pub fn load(&self, owner: &Address) -> Load {
+        // A hostile roster may name an account more than once.
+        let is_own: Vec<bool> = self.accounts.iter().map(|account| account.address == *owner).collect();
+        let (mut blocks, mut lanes, mut prompted) = (0u64, 0u64, 0);
+        for (lane, span) in self.bodies.lanes.iter().zip(spans(&self.bodies)) {
+            if is_own[lane.account as usize] {
+                let own = span.filter(|step| self.anchors.get(*step).is_none_or(|by| *by == NONE)).count() as u64;
+                (blocks, lanes) = (blocks + own, lanes + u64::from(own > 0));
+            } else {
+                let is_to_owner = |step: &&Step| matches!(step, Step::Send { to, .. } if is_own[*to as usize]);
+                prompted += self.bodies.steps[span].iter().filter(is_to_owner).count() as u64;
+            }
+        }
+        Load { blocks: blocks.saturating_sub(prompted), branches: lanes.saturating_sub(1) }
+    }
 }
 
 impl Cursor {

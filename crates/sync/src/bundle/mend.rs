@@ -8,11 +8,12 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::{BlockId, Lattice, Proof, PublicKey, Ref, Seal, Share, Shelf, Signed};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::contents::SealStub;
 use super::graph::Target;
 use super::{Checked, Error, Verified};
+use crate::bounded::{AtMost, at_most};
 
 /// Bounds a plea's size, and the work that it asks for. More doubts take more pleas.
 const MOST_DOUBTS: usize = 32;
@@ -51,7 +52,14 @@ struct Suspect {
 
 /// The answer to a [`Plea`]: for each doubt, a proof for each head, and the sums of the seals that those name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mend(Vec<(Vec<Proof>, Vec<Share>)>);
+pub struct Mend(#[serde(deserialize_with = "remedies")] Vec<Remedy>);
+
+type Remedy = (Vec<Proof>, Vec<Share>);
+
+fn remedies<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Remedy>, D::Error> {
+    let remedies = at_most::<_, (AtMost<Proof, { Seal::MOST_HEADS }>, Vec<Share>), MOST_DOUBTS>(input)?;
+    Ok(remedies.into_iter().map(|(proofs, sums)| (proofs.0, sums)).collect())
+}
 
 impl Doubted {
     /// What to ask of a device that holds the bundle's blocks.
@@ -71,7 +79,7 @@ impl Doubted {
     pub fn mend(&mut self, mend: Mend) -> Result<(), Error> {
         let asked = &self.seals[..self.seals.len().min(MOST_DOUBTS)];
         let (bundle, count) = (&mut self.bundle, asked.len());
-        let fits = |(seal, (proofs, sums)): (&usize, &(Vec<Proof>, Vec<Share>))| {
+        let fits = |(seal, (proofs, sums)): (&usize, &Remedy)| {
             let in_range = |proof: &Proof| !matches!(proof, Proof::Sealed(seal) if *seal as usize >= sums.len());
             proofs.len() == bundle.uses[*seal].len() && sums.len() <= proofs.len() && proofs.iter().all(in_range)
         };

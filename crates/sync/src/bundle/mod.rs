@@ -68,6 +68,9 @@ pub enum Error {
     /// It is forged, or it was packed for a device that reads one of its short names otherwise.
     #[error("the bundle's blocks are not the ones that were signed")]
     Unproved,
+    /// It may be sound, and is taken from anybody else.
+    #[error("the bundle has more of its giver's own blocks than that key's budget allows for now")]
+    OverBudget,
 }
 
 impl From<kestrel_coder::Error> for Error {

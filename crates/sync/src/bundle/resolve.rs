@@ -1,11 +1,14 @@
 //! From the short names in a bundle to the accounts and blocks that they seem to mean here.
 
+use std::collections::BTreeMap;
+
 use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
 
 use super::contents::{CheckpointStub, Contents, NONE, Place, Pointer, SealStub, first_steps, spans};
 use super::graph::{Account, Graph, Outside, Target};
 use super::roster::{Prefix, Roster};
 use super::{Error, MOST_BLOCKS, format};
+use crate::budget::Load;
 
 /// What a bundle says. None of it is checked.
 #[derive(Debug)]
@@ -46,8 +49,14 @@ impl Decoded {
             proofs,
             seals,
         } = self.0;
-        let mut finder =
-            Finder { lattice, accounts: &accounts, opens: &opens, first_open: known.len(), outside: Vec::new() };
+        let mut finder = Finder {
+            lattice,
+            accounts: &accounts,
+            opens: &opens,
+            first_open: known.len(),
+            outside: Vec::new(),
+            firsts: BTreeMap::new(),
+        };
         let (bases, sources) = (finder.all(bases)?, finder.all(sources)?);
         let checkpoints = (checkpoints.into_iter())
             .map(|CheckpointStub { start, other_heads, signature }| {
@@ -71,6 +80,12 @@ impl Decoded {
             proofs,
             seals,
         }))
+    }
+}
+
+impl Resolved {
+    pub(crate) fn load(&self, owner: &Address) -> Load {
+        self.0.load(owner)
     }
 }
 
@@ -107,6 +122,8 @@ struct Finder<'a, S> {
     opens: &'a [Enrolment],
     first_open: usize,
     outside: Vec<Outside>,
+    /// The first to arrive at each place of a forked account, which may have thousands of rivals to look through.
+    firsts: BTreeMap<Place, Option<Ref>>,
 }
 
 impl<S: Shelf> Finder<'_, S> {
@@ -115,20 +132,22 @@ impl<S: Shelf> Finder<'_, S> {
     }
 
     fn find(&mut self, pointer: &Pointer) -> Option<Target> {
-        let hash_of = |at: Ref| self.lattice.record(at).hash;
-        let held = |place: Place, tag: &[u8]| {
-            let rivals = self.lattice.at_seq(self.accounts[place.account as usize].here?, place.seq);
-            let at = rivals.filter(|at| hash_of(*at).0.starts_with(tag)).min()?;
-            Some(Outside { place, hash: hash_of(at), here: Some(at) })
-        };
         let outside = match pointer {
             Pointer::Step(step) => return Some(Target::Step(*step)),
-            Pointer::First(place) => self.opened(*place).or_else(|| held(*place, &[]))?,
-            Pointer::Tagged(place, tag) => held(*place, &**tag)?,
+            Pointer::First(place) => self.opened(*place).or_else(|| self.held(*place, &[]))?,
+            Pointer::Tagged(place, tag) => self.held(*place, &**tag)?,
             Pointer::Whole(place, hash) => Outside { place: *place, hash: **hash, here: None },
         };
         self.outside.push(outside);
         Some(Target::Outside(self.outside.len() as u32 - 1))
+    }
+
+    fn held(&mut self, place: Place, tag: &[u8]) -> Option<Outside> {
+        let (lattice, account) = (self.lattice, self.accounts[place.account as usize].here?);
+        let first = || lattice.starting_with(account, place.seq, tag).min();
+        let is_crowded = tag.is_empty() && lattice.is_forked(account);
+        let at = if is_crowded { *self.firsts.entry(place).or_insert_with(first) } else { first() }?;
+        Some(Outside { place, hash: lattice.record(at).hash, here: Some(at) })
     }
 
     /// The `open` at this place, if the bundle brings it.

@@ -2,12 +2,13 @@
 //!
 //! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
 
-use kestrel_lattice::{Batch, Block, Domain, Hash, Proof, PublicKey, Seal};
+use kestrel_lattice::{Address, Batch, Block, Domain, Hash, Proof, PublicKey, Seal};
 use rayon::prelude::*;
 
 use super::contents::unanchored_heads;
 use super::graph::{Hashed, Target};
 use super::{Doubted, Error, Resolved};
+use crate::budget::Load;
 
 /// How many Ed25519 signatures are checked as one piece of work.
 const BATCH: usize = 256;
@@ -55,6 +56,10 @@ impl Resolved {
 }
 
 impl Verified {
+    pub(crate) fn load(&self, owner: &Address) -> Load {
+        self.hashed.graph.load(owner)
+    }
+
     /// Checks some proofs, and the new seals that they name. Returns the seals that do not hold.
     pub(super) fn check_proofs(
         &mut self,

@@ -47,9 +47,7 @@ impl Item {
     pub fn find_block(&self, lattice: &Lattice<impl Shelf>) -> Option<Ref> {
         let Self::Head { account, seq, hash } = *self else { return None };
         let accounts = lattice.accounts_in(u64::from_be_bytes(account)..=u64::from_be_bytes(account));
-        accounts
-            .flat_map(|(_, account)| lattice.at_seq(account, seq))
-            .find(|at| short(&lattice.record(*at).hash) == hash)
+        accounts.flat_map(|(_, account)| lattice.starting_with(account, seq, &hash)).next()
     }
 
     pub(super) fn find_checkpoint(&self, lattice: &Lattice<impl Shelf>) -> Option<Checkpoint> {

@@ -13,6 +13,7 @@ pub use item::Item;
 use kestrel_lattice::{Checkpoint, Lattice, Shelf, Warrant};
 use serde::{Deserialize, Serialize};
 
+use crate::bounded::at_most;
 use crate::{BadRun, Peer, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
@@ -25,6 +26,8 @@ const WINDOW: usize = 128;
 const BACKLOG: usize = 8192;
 /// A checkpoint with more heads would not fit a message, and is left to a merge.
 const MOST_HEADS: usize = 50_000;
+/// Finding a checkpoint means hashing it, so only this many are heeded in one message.
+const MOST_CHECKPOINTS: usize = 4;
 /// An answer is sent once it holds this many blocks.
 const ANSWER_SIZE: usize = 64;
 
@@ -36,7 +39,7 @@ pub enum Message {
     /// Send me these.
     Want(Vec<(Item, Wish)>),
     /// Blocks towards each head that was wanted.
-    Runs(Vec<(Item, Answer)>),
+    Runs(#[serde(deserialize_with = "at_most::<_, _, WINDOW>")] Vec<(Item, Answer)>),
     /// A checkpoint that was wanted.
     Checkpoint(Checkpoint),
 }
@@ -164,10 +167,19 @@ impl Gossip {
         message: Message,
         now: Duration,
     ) -> Result<(), Offence> {
+        let mut checkpoints = 0;
+        let mut heeds = |item: &Item| {
+            checkpoints += usize::from(matches!(item, Item::Checkpoint { .. }));
+            matches!(item, Item::Head { .. }) || checkpoints <= MOST_CHECKPOINTS
+        };
         match message {
-            Message::Have(items) => self.offer(lattice, peer, items),
-            Message::Want(wants) => self.answer(lattice, peer, &wants),
-            Message::Runs(runs) => {
+            Message::Have(items) => self.offer(lattice, peer, items.into_iter().filter(heeds).take(2 * BACKLOG)),
+            Message::Want(mut wants) => {
+                wants.retain(|(item, _)| heeds(item));
+                self.answer(lattice, peer, &wants);
+            }
+            Message::Runs(mut runs) => {
+                runs.retain(|(item, _)| heeds(item));
                 runs.iter().for_each(|(item, _)| self.answered(peer, item, now));
                 self.take_runs(lattice, peer, runs)?;
             }
@@ -287,7 +299,7 @@ impl Gossip {
             (Answer::Whole(run), _) => (item, false, Some(run)),
             _ => (item, false, None),
         };
-        let runs: Vec<(Item, bool, Option<Run>)> = answers.into_iter().take(WINDOW).map(expand).collect();
+        let runs: Vec<(Item, bool, Option<Run>)> = answers.into_iter().map(expand).collect();
         let mut results = Run::admit(lattice, runs.iter().filter_map(|(.., run)| run.as_ref())).into_iter();
         let mut outcome = Ok(());
         for (item, is_guess, run) in &runs {

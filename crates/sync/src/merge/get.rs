@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Proof, Ref, Shelf};
+use kestrel_lattice::{Address, Lattice, Proof, Ref, Shelf};
 
 use super::job::{Errand, Job, Origin, Promise, Work};
 use super::message::{Delivery, Word};
@@ -41,7 +41,8 @@ impl<D: Depot> Merge<D> {
         // Only a bundle can have brought so much since the round began, and a new round will show what is left.
         let is_stale =
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
-        let wants = self.has_room && !is_stale && !self.swarm.is_bringing(now, peer);
+        let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
+        let wants = self.has_room && has_budget && !is_stale && !self.swarm.is_bringing(now, peer);
         *getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
         if wants && is_much {
@@ -62,11 +63,15 @@ impl<D: Depot> Merge<D> {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
         let Stage::Trading(_, getting) = &mut neighbour.talk.stage else { return false };
         let Getting::Asked(blocks) = std::mem::replace(getting, Getting::Done) else { return false };
-        let (promise, errand) =
-            (Promise { blocks, caught_up }, Errand { peer, talk: neighbour.talk.id, is_heavy: false });
+        let (promise, errand) = (
+            Promise { blocks, caught_up },
+            Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false },
+        );
         match bundle {
             Delivery::Empty => self.conclude(errand, promise, Some(0)),
-            Delivery::Inline(bytes) if bytes.len() <= Scale::REAL.inline => {
+            Delivery::Inline(bytes)
+                if bytes.len() <= Scale::REAL.inline && self.budgets.bundles.take(now, errand.key) =>
+            {
                 *getting = Getting::Unpacking;
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(errand, promise), bytes))));
             }
@@ -86,9 +91,13 @@ impl<D: Depot> Merge<D> {
 
     /// Starts on a large bundle that has all arrived, if no other heavy work is going on.
     pub(super) fn unpack(&mut self, now: Duration) {
-        if let Some((name, bytes)) = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now)).flatten() {
+        let key = |packer: Option<Address>| packer.unwrap_or_else(|| self.packer.network.ledger().address());
+        let has_budget = |packer| self.budgets.bundles.left(now, &key(packer)) > 0;
+        let ripe = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now, has_budget)).flatten();
+        if let Some((name, packer, bytes)) = ripe {
             self.is_labouring = true;
-            self.jobs.push(Job(Box::new(Work::Decode(Origin::Swarm(name), bytes))));
+            self.budgets.bundles.spend(now, key(packer), 1);
+            self.jobs.push(Job(Box::new(Work::Decode(Origin::Swarm(name, key(packer)), bytes))));
         }
     }
 
@@ -100,15 +109,22 @@ impl<D: Depot> Merge<D> {
         origin: Origin,
         (blocks, verified): (usize, Verified),
     ) {
+        // Asked again, since another bundle of this key may have been admitted while this one was checked.
+        if !self.budgets.affords(now, lattice, &origin.key(), verified.load(&origin.key())) {
+            return self.refuse(now, lattice, origin, Error::OverBudget);
+        }
+        self.budgets.bundles.refund(origin.key());
         let (errand, promise) = match origin {
             Origin::Inline(errand, promise) => (errand, promise),
-            Origin::Swarm(name) => {
+            Origin::Swarm(name, key) => {
+                self.to_charge = Some((key, lattice.len()));
                 let admission = verified.begin(lattice);
                 return self.admit_slice(now, lattice, name, blocks, admission);
             }
         };
         let before = lattice.len();
         let admitted = verified.admit(lattice);
+        self.budgets.charge(now, lattice, errand.key, before);
         let new = (before..lattice.len()).map(Ref);
         // Live news of a sealed block would bring the whole seal with it, each time.
         let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
@@ -138,6 +154,7 @@ impl<D: Depot> Merge<D> {
             return self.jobs.push(Job(Box::new(Work::Pause(name, blocks, admission))));
         };
         (self.is_labouring, self.merged_at) = (false, Some(now));
+        self.to_charge.take().into_iter().for_each(|(key, since)| self.budgets.charge(now, lattice, key, since));
         self.neighbours.values_mut().for_each(|neighbour| neighbour.is_owed = true);
         self.note_admitted(lattice, admitted);
         self.events.push(Event::WorthSyncing);
@@ -157,11 +174,18 @@ impl<D: Depot> Merge<D> {
 
     pub(super) fn refuse<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, error: Error) {
         self.events.push(Event::Refused(error));
+        if let (Origin::Inline(errand, _), Error::PastMissing) = (origin, error) {
+            // That is an honest wrong guess as a rule, and is found before any real work.
+            self.budgets.bundles.refund(errand.key);
+        }
         match origin {
             Origin::Inline(errand, promise) => self.conclude(errand, promise, None),
-            Origin::Swarm(name) => {
+            Origin::Swarm(name, _) => {
                 self.is_labouring = false;
-                self.swarm.failed(now, lattice, name);
+                match error {
+                    Error::OverBudget => self.swarm.decline(now, lattice, name, origin.key()),
+                    _ => self.swarm.failed(now, lattice, name),
+                }
             }
         }
     }

@@ -31,7 +31,7 @@ impl<D: Depot> Merge<D> {
         }
         let Giving::Asked(offer) = std::mem::replace(giving, Giving::Packing) else { return };
         let Offer { mut lack, .. } = *offer;
-        let errand = Errand { peer, talk: neighbour.talk.id, is_heavy };
+        let errand = Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy };
         if is_heavy {
             if now < neighbour.packed.1 && 2 * lack.blocks.len() > neighbour.packed.0 {
                 return self.answer(errand, Delivery::Refused);

@@ -1,6 +1,6 @@
 //! The heavy work of a merge. A job owns its input, so it can run on any thread.
 
-use kestrel_lattice::{Enrolment, Network, SecretKey};
+use kestrel_lattice::{Address, Enrolment, Network, SecretKey};
 
 use super::plead::Case;
 use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
@@ -26,6 +26,7 @@ pub(super) struct Packer {
 #[derive(Clone, Copy)]
 pub(super) struct Errand {
     pub peer: Peer,
+    pub key: Address,
     pub talk: u32,
     pub is_heavy: bool,
 }
@@ -34,7 +35,16 @@ pub(super) struct Errand {
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
     Inline(Errand, Promise),
-    Swarm(Name),
+    /// With its packer.
+    Swarm(Name, Address),
+}
+
+impl Origin {
+    /// Whose budget pays for it.
+    pub fn key(self) -> Address {
+        let (Self::Inline(Errand { key, .. }, _) | Self::Swarm(_, key)) = self;
+        key
+    }
 }
 
 /// If a bundle has this many blocks, it is all that we lacked of a peer. Whether that peer was caught up.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::give::FORKS_A_MESSAGE;
+use crate::bounded::at_most;
 use crate::swarm::{self, Name};
 use crate::{Run, bundle, difference};
 
@@ -22,7 +24,7 @@ pub enum Message {
     /// Your pulse shows that I have missed this word of that talk.
     Again(u32, u32),
     /// Blocks that rival some of yours, ahead of the large bundle that has them too.
-    Forks(Vec<Run>),
+    Forks(#[serde(deserialize_with = "at_most::<_, _, FORKS_A_MESSAGE>")] Vec<Run>),
     /// About large bundles.
     Swarm(swarm::Message),
     /// Some seals of a bundle do not hold. The number tells this plea from others.

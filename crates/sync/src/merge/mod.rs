@@ -35,7 +35,7 @@ use crate::bundle::Checked;
 use crate::difference::{self, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
-use crate::{BadRun, Peer, Run, Scale, bundle};
+use crate::{BadRun, Budgets, Peer, Run, Scale, bundle};
 
 /// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
 const SWAMPED: usize = 1024;
@@ -84,10 +84,13 @@ pub struct Merge<D> {
     promised: BTreeMap<Peer, (Name, Promise)>,
     turn: Option<get::Turn>,
     pleas: Pleas,
+    budgets: Budgets,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
     /// Part of it is in the lattice, which is no state to begin a round in.
     is_admitting: bool,
+    /// Its packer, and how many blocks were held before it.
+    to_charge: Option<(Address, u32)>,
     has_room: bool,
     /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
     admitted_len: u32,
@@ -117,8 +120,10 @@ impl<D: Depot> Merge<D> {
             promised: BTreeMap::new(),
             turn: None,
             pleas: Pleas::default(),
+            budgets: Budgets::default(),
             is_labouring: false,
             is_admitting: false,
+            to_charge: None,
             has_room: true,
             admitted_len: 0,
             merged_at: None,
@@ -136,7 +141,7 @@ impl<D: Depot> Merge<D> {
 
     /// A link has come up.
     pub fn meet(&mut self, now: Duration, peer: Peer, address: Address) {
-        self.neighbours.insert(peer, Neighbour::new(now, self.packer.key.public().address() < address));
+        self.neighbours.insert(peer, Neighbour::new(now, address, self.packer.key.public().address() < address));
         self.swarm.link_up(now, peer, address);
     }
 
@@ -182,7 +187,7 @@ impl<D: Depot> Merge<D> {
             Message::Word { .. } | Message::Again(..) => {}
             Message::Forks(runs) if self.has_room => take_forks(lattice, gossip, peer, &runs)?,
             Message::Forks(_) => {}
-            Message::Plea(number, plea) => self.take_plea(lattice, peer, number, &plea),
+            Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
             Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
             Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
         }
@@ -201,6 +206,11 @@ impl<D: Depot> Merge<D> {
             Product::Packed(errand, packed) => self.deliver(now, errand, packed),
             Product::Decoded(origin, decoded) => {
                 match decoded.and_then(|decoded| Ok((decoded.blocks(), decoded.resolve(lattice)?))) {
+                    Ok((_, resolved))
+                        if !self.budgets.affords(now, lattice, &origin.key(), resolved.load(&origin.key())) =>
+                    {
+                        self.refuse(now, lattice, origin, bundle::Error::OverBudget)
+                    }
                     Ok((blocks, resolved)) => self.jobs.push(Job(Box::new(Work::Verify(origin, blocks, resolved)))),
                     Err(error) => self.refuse(now, lattice, origin, error),
                 }
@@ -265,6 +275,11 @@ impl<D: Depot> Merge<D> {
     /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
     pub fn take_jobs(&mut self) -> Vec<Job> {
         std::mem::take(&mut self.jobs)
+    }
+
+    /// What each key may still bring. The live path draws on the same budgets.
+    pub fn budgets(&mut self) -> &mut Budgets {
+        &mut self.budgets
     }
 
     /// What has happened.
@@ -374,7 +389,7 @@ impl<D: Depot> Merge<D> {
 fn take_forks<S: Shelf>(lattice: &mut Lattice<S>, gossip: &mut Gossip, peer: Peer, runs: &[Run]) -> Result<(), BadRun> {
     let known = lattice.len();
     let mut outcome = Ok(());
-    for admitted in Run::admit(lattice, runs.iter().take(give::FORKS_A_MESSAGE)) {
+    for admitted in Run::admit(lattice, runs.iter()) {
         match admitted {
             Ok(last) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
             Ok(_) | Err(BadRun::Unrooted | BadRun::Unchecked) => {}

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use kestrel_lattice::Address;
+
 use super::message::Pulse;
 use super::talk::{Stage, Talk};
 use crate::difference::Round;
@@ -20,6 +22,7 @@ const PULSE_GAP: Duration = Duration::from_secs(1);
 const HEARTBEAT: Duration = Duration::from_secs(10);
 
 pub(super) struct Neighbour {
+    pub key: Address,
     pub talk: Talk,
     /// Our talks have odd numbers and go first, or else even numbers and yield.
     goes_first: bool,
@@ -55,8 +58,9 @@ pub(super) struct Us {
 }
 
 impl Neighbour {
-    pub fn new(now: Duration, goes_first: bool) -> Self {
+    pub fn new(now: Duration, key: Address, goes_first: bool) -> Self {
         Self {
+            key,
             talk: Talk::default(),
             goes_first,
             hush: true,

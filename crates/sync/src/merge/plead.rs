@@ -74,7 +74,7 @@ impl<D: Depot> Merge<D> {
             }
             // If all who have its blocks deny these heads, a name in it was read wrongly here, and waiting for
             // another answer would only hold up the rounds that can put that right.
-            Origin::Swarm(name) => {
+            Origin::Swarm(name, _) => {
                 let mut servers = self.swarm.servers(name).peekable();
                 let is_misread = servers.peek().is_some()
                     && servers.all(|peer| case.declined.contains(&peer) || case.liars.contains(&peer));
@@ -100,7 +100,7 @@ impl<D: Depot> Merge<D> {
             }
             case.asked = match case.origin {
                 Origin::Inline(errand, _) => Some(errand.peer),
-                Origin::Swarm(_) => {
+                Origin::Swarm(..) => {
                     self.neighbours.keys().copied().find(|peer| Some(*peer) > case.asked && !case.liars.contains(peer))
                 }
             };
@@ -119,16 +119,16 @@ impl<D: Depot> Merge<D> {
         let Some(mut case) = self.pleas.ours.remove(&number) else { return };
         let giver = match case.origin {
             Origin::Inline(errand, _) => errand.peer == peer,
-            Origin::Swarm(name) => self.promised.get(&peer).is_some_and(|(promised, _)| *promised == name),
+            Origin::Swarm(name, _) => self.promised.get(&peer).is_some_and(|(promised, _)| *promised == name),
         };
-        let may_answer = !case.liars.contains(&peer) && (giver || matches!(case.origin, Origin::Swarm(_)));
+        let may_answer = !case.liars.contains(&peer) && (giver || matches!(case.origin, Origin::Swarm(..)));
         match mend {
             Some(mend) if may_answer => return self.jobs.push(Job(Box::new(Work::Mend(case, peer, mend)))),
             // Its own packer does not hold these heads, so a name in it was read wrongly here.
             None if giver => return self.refuse(now, lattice, case.origin, Error::Unproved),
             None if case.asked == Some(peer) => {
                 let serves =
-                    matches!(case.origin, Origin::Swarm(name) if self.swarm.servers(name).any(|it| it == peer));
+                    matches!(case.origin, Origin::Swarm(name, _) if self.swarm.servers(name).any(|it| it == peer));
                 case.declined.extend(serves.then_some(peer));
                 case.ask_at = now;
             }
@@ -137,8 +137,15 @@ impl<D: Depot> Merge<D> {
         self.pleas.ours.insert(number, case);
     }
 
-    pub(super) fn take_plea<S: Shelf>(&mut self, lattice: &Lattice<S>, peer: Peer, number: u32, plea: &Plea) {
-        if self.pleas.answering.contains(&peer) {
+    pub(super) fn take_plea<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        peer: Peer,
+        number: u32,
+        plea: &Plea,
+    ) {
+        if self.pleas.answering.contains(&peer) || !self.budgets.pleas.take(now, self.neighbours[&peer].key) {
             return;
         }
         match plea.inquire(lattice) {

@@ -31,7 +31,7 @@ pub use stock::Depot;
 use stock::{Memo, Stock};
 use transfer::Transfer;
 
-use crate::Peer;
+use crate::{Meter, Peer};
 
 type Outbox = Vec<(Peer, Message)>;
 
@@ -42,6 +42,7 @@ const MOST_PIECES: u32 = (2 * LARGEST / PIECE) as u32;
 /// How long pieces are kept after any last moved, and how long a bundle of which we hold none is remembered.
 const KEPT: Duration = Duration::from_secs(24 * 3600);
 const REMEMBERED: Duration = Duration::from_secs(600);
+const DECLINED: Duration = Duration::from_secs(60);
 const MOST_FAILURES: usize = 256;
 /// How long a peer takes to learn of a bundle and say where it stands.
 const EXPLANATION: Duration = Duration::from_secs(3);
@@ -59,6 +60,8 @@ pub struct Swarm<D> {
     peers: BTreeMap<Peer, Contact>,
     /// Bundles that did not unpack (unless a round has asked for one since), who packed them, and when that was found.
     failures: VecDeque<(Option<Name>, Option<Address>, Duration)>,
+    /// The packers whose word for a bundle is not taken just now.
+    declined: Meter,
     arrivals: VecDeque<Duration>,
     repeat_at: Duration,
     out: Outbox,
@@ -93,6 +96,7 @@ impl<D: Depot> Swarm<D> {
             transfers: BTreeMap::new(),
             peers: BTreeMap::new(),
             failures: VecDeque::new(),
+            declined: Meter::new(1, DECLINED),
             arrivals: VecDeque::new(),
             repeat_at: now + REPEAT,
             out: Vec::new(),
@@ -194,6 +198,8 @@ impl<D: Depot> Swarm<D> {
             self.know(now, Stock::empty(parcel.manifest.clone()));
         }
         let transfer = self.transfers.get_mut(&name).expect("it was just added");
+        // The same bytes may be known under the name of a packer that the peer has declined.
+        transfer.stock.manifest = parcel.manifest.clone();
         if transfer.stock.fill(&mut self.depot, parcel).is_err() {
             self.forget(name);
             return false;
@@ -224,14 +230,16 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
-    pub fn ripe(&mut self, now: Duration) -> Option<(Name, Vec<u8>)> {
+    ///
+    /// Only those of the packers that `has_turn` are looked at. The ledger is `None`.
+    pub fn ripe(&mut self, now: Duration, has_turn: impl Fn(Option<Address>) -> bool) -> Option<(Name, Option<Address>, Vec<u8>)> {
         let failed_at = |one: &Transfer| {
             self.failures.iter().find(|(_, packer, _)| *packer == one.stock.manifest.packer()).map(|(.., at)| *at)
         };
         let whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
         let rested = whole.filter(|one| failed_at(one).is_none_or(|at| now >= at + DISGRACE));
-        let transfer = rested.min_by_key(|one| failed_at(one))?;
-        Some((transfer.stock.name, transfer.stock.read_bundle(&self.depot)?))
+        let transfer = rested.filter(|one| has_turn(one.stock.manifest.packer())).min_by_key(|one| failed_at(one))?;
+        Some((transfer.stock.name, transfer.stock.manifest.packer(), transfer.stock.read_bundle(&self.depot)?))
     }
 
     /// A bundle's blocks are now in the lattice. It is kept for others.
@@ -261,6 +269,13 @@ impl<D: Depot> Swarm<D> {
             self.forget(name);
             self.review(now, lattice);
         }
+    }
+
+    /// A bundle was over its packer's budget. The same bytes are still welcome from any other packer.
+    pub fn decline<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name, packer: Address) {
+        self.declined.take(now, packer);
+        self.forget(name);
+        self.review(now, lattice);
     }
 
     /// What to send. Pieces belong in the slowest lane, and requests for them in the fastest.
@@ -369,7 +384,8 @@ impl<D: Depot> Swarm<D> {
         let is_theirs = |one: &&Transfer| one.stock.manifest.packer() == packer && one.role != Role::Serve;
         let has_room = packer.is_none_or(|packer| packer == sender)
             || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
-        let is_new = !self.transfers.contains_key(&name) && !self.is_refused(now, name);
+        let is_declined = packer.is_some_and(|packer| self.declined.left(now, &packer) == 0);
+        let is_new = !self.transfers.contains_key(&name) && !is_declined && !self.is_refused(now, name);
         // Or else, with more bundles about than can be known, each would push out another for ever.
         let is_worth_a_place = self.transfers.len() < MOST_BUNDLES || manifest.sample.lacking(lattice) > 0;
         if is_new && (insisted || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {

@@ -1,0 +1,97 @@
+//! What one key may make a device store and work on. See `journal/spam.md`.
+//!
+//! A key can sign blocks only in its own account. So a budget is charged at the door: for the blocks that a key brings
+//! *of its own account*. What an honest device relays has passed such a door already, and is never held up again. So
+//! honest devices always come to agree, no merge is slowed, and no block that another needs is kept from it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{Acct, Address, Lattice, Proof, Ref, Shelf};
+
+use crate::Meter;
+
+/// A plain block costs one token. The burst covers a merchant's whole history, and the rate the busiest stall.
+const BURST: u32 = 1 << 17;
+const REFILL: Duration = Duration::from_millis(250);
+/// Every round lists an account's branches, and nothing but a cheat or a restored backup makes one.
+const BRANCH: u64 = 256;
+/// A seal of one's own takes as much disk as this many blocks.
+const SEAL: u64 = 64;
+/// Lost and waiting blocks stay on the heap for good. Past this many, all of an account's blocks cost so much more.
+const CLUTTER: usize = 1 << 17;
+const CLUTTERED: u64 = 64;
+const BUNDLE_GAP: Duration = Duration::from_secs(30);
+
+/// The budgets of all keys. They start afresh with the process.
+pub struct Budgets {
+    blocks: Meter,
+    /// Bundles that are being unpacked, or that came to nothing.
+    pub(crate) bundles: Meter,
+    pub(crate) pleas: Meter,
+}
+
+/// What a bundle brings of one account, before any of it is checked.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Load {
+    pub blocks: u64,
+    pub branches: u64,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        Self {
+            blocks: Meter::new(BURST, REFILL),
+            bundles: Meter::new(4, BUNDLE_GAP),
+            pleas: Meter::new(8, Duration::from_secs(10)),
+        }
+    }
+}
+
+impl Budgets {
+    /// Whether to take live blocks from this key now. One message can leave it in debt.
+    pub fn has_some(&self, now: Duration, key: &Address) -> bool {
+        self.blocks.left(now, key) > 0
+    }
+
+    /// Charges a key for those of its own blocks that have arrived since the lattice held `since`.
+    pub fn charge<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, key: Address, since: u32) {
+        let Some(account) = lattice.account(&key).filter(|_| since < lattice.len() && !is_agency(lattice, &key)) else {
+            return;
+        };
+        let winners = lattice.winners(account).iter().rev().copied().take_while(|at| at.0 >= since);
+        let new = winners.chain(lattice.others(account).filter(|at| at.0 >= since));
+        let (mut cost, mut followed) = (0, BTreeSet::new());
+        for at in new {
+            let record = lattice.record(at);
+            let is_rival = |other: Ref| other != at;
+            let branches = lattice.is_forked(account)
+                && record.prev.is_some_and(|prev| prev.0 < since || !followed.insert(prev))
+                && lattice.at_seq(account, record.seq).any(is_rival);
+            let is_sealed = matches!(lattice.proof(at), Some(Proof::Sealed(_)));
+            // The payer has paid for it. Otherwise a cheat could use up the budget of whoever it pays.
+            let is_claim = !lattice.is_forked(account)
+                && lattice.change(at) > 0
+                && lattice.source(at, &record).is_some_and(|send| lattice.record(send).account != account);
+            cost += u64::from(!is_claim) + u64::from(branches) * BRANCH + u64::from(is_sealed) * SEAL;
+        }
+        if cost > 0 {
+            self.blocks.spend(now, key, cost * price(lattice, account));
+        }
+    }
+
+    /// Whether a key can pay for this much of its own account.
+    pub(crate) fn affords<S: Shelf>(&self, now: Duration, lattice: &Lattice<S>, key: &Address, load: Load) -> bool {
+        let price = lattice.account(key).map_or(1, |account| price(lattice, account));
+        is_agency(lattice, key) || (load.blocks + load.branches * BRANCH) * price <= self.blocks.left(now, key)
+    }
+}
+
+/// It pays every grant, and is trusted with far more than this.
+fn is_agency<S: Shelf>(lattice: &Lattice<S>, key: &Address) -> bool {
+    lattice.network().agency().address() == *key
+}
+
+fn price<S: Shelf>(lattice: &Lattice<S>, account: Acct) -> u64 {
+    if lattice.others(account).nth(CLUTTER).is_some() { CLUTTERED } else { 1 }
+}
