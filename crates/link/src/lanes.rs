@@ -146,6 +146,8 @@ impl Partial {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     fn read(bytes: &[u8]) -> Result<Partial, Broken> {
@@ -158,6 +160,25 @@ mod tests {
     fn a_length_that_is_too_large_or_never_ends_is_refused() {
         assert!(read(&frame(&vec![0; MAX_MESSAGE + 1])[..4]).is_err());
         assert!(read(&[0x80; 5]).is_err());
+    }
+
+    #[test]
+    fn any_bytes_in_any_chunks_take_no_more_memory_than_twice_their_number() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..10_000 {
+            let (mut partial, mut given) = (Partial::default(), 0);
+            while given < 1000 {
+                let size = partial.wanted().min(random.random_range(1..50));
+                let chunk: Vec<u8> = (0..size).map(|_| random.random::<u8>() >> random.random_range(0..2)).collect();
+                given += size;
+                if partial.take(&chunk).is_err() {
+                    break;
+                }
+                assert!(
+                    partial.wanted() > 0 && partial.body.as_ref().is_none_or(|body| body.capacity() <= 2 * given + 8)
+                );
+            }
+        }
     }
 
     #[test]

@@ -244,3 +244,28 @@ impl Floor {
         self.quickest.iter().flatten().map(|(delay, size)| delay - size / rate).fold(f64::INFINITY, f64::min)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn no_lie_about_arrivals_breaks_the_sums_or_silences_the_link() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..300 {
+            let (mut now, mut report) = (Instant::now(), Report::default());
+            let mut pacer = Pacer::new(now, Duration::from_micros(random.random_range(0..3) * 500_000));
+            for tag in 0..300u32 {
+                let mut wild = || random.random::<u32>().unbounded_shr(random.random_range(0..40));
+                now = now.max(pacer.ready_at()) + Duration::from_micros(u64::from(wild()) >> 10);
+                pacer.sent(now, &[&vec![0; wild() as usize % 1400][..], &tag.to_le_bytes()].concat());
+                let (micros, bytes) = (report.micros.wrapping_add(wild()), report.bytes.wrapping_add(wild()));
+                report = Report { tag: tag.wrapping_sub(wild() % 4), micros, bytes };
+                pacer.reported(now, report, Duration::from_micros(u64::from(wild()) >> 10));
+                assert!((SLOWEST..=FASTEST).contains(&pacer.rate) && pacer.ready_at() < now + Duration::from_secs(5));
+            }
+        }
+    }
+}

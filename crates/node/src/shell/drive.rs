@@ -92,16 +92,8 @@ pub fn spawn(
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
-    let driver = Driver {
-        device,
-        links,
-        events,
-        turns: Turns::default(),
-        calls: incoming,
-        saved,
-        stop,
-        started: Instant::now(),
-    };
+    let driver =
+        Driver { device, links, events, turns: Turns::new(), calls: incoming, saved, stop, started: Instant::now() };
     let thread = std::thread::Builder::new()
         .name("device".into())
         .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
@@ -131,7 +123,7 @@ impl Driver {
                 Some(finished) = finished.recv() => self.device.finish(finished),
                 Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
                 Some(event) = self.events.recv() => self.hear(event),
-                () = std::future::ready(()), if !self.turns.is_empty() => {}
+                () = std::future::ready(()), if self.turns.has_one(self.started.elapsed()) => {}
                 () = tokio::time::sleep(TICK) => {}
             }
             let began = Instant::now();
@@ -140,7 +132,7 @@ impl Driver {
                     self.events.try_recv().into_iter().for_each(|event| self.hear(event));
                 }
                 let call = self.calls.try_recv().ok();
-                if call.is_none() && self.turns.is_empty() {
+                if call.is_none() && !self.turns.has_one(self.started.elapsed()) {
                     break;
                 }
                 replies.extend(call.map(|call| call(&mut self.device)));
@@ -170,7 +162,7 @@ impl Driver {
     }
 
     fn take_turn(&mut self) {
-        self.turns.serve(|(link, message)| {
+        self.turns.serve(self.started.elapsed(), |(link, message)| {
             let began = Instant::now();
             match message {
                 Some(bytes) => self.device.receive(Peer(link.0), &bytes, began - self.started),

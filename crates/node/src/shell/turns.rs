@@ -1,22 +1,28 @@
 //! Whose message the device's thread takes next: that of the key that has had least of its time.
 //!
-//! One message can cost a thousand times as much as another, so taking them in turn would not be fair.
+//! One message can cost a thousand times as much as another, so taking them in turn would not be fair. And a turn
+//! cannot be cut short, so a key whose turns are all long is also made to rest, or every payment would meet one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_link::LinkId;
+use kestrel_sync::Meter;
 
 /// While more than this waits for a key, its links are not read.
 const ROOM: usize = 256 << 10;
 /// What a waiting message costs beyond its bytes, so that a heap of empty ones is bounded too.
 const BOOKKEEPING: usize = 256;
+/// Turns longer than this may take so many milliseconds at a stretch, which is more than the largest round needs,
+const LONG: Duration = Duration::from_millis(10);
+const LONG_BURST: u32 = 3000;
+/// and after that one millisecond in this long.
+const LONG_REFILL: Duration = Duration::from_millis(8);
 
 /// A message, or else the end of its link.
 pub type Turn = (LinkId, Option<Vec<u8>>);
 
-#[derive(Default)]
 pub struct Turns {
     owners: BTreeMap<LinkId, Address>,
     queues: BTreeMap<Address, Queue>,
@@ -24,6 +30,7 @@ pub struct Turns {
     ready: BTreeSet<(Duration, Address)>,
     /// The time of the key that was last served. One that has been quiet starts from here, and so saves nothing up.
     floor: Duration,
+    long: Meter,
     /// Links to stop reading, or to read again.
     holds: Vec<(LinkId, bool)>,
 }
@@ -37,6 +44,17 @@ struct Queue {
 }
 
 impl Turns {
+    pub fn new() -> Self {
+        Self {
+            owners: BTreeMap::new(),
+            queues: BTreeMap::new(),
+            ready: BTreeSet::new(),
+            floor: Duration::ZERO,
+            long: Meter::new(LONG_BURST, LONG_REFILL),
+            holds: Vec::new(),
+        }
+    }
+
     pub fn link_up(&mut self, link: LinkId, key: Address) {
         self.owners.insert(link, key);
         let queue = self.queues.entry(key).or_default();
@@ -57,13 +75,14 @@ impl Turns {
         queue.turns.push_back(turn);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.ready.is_empty()
+    pub fn has_one(&self, now: Duration) -> bool {
+        self.next(now).is_some()
     }
 
     /// Gives the next turn to `take`, which says how long it took.
-    pub fn serve(&mut self, take: impl FnOnce(Turn) -> Duration) {
-        let Some((had, key)) = self.ready.pop_first() else { return };
+    pub fn serve(&mut self, now: Duration, take: impl FnOnce(Turn) -> Duration) {
+        let Some((had, key)) = self.next(now) else { return };
+        self.ready.remove(&(had, key));
         let queue = self.queues.get_mut(&key).expect("a key that is ready has a queue");
         let turn = queue.turns.pop_front().expect("a key that is ready has a turn");
         if let (link, None) = turn {
@@ -71,7 +90,11 @@ impl Turns {
             queue.links.remove(&link);
         }
         queue.resize(queue.bytes - size(&turn), &mut self.holds);
-        (self.floor, queue.had) = (had, had + take(turn));
+        let took = take(turn);
+        (self.floor, queue.had) = (had.max(self.floor), had.max(self.floor) + took);
+        if took > LONG {
+            self.long.spend(now, key, took.as_millis() as u64);
+        }
         if !queue.turns.is_empty() {
             self.ready.insert((queue.had, key));
         } else if queue.links.is_empty() {
@@ -81,6 +104,10 @@ impl Turns {
 
     pub fn take_holds(&mut self) -> Vec<(LinkId, bool)> {
         std::mem::take(&mut self.holds)
+    }
+
+    fn next(&self, now: Duration) -> Option<(Duration, Address)> {
+        self.ready.iter().copied().find(|(_, key)| self.long.left(now, key) > 0)
     }
 }
 
@@ -102,19 +129,23 @@ mod tests {
 
     #[test]
     fn a_key_with_costly_messages_gets_its_share_of_time_on_however_many_links() {
-        let (mut turns, honest) = (Turns::default(), LinkId(0));
+        let (mut turns, honest) = (Turns::new(), LinkId(0));
         for link in 0..4 {
             turns.link_up(LinkId(link), Address([u8::from(link > 0); 32]));
             (0..100).for_each(|_| turns.push((LinkId(link), Some(vec![0; 1000]))));
         }
         assert_eq!(turns.take_holds(), [1, 2, 3].map(|link| (LinkId(link), true)));
-        let mut served = Vec::new();
-        while !turns.is_empty() {
-            turns.serve(|(link, _)| {
+        let (mut served, mut now) = (Vec::new(), Duration::ZERO);
+        while served.len() < 400 {
+            let mut took = Duration::from_millis(1);
+            turns.serve(now, |(link, _)| {
                 served.push(link);
-                Duration::from_millis(if link == honest { 1 } else { 50 })
+                took *= if link == honest { 1 } else { 50 };
+                took
             });
+            now += took;
         }
+        assert!(now > Duration::from_secs(90), "15 s of long turns are spread out");
         assert_eq!(served.iter().rposition(|link| *link == honest), Some(101));
         assert_eq!(turns.take_holds(), [1, 2, 3].map(|link| (LinkId(link), false)));
     }
