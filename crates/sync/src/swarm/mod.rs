@@ -232,7 +232,11 @@ impl<D: Depot> Swarm<D> {
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
     ///
     /// Only those of the packers that `has_turn` are looked at. The ledger is `None`.
-    pub fn ripe(&mut self, now: Duration, has_turn: impl Fn(Option<Address>) -> bool) -> Option<(Name, Option<Address>, Vec<u8>)> {
+    pub fn ripe(
+        &mut self,
+        now: Duration,
+        has_turn: impl Fn(Option<Address>) -> bool,
+    ) -> Option<(Name, Option<Address>, Vec<u8>)> {
         let failed_at = |one: &Transfer| {
             self.failures.iter().find(|(_, packer, _)| *packer == one.stock.manifest.packer()).map(|(.., at)| *at)
         };

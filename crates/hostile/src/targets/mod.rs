@@ -1,0 +1,36 @@
+//! Every reader of a peer's, a disk's or a client's bytes. A target panics if it finds a fault.
+
+mod disk;
+mod http;
+mod peer;
+mod wire;
+
+/// One thing to fuzz.
+pub struct Target {
+    /// Also the name of its folder in `corpus`.
+    pub name: &'static str,
+    /// Tries one input.
+    pub run: fn(&[u8]),
+    /// Inputs that get far. They are made by the code at hand, so they keep up with its formats.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// All of them.
+pub const TARGETS: [Target; 9] = [
+    Target { name: "link", run: wire::link, seeds: wire::link_seeds },
+    Target { name: "message", run: peer::message, seeds: peer::message_seeds },
+    Target { name: "cheat", run: peer::cheat, seeds: scripts },
+    Target { name: "round", run: wire::round, seeds: scripts },
+    Target { name: "bundle", run: wire::bundle, seeds: wire::bundle_seeds },
+    Target { name: "coder", run: wire::coder, seeds: wire::coder_seeds },
+    Target { name: "folder", run: disk::folder, seeds: scripts },
+    Target { name: "file", run: disk::file, seeds: disk::file_seeds },
+    Target { name: "http", run: http::request, seeds: http::request_seeds },
+];
+
+/// For the targets that read their input as choices, any bytes will do.
+fn scripts() -> Vec<Vec<u8>> {
+    use rand::{Rng, SeedableRng};
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    (0..24).map(|length| (0..length * length / 2).map(|_| random.random()).collect()).collect()
+}

@@ -1,0 +1,122 @@
+//! The formats that travel, each by itself, so that a fuzzer gets thousands of tries a second at it.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use kestrel_coder::{Bodies, Lane, Step};
+use kestrel_lattice::PublicKey;
+use kestrel_link::{Hub, Route};
+use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
+use kestrel_sync::difference::Round;
+use kestrel_wallet::Credential;
+
+use crate::dice::Dice;
+use crate::flood::Badge;
+use crate::world::{CHEAT, VICTIM, WORLD};
+
+const ROUTE: Route =
+    Route { remote: std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1), local: None };
+
+fn hub(who: usize) -> (Hub, Badge) {
+    let badge = Badge { network: WORLD.fixture.network.clone(), identity: WORLD.people[who].clone() };
+    (Hub::new(&badge).unwrap(), badge)
+}
+
+/// What a stranger can send: a datagram, and the proof inside a handshake.
+pub fn link(bytes: &[u8]) {
+    let key: Option<PublicKey> =
+        postcard::from_bytes::<Credential>(bytes).ok().and_then(|proof| proof.check(&WORLD.fixture.network, &[0; 32]));
+    assert!(key.is_none_or(|key| key == WORLD.people[CHEAT].key.public()), "a proof was forged");
+
+    let ((mut hub, badge), now) = (hub(VICTIM), Instant::now());
+    hub.receive(now, ROUTE, bytes);
+    hub.tick(now);
+    assert!(hub.event(now, &badge).is_none());
+    let (mut reply, mut sent) = (Vec::new(), 0);
+    while hub.transmit(now, &mut reply).is_some() {
+        sent += reply.len();
+    }
+    assert!(sent <= 3 * bytes.len(), "a forged address would turn the node on a third party");
+}
+
+pub fn link_seeds() -> Vec<Vec<u8>> {
+    let mut seeds =
+        vec![postcard::to_stdvec(&WORLD.people[CHEAT].credential(&WORLD.fixture.network, &[0; 32])).unwrap()];
+    let (mut hubs, now, mut datagram) = ([hub(CHEAT).0, hub(VICTIM).0], Instant::now(), Vec::new());
+    let dial = hubs[0].dial(now);
+    hubs[0].resolved(dial, vec![ROUTE.remote]);
+    for from in [0, 1, 0, 1] {
+        while hubs[from].transmit(now, &mut datagram).is_some() {
+            hubs[1 - from].receive(now, ROUTE, &datagram);
+            seeds.push(datagram.clone());
+        }
+    }
+    seeds
+}
+
+/// A round between two real ends, with some notes spoiled on the way. Whatever it concludes is then packed.
+pub fn round(bytes: &[u8]) {
+    let mut dice = Dice(bytes);
+    let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - dice.below(WORLD.blocks.len())));
+    let (leader, first) = match dice.byte() {
+        cut @ 0..100 => Round::lead_at(&lattices[0], [1; 16], cut.into()),
+        key => Round::lead(&lattices[0], [key; 16]),
+    };
+    let mut rounds = [leader, Round::follow(&lattices[1])];
+    let mut flying: VecDeque<_> = first.into_iter().map(|message| (1, message)).collect();
+    while let Some((to, message)) = flying.pop_front() {
+        let (number, ends, mut note): (u32, bool, Vec<u8>) =
+            postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap();
+        (4..dice.below(8)).for_each(|_| dice.spoil(&mut note));
+        let message = postcard::from_bytes(&postcard::to_stdvec(&(number, ends, note)).unwrap()).unwrap();
+        flying.extend(rounds[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
+        if let Some(outcome) = rounds[to].take_outcome() {
+            Draft::extract(&lattices[to], &outcome.lack);
+        }
+    }
+}
+
+/// A bundle, as a merge takes it and as the feed does.
+pub fn bundle(bytes: &[u8]) {
+    let Ok(decoded) = Decoded::decode(bytes) else { return };
+    let mut lattice = WORLD.lattice(WORLD.shared);
+    match decoded.resolve(&lattice).and_then(|resolved| resolved.verify()) {
+        Ok(Checked::Verified(verified)) => _ = verified.admit(&mut lattice),
+        Ok(Checked::Doubted(doubted)) => _ = doubted.plea(),
+        Err(_) => {}
+    }
+    _ = bundle::admit_settled(&mut lattice, bytes);
+    if lattice.len() as usize > WORLD.shared {
+        WORLD.check(&lattice, &[]);
+    }
+}
+
+pub fn bundle_seeds() -> Vec<Vec<u8>> {
+    let ends = [WORLD.shared + 1, WORLD.shared + 3, WORLD.checkpoints[1].0, WORLD.blocks.len()];
+    ends.map(|end| Draft::extract(&WORLD.lattice(end), &WORLD.lack(end)).encode()).into()
+}
+
+/// Whatever the coder reads, it can write again.
+pub fn coder(bytes: &[u8]) {
+    let most = 8 * bytes.len();
+    if let Ok(bodies) = kestrel_coder::decode(bytes, most)
+        && bodies.accounts as usize <= most
+    {
+        assert!(bodies.steps.len() <= most);
+        assert_eq!(kestrel_coder::decode(&kestrel_coder::encode(&bodies), most), Ok(bodies));
+    }
+}
+
+pub fn coder_seeds() -> Vec<Vec<u8>> {
+    let bodies = |accounts: u32| {
+        let step = |n: u32| match n % 5 {
+            0 | 1 => Step::Send { to: n % accounts, amount: 1 + u64::from(n).pow(3), minute: n / 3 },
+            2 => Step::Receive { source: n * 7 % (4 * accounts) },
+            3 => Step::ReceiveOutside,
+            _ => Step::Mint { amount: 500 },
+        };
+        let lanes = (0..accounts).map(|account| Lane { account: account / 3 * 3, len: 4 }).collect();
+        Bodies { accounts, lanes, steps: (0..4 * accounts).map(step).collect() }
+    };
+    [1, 4, 30].map(|accounts| kestrel_coder::encode(&bodies(accounts))).into()
+}
