@@ -72,7 +72,7 @@ impl<D: Depot> Merge<D> {
             Delivery::Inline(bytes)
                 if bytes.len() <= Scale::REAL.inline && self.budgets.bundles.take(now, errand.key) =>
             {
-                *getting = Getting::Unpacking;
+                neighbour.is_unpacking = true;
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(errand, promise), bytes))));
             }
             Delivery::Inline(_) | Delivery::Refused => self.conclude(errand, promise, None),
@@ -201,8 +201,6 @@ impl<D: Depot> Merge<D> {
         } else {
             neighbour.miss();
         }
-        if let (Stage::Trading(_, getting), true) = (&mut neighbour.talk.stage, neighbour.talk.id == errand.talk) {
-            *getting = Getting::Done;
-        }
+        neighbour.is_unpacking = false;
     }
 }

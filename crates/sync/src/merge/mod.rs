@@ -304,9 +304,10 @@ impl<D: Depot> Merge<D> {
         }
         let straggles = self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
         let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
-        let leads = neighbour.is_due(now, us, blocked || self.is_admitting);
+        let is_changing = self.is_admitting || neighbour.is_unpacking;
+        let leads = neighbour.is_due(now, us, blocked || is_changing);
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
-        if !leads && (!follows || self.is_admitting) {
+        if !leads && (!follows || is_changing) {
             return;
         }
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked

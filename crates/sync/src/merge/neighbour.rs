@@ -28,6 +28,8 @@ pub(super) struct Neighbour {
     goes_first: bool,
     /// We are catching up with it in bulk. That ends when a round finds little enough to be answered inline.
     pub hush: bool,
+    /// Its last answer is not in the lattice yet, so a round would only find those blocks again.
+    pub is_unpacking: bool,
     /// There is reason to think that it lacks something of ours, or we of its.
     pub is_owed: bool,
     /// How many talks in a row have come to nothing.
@@ -64,6 +66,7 @@ impl Neighbour {
             talk: Talk::default(),
             goes_first,
             hush: true,
+            is_unpacking: false,
             is_owed: true,
             misses: 0,
             packed: (0, now),

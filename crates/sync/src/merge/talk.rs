@@ -60,7 +60,6 @@ pub(super) struct Offer {
 pub(super) enum Getting {
     Undecided(u32),
     Asked(u32),
-    Unpacking,
     Done,
 }
 
