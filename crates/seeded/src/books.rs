@@ -18,7 +18,9 @@ pub struct Volume {
     pub tips: Vec<Tip>,
     /// The next call fails. If true, an append takes effect all the same.
     pub failure: Option<bool>,
-    /// What the database itself refused, and whether that was for coming second.
+    /// How many times it has been swapped for an old copy.
+    pub swaps: u32,
+    /// What the database itself has refused.
     pub refusal: Option<BooksError>,
 }
 
@@ -49,7 +51,7 @@ impl Vault {
 impl Volume {
     fn new(network: &Network) -> Self {
         let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("books can be made in memory");
-        Self { sqlite, tips: Vec::new(), failure: None, refusal: None }
+        Self { sqlite, tips: Vec::new(), failure: None, swaps: 0, refusal: None }
     }
 
     /// Becomes what it was when it had so many entries.
@@ -58,7 +60,7 @@ impl Volume {
         for number in 1..=entries {
             self.sqlite.entry(number).and_then(|entry| old.append(&entry)).expect("it took them once");
         }
-        *self = old;
+        *self = Self { swaps: self.swaps + 1, ..old };
     }
 
     fn door(&mut self) -> Result<(), BooksError> {

@@ -34,10 +34,10 @@ impl World {
         let Some(errand) = keeper.errand else { return };
         self.coverage.note(Seen::CrashBeforeCommit);
         if !self.plan.is_mirrored && self.dice.percent(50) {
-            let (delay, tips) = (self.dice.millis(0..=3000), self.vault.volumes()[0].tips.len());
+            let (delay, swaps) = (self.dice.millis(0..=3000), self.vault.volumes()[0].swaps);
             self.after(delay, move |world| {
                 // Not if they have been rolled back meanwhile: that takes the database down.
-                if world.vault.volumes()[0].tips.len() >= tips {
+                if world.vault.volumes()[0].swaps == swaps {
                     let (_, has_committed) = world.run_errand(errand)?;
                     world.coverage.note_if(has_committed, Seen::LateCommit);
                 }

@@ -47,15 +47,15 @@ impl Plan {
             agency_cheats: cheats > 0 && dice.percent(15),
             is_mirrored: dice.percent(60),
             pace: Pace { interval: dice.millis(300..=4000), most: dice.skewed(2..=500) as usize, ..Pace::REDUNDANT },
-            scale: sliced(Scale {
+            scale: Scale {
                 inline: if dice.percent(50) { dice.skewed(0..=2000) as usize } else { Scale::REAL.inline },
                 piece: dice.within(64..=800) as usize,
                 heavy: dice.skewed(0..=100) as usize,
                 few: dice.skewed(2..=256) as u32,
                 // A seal takes a long time to check, so few seeds have them.
                 seal: if dice.percent(25) { dice.within(2..=4) as usize } else { Scale::REAL.seal },
-                ..Scale::REAL
-            }),
+                slice: dice.skewed(1..=60) as usize,
+            },
             storm: dice.millis(6_000..=30_000),
             bursts: dice.within(4..=20),
             cheatings: cheats as u64 * dice.within(1..=5),
@@ -93,9 +93,4 @@ impl Plan {
             self.edges.push([dice.below(self.honest()), self.honest()]);
         }
     }
-}
-
-/// Bundles that move in small pieces are also admitted a few blocks at a time.
-fn sliced(scale: Scale) -> Scale {
-    Scale { slice: scale.piece / 32, ..scale }
 }

@@ -52,6 +52,8 @@ pub(super) struct Standings {
     bytes: Vec<u8>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
+    /// The sum of some bytes of every block's hash.
+    pub checksum: u64,
     pub provisional: u32,
     pub revisions: u64,
 }
@@ -65,6 +67,7 @@ impl Standings {
     pub fn push(&mut self, hash: &Hash) -> Ref {
         self.bytes.push(Verdict::Waiting as u8);
         self.provisional += 1;
+        self.checksum = self.checksum.wrapping_add(u64::from_le_bytes(std::array::from_fn(|i| hash.0[24 + i])));
         self.add(hash, weight(Verdict::Waiting));
         Ref(self.len() - 1)
     }

@@ -106,6 +106,10 @@ impl<D: Disk> Device<D> {
             head: head.map(|at| Item::head(lattice, at)),
             evidence,
         };
+        // The wallet will wait until it has that block, so a power cut here must not lose the last copy.
+        if matches!(answer, Message::Recalled { evidence: Some(_), .. }) {
+            self.keep_all();
+        }
         self.send(peer, answer);
     }
 

@@ -36,7 +36,7 @@ pub enum Message {
 /// Sent when it changes, and now and then.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
-    /// Of the lattice's digest and length.
+    /// Of the lattice's digest and checksum.
     pub(super) digest: [u8; 8],
     pub(super) caught_up: bool,
     /// I am catching up with you in bulk, so hold your live news.

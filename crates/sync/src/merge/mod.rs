@@ -244,7 +244,7 @@ impl<D: Depot> Merge<D> {
         self.collect_swarm();
         self.unpack(now);
         self.plead(now, lattice);
-        let digest = lattice.digest().0.into_iter().zip(u64::from(lattice.len()).to_le_bytes()).map(|(a, b)| a ^ b);
+        let digest = lattice.digest().0.into_iter().zip(lattice.checksum().to_le_bytes()).map(|(a, b)| a ^ b);
         let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
