@@ -22,6 +22,7 @@ kinds! {
     Partition: "full partitions",
     OneWay: "one-way partitions",
     Flap: "link flaps",
+    Congestion: "spells in which only urgent messages got through",
     Pause: "pauses",
     Leap: "clocks that leapt by days",
     Kill: "kills",
@@ -71,6 +72,7 @@ kinds! {
     Remembered: "wallets that got their chain back and signed on",
     Accident: "honest forks, after forgetting and meeting nobody who knew",
     Stranded: "wallets waiting for a block that no disk holds",
+    Remnant: "runs that ended with a block that nobody could prove",
     Flip: "verdicts that flipped",
     Waiting: "blocks seen waiting",
     Unfunded: "blocks final as unfunded",
@@ -94,9 +96,9 @@ impl Default for Coverage {
 }
 
 impl Coverage {
-    /// The kinds that never happened.
+    /// The kinds that never happened, but for one that is a flaw and not a path.
     pub fn missing(&self) -> Vec<Seen> {
-        ALL.iter().zip(self.0).filter(|(_, count)| *count == 0).map(|((kind, _), _)| *kind).collect()
+        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && *kind != Seen::Remnant).collect()
     }
 
     pub(crate) fn count(&self, kind: Seen) -> u64 {

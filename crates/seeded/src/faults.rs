@@ -8,9 +8,10 @@ use crate::world::World;
 use crate::{Checked, Seen};
 
 /// Each is given a host to strike.
-pub const FAULTS: [fn(&mut World, usize) -> Checked; 11] = [
+pub const FAULTS: [fn(&mut World, usize) -> Checked; 13] = [
     World::partition,
     World::flap,
+    World::congest,
     World::pause,
     World::crash,
     World::light_fuse,
@@ -18,6 +19,7 @@ pub const FAULTS: [fn(&mut World, usize) -> Checked; 11] = [
     World::flip_bit,
     World::wipe,
     World::roll_back,
+    World::mislead,
     World::black_out,
     World::roll_back_books,
 ];
@@ -129,6 +131,16 @@ impl World {
         Ok(())
     }
 
+    fn congest(&mut self, host: usize) -> Checked {
+        let until = self.now + self.dice.millis(1000..=20_000);
+        trace!(self, "{}'S LINKS ARE CONGESTED until {until:?}", self.hosts[host].name);
+        self.coverage.note(Seen::Congestion);
+        for edge in self.edges.iter_mut().filter(|edge| edge.ends.contains(&host)) {
+            edge.congested_until = edge.congested_until.max(until);
+        }
+        Ok(())
+    }
+
     /// When it wakes, its clock may say that days have passed.
     fn pause(&mut self, host: usize) -> Checked {
         let (lasts, days) = (self.dice.millis(100..=10_000), self.dice.sometimes(1..=30));
@@ -183,6 +195,18 @@ impl World {
         backup.set_room(None);
         backup.set_fuse(None);
         self.destroy(host, Seen::OldDisk, |world| world.hosts[host].disk = backup)
+    }
+
+    /// The worst case for a wallet: its disk is old, so is a neighbour's, and those who know better are slow to tell.
+    fn mislead(&mut self, _: usize) -> Checked {
+        let edge = self.dice.below(self.edges.len());
+        for host in self.edges[edge].ends {
+            if host < self.plan.honest() {
+                self.congest(host)?;
+                self.roll_back(host)?;
+            }
+        }
+        Ok(())
     }
 
     /// Stops a host, and takes from its disk what was durable.

@@ -193,7 +193,12 @@ impl World {
             self.on(host, delay, move |world| {
                 world.hosts[host].life().device.finish(job.run());
                 world.flush_soon(host);
-                Ok(())
+                // Left to chance, a crash would seldom fall inside a merge.
+                if !world.is_calm && host < world.plan.honest() && world.dice.percent(1) {
+                    world.light_fuse(host)
+                } else {
+                    Ok(())
+                }
             });
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kestrel_link::Lane;
 use kestrel_node::Message;
 use kestrel_sync::merge::{self, Delivery, Word};
 use kestrel_sync::{Peer, feed, swarm};
@@ -18,6 +19,8 @@ pub struct Edge {
     pub ends: [usize; 2],
     /// How many partitions are in the way.
     pub cuts: [u32; 2],
+    /// Until then, only what is urgent gets through.
+    pub congested_until: Duration,
     link: Option<Peer>,
     latency: Duration,
     bytes_a_second: u32,
@@ -28,7 +31,8 @@ impl Edge {
     pub fn new(ends: [usize; 2], dice: &mut Dice) -> Self {
         let latency = Duration::from_millis(dice.skewed(1..=400));
         let bytes_a_second = dice.skewed(5_000..=1_000_000) as u32;
-        Self { ends, cuts: [0; 2], link: None, latency, bytes_a_second, busy_until: [Duration::ZERO; 2] }
+        let (congested_until, busy_until) = Default::default();
+        Self { ends, cuts: [0; 2], congested_until, link: None, latency, bytes_a_second, busy_until }
     }
 }
 
@@ -119,7 +123,8 @@ impl World {
         }
         let on_the_wire = Duration::from_secs(bytes.len() as u64) / edge.bytes_a_second;
         edge.busy_until[side] = edge.busy_until[side].max(self.now) + on_the_wire;
-        let delay = edge.busy_until[side] - self.now + edge.latency;
+        let queued_until = if message.lane() == Lane::Urgent { self.now } else { edge.congested_until };
+        let delay = edge.busy_until[side].max(queued_until) - self.now + edge.latency;
 
         if from >= self.plan.honest() {
             self.mangle(message, &mut bytes);

@@ -18,6 +18,13 @@ impl World {
         {
             let holds = self.holds_chain(host, &receipt.id, false);
             ensure!(holds, "{} gave a receipt for {:?} before it was durable", self.hosts[host].name, receipt.id);
+            let is_provable = self.truth.is_provable(self.hosts[host].life().device.lattice(), &receipt.id);
+            ensure!(
+                is_provable,
+                "{} gave a receipt for {:?}, and could not pass it on",
+                self.hosts[host].name,
+                receipt.id
+            );
         }
         Ok(())
     }

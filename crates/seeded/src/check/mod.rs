@@ -7,7 +7,7 @@ mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Block, BlockId, Hash, Network, Ref, Standing, Verdict};
+use kestrel_lattice::{Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
 
 use crate::Checked;
 use crate::world::World;
@@ -71,6 +71,20 @@ impl Truth {
         let next = |hash| BlockId { seq: of.seq + 1, hash, ..*of };
         let rivals = self.blocks.range(next(Hash::default())..=next(Hash::MAX));
         rivals.filter(|(_, block)| block.prev == of.hash).map(|(id, _)| *id)
+    }
+
+    /// Whether a device could show a peer that this block is authentic.
+    pub fn is_provable(&self, lattice: &Lattice<impl Shelf>, id: &BlockId) -> bool {
+        let mut queue = vec![*id];
+        while let Some(id) = queue.pop() {
+            let Some(at) = lattice.find(&id) else { continue };
+            let is_anchored = lattice.standing(at).is_final && lattice.standing(at).verdict != Verdict::Lost;
+            if id.seq == 0 || is_anchored || lattice.proof(at).is_some() {
+                return true;
+            }
+            queue.extend(self.children(&id));
+        }
+        false
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {
