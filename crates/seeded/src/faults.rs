@@ -155,7 +155,9 @@ impl World {
 
     /// The host will crash between two of its next few disk operations.
     pub fn light_fuse(&mut self, host: usize) -> Checked {
-        self.hosts[host].disk.set_fuse(Some(self.dice.skewed(0..=12) as u32));
+        if !self.hosts[host].disk.has_failed() {
+            self.hosts[host].disk.set_fuse(Some(self.dice.skewed(0..=12) as u32));
+        }
         Ok(())
     }
 

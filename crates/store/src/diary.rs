@@ -4,6 +4,7 @@
 //! But a power cut can drop one note and keep the next, which may depend on it. So notes are numbered, each says how
 //! many were synced when it was written, and a gap among those that nothing says were synced ends the diary.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::Address;
@@ -32,30 +33,34 @@ impl<F: File> Diary<F> {
     /// Opens or starts an account's diary, and reads it. Each account has its own, so a folder can change hands.
     pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, owner: &Address) -> io::Result<(Self, Vec<T>)> {
         let mut file = disk.open(&format!("wallet-{owner}.log"))?;
-        let (mut rest, mut pages) = (file.bytes(), Vec::new());
-        while !rest.is_empty() {
-            match unframe(rest) {
-                Some((page, after)) => {
-                    let page: Page<T> = postcard::from_bytes(page).map_err(io::Error::other)?;
-                    pages.push((page, file.bytes().len() - after.len()));
-                    rest = after;
-                }
-                None => rest = &rest[1..],
-            }
+        let (mut at, mut pages) = (0, BTreeMap::new());
+        while at < file.bytes().len() {
+            let Some((page, after)) = unframe(&file.bytes()[at..]) else {
+                at += 1;
+                continue;
+            };
+            let page: Page<T> = postcard::from_bytes(page).map_err(io::Error::other)?;
+            let end = file.bytes().len() - after.len();
+            pages.entry(page.number).or_insert((page, Vec::new())).1.push(at..end);
+            at = end;
         }
 
-        let synced = pages.iter().map(|(page, _)| page.synced).max().unwrap_or(0);
-        let (mut notes, mut written, mut len) = (Vec::new(), 0, 0);
-        for (page, end) in pages {
+        let synced = pages.values().map(|(page, _)| page.synced).max().unwrap_or(0);
+        let (mut notes, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
+        for (page, copies) in pages.into_values() {
             if page.number > written.max(synced) {
                 file.truncate(len)?;
                 break;
             }
-            if page.number >= written {
-                written = page.number + 1;
-                notes.push(page.note);
+            if let [only] = &copies[..] {
+                spares.extend_from_slice(&file.bytes()[only.clone()]);
             }
-            len = end;
+            (written, len) = (page.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
+            notes.push(page.note);
+        }
+        // A note that is down to one copy gets another, if there is room.
+        if !spares.is_empty() {
+            _ = file.append(&spares);
         }
         // What a killed process wrote may still be only in the page cache.
         let mut diary = Self { file, written, synced: 0 };

@@ -101,6 +101,16 @@ fn a_diary_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
 }
 
 #[test]
+fn a_diary_replaces_a_copy_that_it_has_lost() {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    Diary::open::<u8>(&mut disk, &owner).unwrap().0.write(&7u8).unwrap();
+    disk.tamper(|_, bytes, _| bytes.truncate(bytes.len() - 1));
+    Diary::open::<u8>(&mut disk, &owner).unwrap();
+    disk.tamper(|_, bytes, _| bytes[0] ^= 1);
+    assert_eq!(Diary::open::<u8>(&mut disk, &owner).unwrap().1, [7]);
+}
+
+#[test]
 fn a_diary_ends_at_a_hole_unless_it_had_been_synced() {
     for (is_synced, left) in [(false, vec![1, 4]), (true, vec![1, 3, 4])] {
         let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());

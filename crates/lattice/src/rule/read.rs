@@ -222,6 +222,21 @@ impl<S: Shelf> Lattice<S> {
         if let Proof::Signed(signed) = self.proof(at)? { Some(signed) } else { None }
     }
 
+    /// Whether a peer could be shown that a block is authentic: by a voucher, a checkpoint, or a proof of it or of a
+    /// block that follows it.
+    pub fn is_provable(&self, at: Ref) -> bool {
+        let mut queue = vec![at];
+        while let Some(at) = queue.pop() {
+            let (record, standing) = (self.record(at), self.standing(at));
+            if record.seq == 0 || standing.is_final && standing.verdict != Verdict::Lost || self.proof(at).is_some() {
+                return true;
+            }
+            let next = self.at_seq(record.account, record.seq + 1);
+            queue.extend(next.filter(|next| self.prev(*next, &self.record(*next)) == Some(at)));
+        }
+        false
+    }
+
     /// The block before this one in its account, if it is held. `record` is that of `at`.
     pub fn prev(&self, at: Ref, record: &Record) -> Option<Ref> {
         record.prev.or_else(|| self.find_in(record.account, record.seq.checked_sub(1)?, &self.block(at).prev))

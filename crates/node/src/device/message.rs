@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::{Checkpoint, Enrolment};
+use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Seal};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, feed, merge, swarm};
@@ -46,6 +46,8 @@ pub enum Evidence {
     Signed(Run),
     /// A checkpoint that names it, since settled blocks travel without their signatures.
     Anchored(Checkpoint),
+    /// A seal that names it, and the keys in that seal, which a wallet with an empty disk does not know.
+    Sealed(Seal, Vec<PublicKey>),
 }
 
 impl Message {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
@@ -21,6 +21,8 @@ const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(8);
 const ASK_AGAIN: Duration = Duration::from_millis(500);
 /// A checkpoint with more heads than this is too large to be evidence.
 const MOST_HEADS: usize = 20_000;
+/// How far before a head a proof is looked for.
+const LOOK_BACK: usize = 4096;
 
 /// What the wallet has learned since it started.
 pub(super) struct Memory {
@@ -97,10 +99,7 @@ impl<D: Disk> Device<D> {
             let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
-        let evidence = head.filter(|at| lattice.record(*at).seq >= height.max(1)).and_then(|at| {
-            let anchor = || lattice.last_anchor(lattice.record(at).account).filter(|it| it.heads.len() <= MOST_HEADS);
-            Run::towards(lattice, at, u32::MAX).map(Evidence::Signed).or_else(|| anchor().map(Evidence::Anchored))
-        });
+        let evidence = head.and_then(|head| evidence(lattice, head, height.max(1)));
         let answer = Message::Recalled {
             caught_up: lattice.shelf().is_caught_up(),
             head: head.map(|at| Item::head(lattice, at)),
@@ -129,6 +128,11 @@ impl<D: Disk> Device<D> {
                     let head = checkpoint.heads.iter().find(|head| head.account == me);
                     head.copied().filter(|_| checkpoint.is_authentic(self.lattice.network()))
                 }
+                Evidence::Sealed(seal, keys) => {
+                    let head = seal.heads.iter().find(|head| head.account == me).copied();
+                    let is_news = head > owner.memory.proven && keys.len() <= Seal::MOST_HEADS;
+                    head.filter(|_| is_news && keys.iter().all(PublicKey::is_sound) && seal.holds(keys))
+                }
             };
             owner.memory.proven = owner.memory.proven.max(proven);
         }
@@ -141,4 +145,21 @@ impl<D: Disk> Device<D> {
             .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
         self.gossip.offer(&self.lattice, peer, head);
     }
+}
+
+/// What shows that an account's chain towards `head` reaches `height` at least. The head itself has no proof while a
+/// large bundle is on its way in.
+fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evidence> {
+    let account = lattice.record(head).account;
+    let chain = std::iter::successors(Some(head), |at| lattice.prev(*at, &lattice.record(*at)));
+    let news =
+        chain.take_while(|at| lattice.record(*at).seq >= height.max(lattice.anchored(account).saturating_sub(1)));
+    let Some(proved) = news.take(LOOK_BACK).find(|at| lattice.proof(*at).is_some()) else {
+        let anchor = (lattice.anchored(account) > height).then(|| lattice.last_anchor(account))??;
+        return (anchor.heads.len() <= MOST_HEADS).then_some(Evidence::Anchored(anchor));
+    };
+    let run = Run::towards(lattice, proved, u32::MAX)?;
+    let Some(Warrant::Sealed(seal)) = run.warrant else { return Some(Evidence::Signed(run)) };
+    let keys = seal.heads.iter().map(|head| Some(lattice.enrolment(lattice.account(&head.account)?)?.key));
+    keys.collect::<Option<_>>().map(|keys| Evidence::Sealed(seal, keys))
 }

@@ -65,6 +65,8 @@ impl<D: Disk> Device<D> {
         }
         let known = self.lattice.len();
         match Run::admit(&mut self.lattice, [run].into_iter())[0] {
+            // It came in part of a large bundle, and the run's signature cannot be added to it now.
+            Ok(last) if !self.lattice.is_provable(last) => {}
             Ok(last) => {
                 if last.0 >= known {
                     self.gossip.announce(Item::head(&self.lattice, last), Some(peer));

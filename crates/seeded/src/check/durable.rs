@@ -53,7 +53,8 @@ impl World {
         let life = self.hosts[host].life();
         let (lattice, mut queue, mut past) = (life.device.lattice(), vec![block], Vec::new());
         while let Some(at) = queue.pop() {
-            if life.watch.grounded.insert(at) {
+            // The rule does not need a dead block, which may well have arrived since.
+            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
                 let record = lattice.record(at);
                 queue.extend([lattice.prev(at, &record), lattice.source(at, &record)].into_iter().flatten());
                 past.push(lattice.id(at));

@@ -15,10 +15,12 @@ impl Watch {
 }
 
 impl World {
-    /// If this message answers a wallet's question about its own chain: how long a chain its sender holds.
-    pub fn knowledge_in(&mut self, message: &Message, from: usize, to: usize) -> Option<u32> {
+    /// If this message answers a wallet's question about its own chain: how long a chain its sender can prove.
+    pub fn knowledge_in(&self, message: &Message, from: usize, to: usize) -> Option<u32> {
         let owner = self.hosts[to].address;
-        let held = self.hosts[from].life().watch.held.iter().filter(|(id, _)| id.account == owner);
+        let life = self.hosts[from].life.as_ref()?;
+        let is_shown = |id: &BlockId| id.account == owner && self.truth.is_provable(life.device.lattice(), id);
+        let held = life.watch.held.iter().filter(|(id, _)| is_shown(id));
         matches!(message, Message::Recalled { .. }).then(|| held.map(|(id, _)| id.seq + 1).max().unwrap_or(0))
     }
 
