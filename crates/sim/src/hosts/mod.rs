@@ -5,6 +5,7 @@
 //! clock, and no machine that fails can take any of it along.
 
 mod driver;
+mod forge;
 mod share;
 
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::faults::{self, Step};
 use crate::history::Entry;
-use crate::mesh::{self, Mesh, Site};
+use crate::mesh::{Mesh, Site};
 use crate::plan::Plan;
 use crate::scenario::{Action, Scenario};
 
@@ -101,7 +102,7 @@ pub(crate) fn run(args: &crate::Args, binary: &Path, scenario: Scenario, plan: P
         "on many machines the timeline may only `cut` and `double-spend`: other faults are done to the machines"
     );
     if let Some(folder) = &many.forge {
-        return mesh::forge(binary, folder, &plan, grant);
+        return forge::settled(binary, folder, &plan, grant);
     }
     let (forged, folder) = many.forged.clone().zip(args.out.as_ref()).context("--forged and --out are needed")?;
     let hosts = deal(&many.hosts, &plan, &scenario.topology.apart)?;
