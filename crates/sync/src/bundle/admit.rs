@@ -39,7 +39,9 @@ impl Verified {
 
     /// [`Verified::admit`], in slices.
     pub fn begin<S: Shelf>(mut self, lattice: &mut Lattice<S>) -> Admission {
-        let (proofs, refs) = (self.keep_proofs(lattice), vec![Ref(NONE); self.hashed.hashes.len()]);
+        let proofs = self.keep_proofs(lattice);
+        self.hashed.shed();
+        let refs = vec![Ref(NONE); self.hashed.hashes.len()];
         Admission {
             hashed: self.hashed,
             starts: self.starts,
@@ -59,10 +61,15 @@ impl Verified {
                 uses.iter().for_each(|proof| self.hashed.graph.proofs[*proof] = sealed);
             }
         }
-        let mut proofs = vec![NONE; self.hashed.lanes.len()];
-        for (step, index) in self.heads.iter().zip(0..) {
-            proofs[self.hashed.lanes.partition_point(|lane| lane.end <= *step)] = index;
+        // Neighbours mostly share a seal, so few proofs are left.
+        let (mut proofs, mut kept) = (vec![NONE; self.hashed.lanes.len()], Vec::new());
+        for (step, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
+            if kept.last() != Some(proof) {
+                kept.push(*proof);
+            }
+            proofs[self.hashed.lanes.partition_point(|lane| lane.end <= *step)] = kept.len() as u32 - 1;
         }
+        self.hashed.graph.proofs = kept;
         proofs
     }
 }

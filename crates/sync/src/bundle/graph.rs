@@ -54,6 +54,7 @@ pub(super) struct Hashed {
     pub lanes: Vec<Cursor>,
     /// The lanes in turn: each time that one is listed, its next step has all that it needs.
     pub order: Vec<u32>,
+    /// Each step's lane. It only spares a search, and is empty once the hashing and checking are done.
     lane_of: Vec<u32>,
     pub hashes: Vec<Hash>,
     /// The steps that checkpoints name through their anchors, by checkpoint.
@@ -125,11 +126,18 @@ impl Hashed {
         Ok(this)
     }
 
+    /// Frees what only checking needs, since the lattice is about to grow.
+    pub fn shed(&mut self) {
+        self.lane_of = Vec::new();
+        self.graph.accounts.iter_mut().for_each(|account| account.key = None);
+    }
+
     pub fn place(&self, target: Target) -> Place {
         match target {
             Target::Outside(index) => self.graph.outside[index as usize].place,
             Target::Step(step) => {
-                let lane = &self.lanes[self.lane_of[step as usize] as usize];
+                let search = || self.lanes.partition_point(|lane| lane.end <= step);
+                let lane = &self.lanes[self.lane_of.get(step as usize).map_or_else(search, |lane| *lane as usize)];
                 Place { account: lane.account, seq: lane.first_seq + (step - lane.start) }
             }
         }
