@@ -59,6 +59,7 @@ pub struct Feed {
     stuck: Option<(u64, Duration)>,
     /// Followers mostly want the same bytes, so the last few are kept, each with the count that it reaches.
     packed: Vec<(u64, Delivery)>,
+    left_behind: Vec<Peer>,
     outbox: Vec<(Peer, Message)>,
 }
 
@@ -74,6 +75,8 @@ struct Neighbour {
     told: u64,
     /// If it follows us: in which form, and how far it has been sent.
     follows: Option<(Form, u64)>,
+    /// Its count when it was last found too far behind to be fed.
+    left_at: Option<u64>,
     /// When following it last came to nothing. Anybody can claim to be ahead.
     failed_at: Option<Duration>,
 }
@@ -124,6 +127,11 @@ impl Feed {
         std::mem::take(&mut self.outbox)
     }
 
+    /// The followers that have fallen too far behind, and need a round. One burst of blocks is enough for that.
+    pub fn take_left_behind(&mut self) -> Vec<Peer> {
+        std::mem::take(&mut self.left_behind)
+    }
+
     fn tell_count(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
         let counted = lattice.last_checkpoint().0;
         if let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| neighbour.told < counted) {
@@ -133,7 +141,8 @@ impl Feed {
     }
 
     fn push(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
-        let Some(Neighbour { counted: theirs, follows: Some((form, sent)), .. }) = self.peers.get_mut(&peer) else {
+        let Some(Neighbour { counted: theirs, follows: Some((form, sent)), left_at, .. }) = self.peers.get_mut(&peer)
+        else {
             return;
         };
         let (ours, after, form) = (lattice.last_checkpoint().0, *theirs.max(sent), *form);
@@ -141,7 +150,9 @@ impl Feed {
             return;
         }
         // A follower that is further behind than this is better served by a merge.
-        let Some(anchored) = lattice.anchored_since(after) else { return };
+        let Some(anchored) = lattice.anchored_since(after) else {
+            return self.left_behind.extend((left_at.replace(after) != Some(after)).then_some(peer));
+        };
         *sent = ours;
         self.packed.retain(|(reach, _)| *reach == ours);
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));

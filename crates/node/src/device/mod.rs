@@ -177,6 +177,7 @@ impl<D: Disk> Device<D> {
         for (peer, message) in self.feed.poll(&self.lattice, now) {
             self.send(peer, Message::Feed(message));
         }
+        self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
         let gossip = self.gossip.poll(&self.lattice, now).into_iter();
         self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
         Ok(std::mem::take(&mut self.actions))

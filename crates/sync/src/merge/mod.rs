@@ -145,6 +145,11 @@ impl<D: Depot> Merge<D> {
         self.swarm.link_up(now, peer, address);
     }
 
+    /// This peer is known to lack much, so a round need not wait for the digests to show it.
+    pub fn owe(&mut self, peer: Peer) {
+        self.neighbours.entry(peer).and_modify(|neighbour| neighbour.is_owed = true);
+    }
+
     /// A link has gone down.
     pub fn part(&mut self, now: Duration, peer: Peer) {
         self.neighbours.remove(&peer);
