@@ -50,11 +50,15 @@ when it is passed on live.
 
 Extract, resolve and admit hold up the node's loop. **I aimed to admit `halves` in 1 s and missed.** The walk changes lane
 every block or two, and each change misses the caches. Letting a lane run on while it needs nothing took 3.2 s to 2.9-3.0 s,
-which is within the noise. Admitting in slices would shorten the stall, but a crash between slices would leave heads with
-no proof. Settled history is worse, because a checkpoint's heads are looked up again, by address, in order to count it.
+which is within the noise. So large bundles are now admitted in slices ("Admit large bundles in slices..."), and the
+bundle stays on disk until the last, since a crash between slices leaves heads with no proof. Settled history is worse, because a checkpoint's heads are looked up again, by address, in order to count it.
 
 Hashing is on one thread. It is a few seconds in a merge of 400, so I did not split it by depth.
 
 ## What went wrong
+I reckoned on about 410 MB of heap for `halves`: 64 bytes a block for the bundle, beside the lattice. The first real run
+took 568 MB, over the limit of 500 (`ridge`: 240, under its 250). I had counted neither the keys and proofs nor what the
+allocator keeps. Those figures are from before the work on memory that came with the slices.
+
 A lack that is too large is cut where every head has a proof. My first cut counted a checkpoint only for heads that had
 arrived before it. The property test found the other order within 40 cases: the cut came out empty, for ever.
