@@ -6,6 +6,7 @@ mod dump;
 mod forge;
 mod key;
 mod ledger;
+mod sim;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -59,7 +60,7 @@ enum Command {
     /// Print a ledger's postings as CSV, in the order applied
     Postings(ledger::Place),
     /// Start a whole mesh of processes, load it, and check the promises
-    Sim(kestrel_sim::Args),
+    Sim(sim::Args),
     /// Sign a trace of payments into a test network
     Forge(forge::Args),
     /// Print every block of a stopped node as CSV
@@ -138,7 +139,7 @@ fn run(command: Command) -> Result<()> {
         Command::Ledger(args) => ledger::run(args),
         Command::CreateLedger { network, books } => ledger::create(&network, &books),
         Command::Postings(books) => ledger::postings(&books),
-        Command::Sim(args) => kestrel_sim::run(args),
+        Command::Sim(args) => sim::run(args),
         Command::Forge(args) => forge::run(&args),
         Command::Dump { data, database } => dump::run(&data, database.as_deref()),
     }

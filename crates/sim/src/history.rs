@@ -235,14 +235,14 @@ pub struct Status {
 /// Writes a history as it happens, so that an interrupted run leaves one too.
 pub struct Recorder {
     began: Instant,
-    file: Mutex<(LineWriter<File>, std::io::Result<()>)>,
+    file: Mutex<Option<(LineWriter<File>, std::io::Result<()>)>>,
 }
 
 impl Recorder {
     /// Starts the history, and its clock, in this folder.
     pub fn create(folder: &Path) -> Result<Self> {
         let file = LineWriter::new(File::create_new(folder.join(FILE))?);
-        Ok(Self { began: Instant::now(), file: Mutex::new((file, Ok(()))) })
+        Ok(Self { began: Instant::now(), file: Mutex::new(Some((file, Ok(())))) })
     }
 
     /// The time on the history's clock.
@@ -253,15 +253,14 @@ impl Recorder {
     /// Adds a line. A failure to write is kept for [`Self::finish`].
     pub fn record(&self, node: &str, event: Event) {
         let entry = Entry { t: self.now(), node: node.to_owned(), event };
-        let (file, outcome) = &mut *locked(&self.file);
-        if outcome.is_ok() {
+        if let Some((file, outcome @ Ok(()))) = &mut *locked(&self.file) {
             *outcome = serde_json::to_string(&entry).map_err(Into::into).and_then(|line| writeln!(file, "{line}"));
         }
     }
 
-    /// Fails if any line was not written.
+    /// Ends the history, so that it stays as it was judged. Fails if any line was not written.
     pub fn finish(&self) -> Result<()> {
-        std::mem::replace(&mut locked(&self.file).1, Ok(())).context("writing the history")
+        locked(&self.file).take().map_or(Ok(()), |(_, outcome)| outcome).context("writing the history")
     }
 }
 

@@ -76,8 +76,8 @@ pub struct Args {
     list: bool,
 }
 
-/// Runs the command. Fails if a promise broke.
-pub fn run(args: Args) -> Result<()> {
+/// Runs the command. Fails if a promise broke. If all held, `afterwards` gets the stopped mesh, and may start it again.
+pub fn run(args: Args, afterwards: impl FnOnce(Arc<Mesh>) -> Result<()>) -> Result<()> {
     if args.list {
         for (name, _) in BUILT_IN {
             println!("{name:<16}{}", Source::find(name)?.plan(0, |_| {})?.0.about);
@@ -123,7 +123,9 @@ pub fn run(args: Args) -> Result<()> {
     if outcome.is_err() && args.out.is_none() {
         let _ = scratch.keep();
     }
-    outcome.with_context(|| format!("scenario {name} failed with seed {seed}; its record is in {}", folder.display()))
+    outcome
+        .with_context(|| format!("scenario {name} failed with seed {seed}; its record is in {}", folder.display()))?;
+    afterwards(mesh)
 }
 
 impl Args {

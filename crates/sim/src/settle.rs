@@ -81,7 +81,7 @@ impl Mesh {
     }
 
     /// Asks these nodes, many at once.
-    pub(crate) async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    pub async fn ask_each<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         self: &Arc<Self>,
         nodes: Vec<usize>,
         ask: impl Fn(Arc<Self>, usize) -> F,

@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 use crate::client::{sleep, until};
 use crate::history::{Paid, Verdict};
 use crate::mesh::{Disk, Mesh};
-use crate::plan::Plan;
+use crate::plan::{Node, Plan};
 
 /// How long a step may take on a link that is up.
 pub(crate) const STEP_SECONDS: f64 = 60.0;
@@ -41,7 +41,7 @@ impl Mesh {
 
     /// Has a cheat spend the whole balance on both phones at once, each time to a neighbour.
     ///
-    /// Both phones must be running. A cheat has money for this once.
+    /// Both phones must be running. It leaves him nothing: see [`Self::fund`].
     pub async fn double_spend(&self, cheat: usize) -> Result<[Branch; 2]> {
         let twin = self.plan.twin(cheat).with_context(|| format!("{} is no cheat", self.name(cheat)))?;
         let amount = until(STEP_SECONDS, "the cheat's balance", || self.account(cheat, cheat)).await?.balance as u64;
@@ -51,6 +51,26 @@ impl Mesh {
         };
         let (a, b) = tokio::try_join!(spend(cheat), spend(twin))?;
         Ok([a, b])
+    }
+
+    /// Has the richest phone give a cheat money to spend twice again, unless he has some. All must be in reach.
+    pub async fn fund(&self, cheat: usize) -> Result<()> {
+        let twin = self.plan.twin(cheat).with_context(|| format!("{} is no cheat", self.name(cheat)))?;
+        // Once all is final, both of his phones go on from the same block.
+        let settled = |least: i64| async move {
+            let (one, other) = (self.status(cheat).await.told?, self.status(twin).await.told?);
+            (one.provisional == 0 && one.digest == other.digest).then_some(())?;
+            self.account(cheat, cheat).await.filter(|account| account.final_balance >= least)
+        };
+        if until(STEP_SECONDS, "the cheat's phones to agree", || settled(0)).await?.balance > 0 {
+            return Ok(());
+        }
+        let mut richest = (0, cheat);
+        for phone in self.plan.all(Node::is_honest_phone) {
+            richest = richest.max((self.account(cheat, phone).await.map_or(0, |account| account.balance), phone));
+        }
+        self.pay_saved(richest.1, cheat, (richest.0 as u64).min(self.grant / 5)).await?;
+        until(STEP_SECONDS, "the cheat's money to be final", || settled(1)).await.map(drop)
     }
 
     /// Has the payee of a double spend pass half of it on, with all of their own money, so that the payment stands or

@@ -79,6 +79,17 @@ pub(crate) async fn tell(mesh: &Arc<Mesh>, say: &dyn Fn(&str)) -> Result<()> {
     Ok(())
 }
 
+impl Plan {
+    /// What the story calls a phone's owner. It has names for only a few.
+    pub fn person(&self, node: usize) -> Option<&'static str> {
+        match self.nodes[node].role {
+            Role::Cheat if self.nodes[node].name.trim_end_matches(['a', 'b']) == "cheat-1" => Some(CHEAT),
+            Role::Phone => NAMES.get(node - 1).copied(),
+            _ => None,
+        }
+    }
+}
+
 impl Story<'_> {
     async fn introduce(&self, cheat: usize) -> Result<()> {
         let (mesh, say) = (self.mesh, self.say);
@@ -176,10 +187,7 @@ impl Story<'_> {
     }
 
     fn name(&self, node: usize) -> &str {
-        match self.mesh.plan.nodes[node].role {
-            Role::Cheat => CHEAT,
-            _ => NAMES.get(node - 1).copied().unwrap_or(self.mesh.name(node)),
-        }
+        self.mesh.plan.person(node).unwrap_or(self.mesh.name(node))
     }
 
     fn valley(&self, node: usize) -> &str {

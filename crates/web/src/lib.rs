@@ -7,9 +7,11 @@
 //! | `assets/common` | what all pages share: the look, calls with the token, texts, icons |
 //! | `assets/locales/LANGUAGE` | every text, in Fluent |
 //! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
+//! | `assets/sim` | the simulator's page; its calls are in `src/sim` |
 //! | `assets/vendor` | Mozilla's Fluent runtime |
 
 mod assets;
+pub mod sim;
 pub mod wallet;
 
 pub use assets::page;

@@ -1,0 +1,134 @@
+//! The mesh at one moment. Every node is asked afresh through its API, so the page shows what they say and no guess.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use kestrel_sim::history::{Reach, Verdict};
+use kestrel_sim::mesh::Mesh;
+use kestrel_sim::plan::Role;
+use kestrel_sim::stage::Branch;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{Sim, Spend};
+
+#[derive(Serialize, ToSchema)]
+pub struct View {
+    /// The ledger comes first.
+    nodes: Vec<Node>,
+    links: Vec<Link>,
+    spend: SpendView,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Node {
+    name: String,
+    /// What the story calls its owner.
+    person: Option<&'static str>,
+    /// `ledger`, `gateway`, `phone` or `cheat`.
+    #[schema(value_type = String)]
+    role: Role,
+    valley: Option<usize>,
+    village: Option<usize>,
+    running: bool,
+    /// The link to its own page.
+    page: Option<String>,
+    /// Absent while it does not answer.
+    holds: Option<Holds>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Holds {
+    blocks: usize,
+    provisional: usize,
+    digest: String,
+    /// Its own, in cents.
+    balance: Option<i64>,
+    /// Which payment of the double spend it has applied: 0 or 1.
+    winner: Option<usize>,
+    /// Whether that is final.
+    is_final: bool,
+    /// Whether it holds both, and so proof of the fraud.
+    has_proof: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Link {
+    ends: [usize; 2],
+    cut: bool,
+    /// Carried so far, both ways.
+    bytes: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "stage", rename_all = "kebab-case")]
+enum SpendView {
+    None,
+    Staging,
+    Staged { payments: Vec<Payment> },
+    Failed { why: String },
+}
+
+#[derive(Serialize, ToSchema)]
+struct Payment {
+    phone: usize,
+    payee: usize,
+    amount: u64,
+    id: String,
+}
+
+/// Every node and link, and how the latest double spend stands on each node
+#[utoipa::path(get, path = "/v1/mesh", responses((status = 200, description = "As it is now", body = View)))]
+pub async fn look(State(sim): State<Arc<Sim>>) -> Json<View> {
+    let (mesh, spend) = (&sim.mesh, sim.spend.lock().await.clone());
+    mesh.notice_deaths();
+    let branches = if let Spend::Staged(branches) = &spend { branches.to_vec() } else { Vec::new() };
+    let nodes = mesh.ask_each(mesh.plan.all(|_| true), |mesh, node| describe(mesh, node, branches.clone())).await;
+    let links = mesh.plan.links.iter().enumerate().map(|(link, planned)| Link {
+        ends: planned.ends,
+        cut: mesh.is_open(link) != [true; 2],
+        bytes: mesh.bytes(link).iter().sum(),
+    });
+    let payment = |Branch { phone, payee, amount, paid }| Payment { phone, payee, amount, id: paid.id };
+    let spend = match spend {
+        Spend::None => SpendView::None,
+        Spend::Staging => SpendView::Staging,
+        Spend::Staged(branches) => SpendView::Staged { payments: branches.map(payment).into() },
+        Spend::Failed(why) => SpendView::Failed { why },
+    };
+    Json(View { nodes: nodes.into_values().collect(), links: links.collect(), spend })
+}
+
+async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {
+    let planned = &mesh.plan.nodes[node];
+    Node {
+        name: planned.name.clone(),
+        person: mesh.plan.person(node),
+        role: planned.role,
+        valley: planned.valley,
+        village: planned.village,
+        running: mesh.reach(node) != Reach::Down,
+        page: super::page_of(&mesh, node),
+        holds: ask(&mesh, node, &branches).await,
+    }
+}
+
+async fn ask(mesh: &Mesh, node: usize, branches: &[Branch]) -> Option<Holds> {
+    let status = mesh.status(node).await.told?;
+    let mut standings = Vec::new();
+    for branch in branches {
+        standings.push(mesh.payment(node, &branch.paid.id).await);
+    }
+    let winner = standings.iter().position(|told| told.is_some_and(|told| told.verdict == Verdict::Applied));
+    let has_account = mesh.plan.nodes[node].account.is_some();
+    Some(Holds {
+        blocks: status.blocks,
+        provisional: status.provisional,
+        digest: status.digest,
+        balance: if has_account { mesh.account(node, node).await.map(|account| account.balance) } else { None },
+        winner,
+        is_final: winner.and_then(|winner| standings[winner]).is_some_and(|told| told.is_final),
+        has_proof: standings.iter().flatten().count() == 2,
+    })
+}
