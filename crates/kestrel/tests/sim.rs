@@ -43,7 +43,9 @@ fn a_record_can_be_checked_again_and_a_doctored_one_fails() {
     let folder = scratch.path().to_str().unwrap();
     let (_, report) = run(&["--phones", "4", "--gateways", "1", "--seconds", "3", "--out", folder]);
     assert_eq!(report["processes"], 6);
-    assert!(["saved", "saved_p99_s", "final_p99_s"].iter().all(|name| report[name].as_f64().unwrap() > 0.0));
+    assert!(
+        ["saved", "saved_p99_s", "final_p99_s", "spread_p50_s"].iter().all(|name| report[name].as_f64().unwrap() > 0.0)
+    );
     assert_eq!(run(&["--check", folder]).1, report);
 
     let postings = std::fs::read_to_string(scratch.path().join("postings.csv")).unwrap();
@@ -51,6 +53,48 @@ fn a_record_can_be_checked_again_and_a_doctored_one_fails() {
         .unwrap();
     let output = sim(&["--check", folder]).output().unwrap();
     assert!(!output.status.success() && text(&output).contains("a repeat"), "{}", text(&output));
+}
+
+/// The shipped walk at 0.3 of its length, so that a contact lasts 12 s and not 40.
+#[test]
+fn a_walker_carries_payments_and_checkpoints_both_ways() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (printed, report) = run(&["walker", "--seconds", "48", "--out", scratch.path().to_str().unwrap()]);
+    let history = std::fs::read_to_string(scratch.path().join("history.jsonl")).unwrap();
+    let history: Vec<Value> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let time = |entry: &Value| entry["t"].as_f64().unwrap();
+    let is_cut = |entry: &&Value| entry["what"].as_str().is_some_and(|what| what.contains("cut off"));
+    let began = time(history.iter().find(is_cut).unwrap());
+    let (reaches_gateway, returns, is_healed) = (began + 19.0, began + 35.5, began + 47.5);
+
+    let (near, far) = (["phone-1", "phone-2", "phone-3", "phone-4"], ["phone-5", "phone-6", "phone-7", "phone-8"]);
+    let is_on = |entry: &Value, phones: [&str; 4]| phones.iter().any(|phone| entry["node"] == *phone);
+    // When a payment that was made in one village was first told of in another.
+    let first_told = |made: [&str; 4], told: [&str; 4], as_final: bool| {
+        let pays = history.iter().filter(|entry| entry["event"] == "pay" && is_on(entry, made));
+        let ids: Vec<_> = pays.map(|entry| &entry["told"]["id"]).collect();
+        let answers = history.iter().filter(|entry| entry["event"] == "payment" && is_on(entry, told));
+        let fits = |entry: &&Value| entry["told"]["final"].as_bool().is_some_and(|is_final| is_final || !as_final);
+        answers.filter(fits).filter(|entry| ids.contains(&&entry["id"])).map(time).fold(f64::INFINITY, f64::min)
+    };
+    for (what, when, window) in [
+        ("a payment from afar reached the gateway's village", first_told(far, near, false), reaches_gateway..returns),
+        ("a payment from the gateway's village arrived afar", first_told(near, far, false), returns..is_healed),
+        ("a payment from afar turned final there", first_told(far, far, true), returns..is_healed),
+    ] {
+        assert!(window.contains(&when), "{what} at {when}, not in {window:?}: {printed}");
+    }
+    // The first sample from the gateway's village had to wait for the walker's return.
+    assert!((25.0..).contains(&report["spread_worst_s"].as_f64().unwrap()), "{printed}");
+}
+
+#[test]
+fn a_malformed_contact_trace_names_its_line() {
+    let scratch = tempfile::tempdir().unwrap();
+    std::fs::write(scratch.path().join("walk.csv"), "0,phone-1,phone-9,up\n5,phone-1,phone-9,dwon\n").unwrap();
+    std::fs::write(scratch.path().join("walk.toml"), "contacts = 'walk.csv'").unwrap();
+    let output = sim(&[]).arg(scratch.path().join("walk.toml")).output().unwrap();
+    assert!(!output.status.success() && text(&output).contains("walk.csv, line 2: `dwon`"), "{}", text(&output));
 }
 
 #[test]

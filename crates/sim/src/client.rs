@@ -60,6 +60,12 @@ impl Mesh {
         told
     }
 
+    /// Whether the node tells of a send. Only a yes is recorded.
+    pub(crate) async fn holds(&self, node: usize, id: &str) -> bool {
+        let call = self.call(node, self.http.get(self.url(node, &format!("payments/{id}")))).await;
+        call.told.map(|_| self.record(node, Event::Payment { id: id.to_owned(), call })).is_some()
+    }
+
     /// How the account of `owner` stands on this node, if it says.
     pub async fn account(&self, node: usize, owner: usize) -> Option<Account> {
         let address = self.address(owner).to_owned();

@@ -30,7 +30,7 @@ pub(crate) struct Step {
 pub(crate) fn timeline(scenario: &Scenario, plan: &Plan, seed: u64) -> Result<Vec<Step>> {
     let (rng, mut steps) = (&mut ChaCha8Rng::seed_from_u64(seed), Vec::new());
     let written = scenario.faults.iter().map(|fault| fault.get_ref().clone());
-    for mut fault in written.chain(chaos(scenario, plan, rng)) {
+    for mut fault in written.chain(chaos(scenario, plan, rng)).chain(scenario.partings.iter().cloned()) {
         let mut all = plan.select(&fault.target)?;
         if matches!(fault.action, Action::DoubleSpend | Action::AnchorHigher) {
             all.dedup_by_key(|&mut node| plan.nodes[node].account);

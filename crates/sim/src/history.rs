@@ -53,6 +53,13 @@ pub enum Event {
         #[serde(flatten)]
         call: Call<Standing>,
     },
+    /// This saved payment of the node's is a sample: the phones are asked about it until 99% have told of it.
+    Sample {
+        /// The send.
+        id: String,
+        /// When the load meant to make it.
+        due: f64,
+    },
     /// `GET /v1/accounts/{address}`.
     Account {
         /// The account asked about.

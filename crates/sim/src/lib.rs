@@ -8,6 +8,7 @@
 
 pub mod check;
 mod client;
+mod contacts;
 mod faults;
 pub mod history;
 mod host;
@@ -20,6 +21,7 @@ mod report;
 pub mod scenario;
 mod settle;
 pub mod shape;
+mod spread;
 pub mod stage;
 mod story;
 

@@ -15,6 +15,7 @@ use crate::mesh::Mesh;
 use crate::plan::Node;
 use crate::report::PATIENCE_SECONDS;
 use crate::scenario::Load;
+use crate::spread;
 
 const LOCAL_SHARE: f64 = 0.8;
 /// For each payment, the chance of a mistake or a repeated request as well.
@@ -60,6 +61,7 @@ impl People {
         };
         let top_rate = load.peaks.iter().fold(load.rate, |top, peak| top.max(peak.rate));
         let (began, mut time, mut requests) = (mesh.history.now(), 0.0, JoinSet::new());
+        let mut next_sample = 0.0;
         loop {
             time -= (1.0 - rng.random::<f64>()).ln() / top_rate;
             if time.is_nan() || time >= seconds {
@@ -76,7 +78,10 @@ impl People {
             let payee = payee.unwrap_or(stalls[usize::from(stalls[0] == payer)]);
             let amount = rng.random_range(3.0..8.0_f64).exp() as u64;
             sleep(began + time - mesh.history.now()).await;
-            requests.spawn(self.clone().pay_one(payer, Order { due: Some(began + time), ..mesh.order(payee, amount) }));
+            let is_sample = time >= next_sample;
+            next_sample += if is_sample { seconds / spread::SAMPLES } else { 0.0 };
+            let order = Order { due: Some(began + time), ..mesh.order(payee, amount) };
+            requests.spawn(self.clone().pay_one(payer, order, is_sample));
             if rng.random_bool(MISTAKE_SHARE) {
                 requests.spawn(self.clone().err(payer, payee, rng.random()));
             }
@@ -86,9 +91,12 @@ impl People {
         requests.join_all().await;
     }
 
-    async fn pay_one(self: Arc<Self>, payer: usize, order: Order) {
+    async fn pay_one(self: Arc<Self>, payer: usize, order: Order, is_sample: bool) {
         let (mesh, turn, disk) = (self.mesh.clone(), self.turns[payer].clone(), self.mesh.disks_lost(payer));
         let Some(paid) = mesh.pay(payer, &order, PATIENCE_SECONDS).await else { return };
+        if let Some(due) = order.due.filter(|_| is_sample && paid.saved) {
+            locked(&self.watchers).spawn(spread::follow(mesh.clone(), payer, paid.id.clone(), due));
+        }
         locked(&self.made).push(Made { payer, disk, order, id: paid.id.clone() });
         let watchers = &mut *locked(&self.watchers);
         while watchers.try_join_next().is_some() {}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -81,10 +81,11 @@ impl Plan {
     /// Villages are rings with random chords, a valley is a ring of villages, and valleys stand in a line.
     pub fn new(topology: &Topology, links: &Links, seed: u64) -> Result<Self> {
         let &Topology { phones, gateways, cheats, valleys, bridges, .. } = topology;
-        let most = phones.max(gateways).max(cheats).max(valleys).max(bridges).max(topology.neighbours);
+        let most =
+            phones.max(gateways).max(cheats).max(valleys).max(bridges).max(topology.neighbours).max(topology.walkers);
         ensure!(most.max(topology.villages.unwrap_or(0)) <= MOST_NODES, "no count may pass {MOST_NODES}");
         ensure!(phones >= 2, "a mesh needs at least 2 phones");
-        ensure!(gateways.min(valleys).min(bridges) >= 1, "a mesh needs a gateway, a valley and a bridge");
+        ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
         let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
         ensure!(each >= 1 && phones >= valleys * each, "there are too few phones for every village to have one");
         ensure!(
@@ -147,8 +148,29 @@ impl Plan {
             settle(&mut plan, format!("cheat-{}a", cheat + 1), Role::Cheat, cheat % each);
             settle(&mut plan, format!("cheat-{}b", cheat + 1), Role::Cheat, villages.len() - 1 - cheat % each);
         }
+        for walker in 0..topology.walkers {
+            plan.accounts += 1;
+            plan.add(format!("walker-{}", walker + 1), Role::Phone, walker % villages.len(), each);
+        }
         plan.accounts += topology.idle_accounts;
         Ok(plan)
+    }
+
+    /// A run begins and ends with every link up, and then all must agree.
+    pub(crate) fn check_whole(&self) -> Result<()> {
+        let mut neighbours = vec![Vec::new(); self.nodes.len()];
+        for &Link { ends: [a, b], .. } in &self.links {
+            neighbours[a].push(b);
+            neighbours[b].push(a);
+        }
+        let (mut seen, mut queue) = (BTreeSet::from([Self::LEDGER]), vec![Self::LEDGER]);
+        while let Some(node) = queue.pop() {
+            queue.extend(neighbours[node].iter().filter(|&&other| seen.insert(other)));
+        }
+        match (0..self.nodes.len()).find(|node| !seen.contains(node)) {
+            Some(node) => bail!("{} could never reach the ledger: add bridges or contacts", self.nodes[node].name),
+            None => Ok(()),
+        }
     }
 
     fn add(&mut self, name: String, role: Role, village: usize, villages_a_valley: usize) -> usize {
@@ -161,7 +183,7 @@ impl Plan {
         a != b && !self.joined.contains(&[a.min(b), a.max(b)])
     }
 
-    fn join(&mut self, a: usize, b: usize, profile: Profile) {
+    pub(crate) fn join(&mut self, a: usize, b: usize, profile: Profile) {
         if self.may_join(a, b) {
             self.joined.insert([a.min(b), a.max(b)]);
             self.links.push(Link { ends: [a, b], profile });

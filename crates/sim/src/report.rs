@@ -9,6 +9,7 @@ use crate::check::Findings;
 use crate::check::record::{Kind, Record};
 use crate::history::{Event, Reach, Verdict};
 use crate::plan::Role;
+use crate::spread;
 
 /// A payment that is not saved this long after it was due is a miss, and its client stops asking.
 pub(crate) const PATIENCE_SECONDS: f64 = 10.0;
@@ -38,6 +39,10 @@ pub(crate) struct Report {
     in_range_misses: usize,
     final_p50_s: f64,
     final_p99_s: f64,
+    /// Until 99% of the phones hold a payment, over a sample of the saved ones.
+    spread_samples: usize,
+    spread_p50_s: f64,
+    spread_worst_s: f64,
     /// How long after it was due a first try left. This part of every time above is the driver's, not the mesh's.
     sent_late_p99_s: f64,
     links: usize,
@@ -126,6 +131,9 @@ impl Report {
             final_at.entry((seen.node, seen.id)).or_insert(seen.t);
         }
         let end = record.settled.or(record.history.last().map(|entry| entry.t)).unwrap_or(0.0);
+        let spreads = spread::times(record, end);
+        self.spread_samples = spreads.len();
+        (self.spread_p50_s, self.spread_worst_s) = (quantile(&spreads, 0.5), quantile(&spreads, 1.0));
         let first = payments.values().map(|payment| payment.due).fold(f64::INFINITY, f64::min);
         let (mut minutes, mut in_range, mut finals) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         self.payments = payments.len();
@@ -190,6 +198,9 @@ impl fmt::Display for Report {
                 "Pay to final on the payer's phone: median {} s, p99 {} s.",
                 self.final_p50_s, self.final_p99_s
             )?;
+            if let Self { spread_samples: samples @ 1.., spread_p50_s: p50, spread_worst_s: worst, .. } = self {
+                writeln!(out, "Pay to held by 99% of phones: median {p50} s, worst {worst} s, of {samples} samples.")?;
+            }
             writeln!(out, "Of those times, the driver's own lateness: p99 {} s.", self.sent_late_p99_s)?;
             let Self { links, link_bytes_per_payment: all, busiest_link_bytes_per_payment: busiest, .. } = self;
             writeln!(out, "Bytes a payment: {all} over all {links} links, {busiest} one way on the busiest.")?;

@@ -1,9 +1,12 @@
 //! The scenario file: who is where, how good the links are, how much is paid, and what goes wrong when.
 
+use std::path::Path;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::contacts;
 use crate::plan::Plan;
 use crate::shape::Profile;
 
@@ -22,11 +25,16 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("hasty-old", include_str!("../../../scenarios/hasty-old.toml")),
     ("hasty-lossy", include_str!("../../../scenarios/hasty-lossy.toml")),
     ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
+    ("walker", include_str!("../../../scenarios/walker.toml")),
     ("chaos", include_str!("../../../scenarios/chaos.toml")),
     ("peak", include_str!("../../../scenarios/peak.toml")),
     ("power-cuts", include_str!("../../../scenarios/power-cuts.toml")),
     ("whole-valley", include_str!("../../../scenarios/whole-valley.toml")),
 ];
+
+/// Their contact traces, by the path that they give.
+const BUILT_IN_CONTACTS: &[(&str, &str)] =
+    &[("contacts/walker.csv", include_str!("../../../scenarios/contacts/walker.csv"))];
 
 const MOST_SECONDS: f64 = 30.0 * 86_400.0;
 const MOST_FAULTS: f64 = 100_000.0;
@@ -57,6 +65,11 @@ pub struct Scenario {
     /// The timeline.
     #[serde(rename = "fault")]
     pub faults: Vec<Spanned<Fault>>,
+    /// The path of a contact trace, from the scenario's folder.
+    pub contacts: Option<Spanned<String>>,
+    /// The cuts that replay it.
+    #[serde(skip)]
+    pub partings: Vec<Fault>,
 }
 
 /// Phones and gateways are dealt out evenly over the villages.
@@ -65,6 +78,8 @@ pub struct Scenario {
 pub struct Topology {
     /// Honest phones, each with its own account.
     pub phones: usize,
+    /// More honest phones, whose only links are those of the contact trace.
+    pub walkers: usize,
     /// Nodes with an uplink to the ledger.
     pub gateways: usize,
     /// Accounts whose key runs on two more phones, in the first valley and in the last.
@@ -97,6 +112,8 @@ pub struct Links {
     pub ridge: Profile,
     /// From a gateway to the ledger.
     pub uplink: Profile,
+    /// Between two nodes that the contact trace brings together.
+    pub contact: Profile,
 }
 
 /// Payments arrive at random, whether or not earlier ones were answered.
@@ -199,6 +216,8 @@ impl Default for Scenario {
             links: Links::default(),
             load: Load::default(),
             faults: Vec::new(),
+            contacts: None,
+            partings: Vec::new(),
         }
     }
 }
@@ -207,6 +226,7 @@ impl Default for Topology {
     fn default() -> Self {
         Self {
             phones: 12,
+            walkers: 0,
             gateways: 2,
             cheats: 0,
             idle_accounts: 0,
@@ -292,13 +312,29 @@ impl Source {
     pub fn plan(&self, seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Result<(Scenario, Plan)> {
         let mut scenario: Scenario = toml::from_str(&self.text)
             .map_err(|error| self.blame(error.span().map_or(0, |span| span.start), error.message()))?;
+        let written = scenario.seconds.max(f64::MIN_POSITIVE);
         adjust(&mut scenario);
-        let plan = Plan::new(&scenario.topology, &scenario.links, seed)
-            .map_err(|error| self.blame(self.text.find("[topology]").unwrap_or(0), error))?;
+        let blame_topology = |error| self.blame(self.text.find("[topology]").unwrap_or(0), error);
+        let mut plan = Plan::new(&scenario.topology, &scenario.links, seed).map_err(blame_topology)?;
+        if let Some(path) = &scenario.contacts {
+            let trace = self.beside(path.get_ref()).map_err(|error| self.blame(path.span().start, error))?;
+            scenario.partings = contacts::replay(&trace, scenario.seconds / written, &scenario, &mut plan)
+                .map_err(|error| anyhow!("{path}, {error:#}"))?;
+        }
+        plan.check_whole().map_err(blame_topology)?;
         for fault in &scenario.faults {
             fault.get_ref().check(&plan, &scenario).map_err(|error| self.blame(fault.span().start, error))?;
         }
         Ok((scenario, plan))
+    }
+
+    fn beside(&self, path: &str) -> Result<String> {
+        let is_built_in = BUILT_IN.iter().any(|(name, _)| *name == self.name);
+        match BUILT_IN_CONTACTS.iter().find(|(known, _)| is_built_in && *known == path) {
+            Some((_, text)) => Ok((*text).to_owned()),
+            None => std::fs::read_to_string(Path::new(&self.name).with_file_name(path))
+                .map_err(|error| anyhow!("cannot read {path}: {error}")),
+        }
     }
 
     fn blame(&self, offset: usize, what: impl std::fmt::Display) -> anyhow::Error {
@@ -338,7 +374,8 @@ mod tests {
             Source::find(name).unwrap().plan(1, |_| {}).unwrap();
         }
         let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
-        assert_eq!(std::fs::read_dir(folder).unwrap().count(), BUILT_IN.len());
+        let files = std::fs::read_dir(folder).unwrap().filter(|entry| entry.as_ref().unwrap().path().is_file());
+        assert_eq!(files.count(), BUILT_IN.len());
     }
 
     #[test]
@@ -348,6 +385,8 @@ mod tests {
             ("\n\nseconds = -1", 3, "must be from 0"),
             ("\n[links.ridge]\nloss = 1.5", 3, "below 1"),
             ("\n[topology]\nphones = 1", 2, "phones"),
+            ("\n[topology]\nwalkers = 1", 2, "walker-1 could never reach the ledger"),
+            ("\ncontacts = 'missing.csv'", 2, "cannot read missing.csv"),
             ("\n\n[[fault]]\nat = 1\ndo = 'melt'\ntarget = 'ledger'", 5, "unknown variant"),
             ("\n\n[[fault]]\nat = 1\ndo = 'kill'\ntarget = 'phone-99'", 3, "phone-99"),
             ("\n[[fault]]\nat = 1\ndo = 'double-spend'\ntarget = 'phone-1'", 2, "cheat"),

@@ -84,7 +84,7 @@ impl Plan {
     pub fn person(&self, node: usize) -> Option<&'static str> {
         match self.nodes[node].role {
             Role::Cheat if self.nodes[node].name.trim_end_matches(['a', 'b']) == "cheat-1" => Some(CHEAT),
-            Role::Phone => NAMES.get(node - 1).copied(),
+            Role::Phone if self.nodes[node].name.starts_with("phone") => NAMES.get(node - 1).copied(),
             _ => None,
         }
     }
