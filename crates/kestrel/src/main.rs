@@ -41,6 +41,9 @@ enum Command {
         /// Keep an uplink to this ledger; may be repeated
         #[arg(long, value_name = "HOST:PORT")]
         ledger: Vec<String>,
+        /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
+        #[arg(long)]
+        discover: bool,
     },
     #[command(flatten)]
     Client(client::Command),
@@ -100,7 +103,15 @@ struct DeviceArgs {
 impl DeviceArgs {
     fn config(self, dial: Vec<String>) -> Result<Config> {
         let Self { network, key, data, listen, api } = self;
-        Ok(Config { network: files::read_network(&network)?, identity: key.open()?, data, listen, api, dial })
+        Ok(Config {
+            network: files::read_network(&network)?,
+            identity: key.open()?,
+            data,
+            listen,
+            api,
+            dial,
+            discover: false,
+        })
     }
 }
 
@@ -128,7 +139,9 @@ fn give_back_large_buffers() {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Node { device, peer, ledger } => run_node(&device.config([peer, ledger].concat())?),
+        Command::Node { device, peer, ledger, discover } => {
+            run_node(&Config { discover, ..device.config([peer, ledger].concat())? })
+        }
         Command::Client(command) => client::run(command),
         Command::Key(command) => key::run(command),
         Command::FindCode { width } => Ok(kestrel_web::wallet::scan::filter(width)?),

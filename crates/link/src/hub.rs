@@ -84,6 +84,11 @@ impl Hub {
         self.dials[dial].is_knocking()
     }
 
+    /// Whether a dial's peer has answered and proved itself.
+    pub fn is_linked(&self, dial: usize) -> bool {
+        self.links.values().any(|link| link.dial == Some(dial) && link.is_up())
+    }
+
     /// See [`Links::send`](crate::Links::send).
     pub fn send(&mut self, now: Instant, link: LinkId, lane: Lane, message: &[u8]) {
         if let Some(link) = self.find(link) {

@@ -76,6 +76,23 @@ impl Links {
         dial
     }
 
+    /// A dial that knocks nowhere until [`aim`](Self::aim) says where.
+    pub fn spare_dial(&self) -> usize {
+        self.hub().dial(Instant::now())
+    }
+
+    /// Says where a spare dial knocks from now on, if anywhere. A link that it has is left alone.
+    pub fn aim(&self, dial: usize, addresses: &[SocketAddr]) {
+        let found = addresses.iter().filter_map(|&address| self.reachable(address)).take(MOST_ADDRESSES).collect();
+        self.hub().resolved(dial, found);
+        self.0.wake.notify_one();
+    }
+
+    /// Whether a dial's link is up.
+    pub fn is_linked(&self, dial: usize) -> bool {
+        self.hub().is_linked(dial)
+    }
+
     /// Queues a message, from any thread. Does nothing if the link is down. A message over [`MAX_MESSAGE`], or one
     /// that takes the queue past [`MAX_QUEUED`], closes the link.
     ///

@@ -13,8 +13,15 @@ use crate::world::{VICTIM, WORLD};
 static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
     let (folder, anywhere) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
     let (network, identity) = (WORLD.fixture.network.clone(), WORLD.people[VICTIM].clone());
-    let config =
-        Config { network, identity, data: folder.path().into(), listen: anywhere, api: anywhere, dial: Vec::new() };
+    let config = Config {
+        network,
+        identity,
+        data: folder.path().into(),
+        listen: anywhere,
+        api: anywhere,
+        dial: Vec::new(),
+        discover: false,
+    };
     let node = Node::start(&config).unwrap();
     let filled = node.handle().blocking_with(|device| {
         device.admit(|lattice| {

@@ -2,6 +2,7 @@
 
 mod drive;
 mod gate;
+mod nearby;
 mod restore;
 mod turns;
 
@@ -38,6 +39,8 @@ pub struct Config {
     pub api: SocketAddr,
     /// Each `HOST:PORT` to keep a link to.
     pub dial: Vec<String>,
+    /// Whether to find this network's other nodes on the local network, by mDNS.
+    pub discover: bool,
 }
 
 /// Why a node could not start, or had to stop.
@@ -58,6 +61,9 @@ pub enum Error {
     /// See the message.
     #[error("cannot listen on TCP {0}: {1}")]
     Api(SocketAddr, io::Error),
+    /// See the message.
+    #[error("cannot look for phones nearby: {0}")]
+    Discovery(#[from] mdns_sd::Error),
     /// See the message.
     #[error("the system failed: {0}")]
     System(#[from] io::Error),
@@ -97,6 +103,9 @@ impl Node {
         let (returning, look_ups) = restore::Returning::new();
         let (links, events) = Links::start(config.listen, gate::Enrolled { network, identity, returning })?;
         config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
+        if config.discover {
+            runtime.spawn(nearby::Nearby::start(&config.network, &config.identity.address(), links.clone())?.run());
+        }
         let (handle, device) = drive::spawn(device, links.clone(), events)?;
         runtime.spawn(look_ups.run(handle.clone()));
         Ok(Self { runtime, handle, device, links, listener, token, signals })

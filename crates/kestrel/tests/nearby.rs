@@ -1,0 +1,161 @@
+//! Phones that find each other by mDNS. Each has a network namespace of its own, joined to the others by a bridge in
+//! one more, so no packet touches this machine's real interfaces.
+#![allow(clippy::unwrap_used)]
+
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+const TEST: &str = "phones_on_one_local_network_find_each_other";
+/// Set for the copy of this test that runs inside the namespaces.
+const INSIDE: &str = "KESTREL_TEST_INSIDE_NAMESPACE";
+/// Its own processes too, so that none can outlive it.
+const UNSHARE: [&str; 6] = ["--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"];
+
+#[test]
+fn phones_on_one_local_network_find_each_other() {
+    if std::env::var_os(INSIDE).is_some() {
+        return inside();
+    }
+    let probe = "ip link add lan type bridge && ip link add port type veth peer name wifi && nsenter --version";
+    let probed = Command::new("unshare").args(UNSHARE).args(["sh", "-c", probe]).output();
+    if !probed.as_ref().is_ok_and(|output| output.status.success()) {
+        let why = format!("this needs network namespaces, `unshare`, `nsenter` and `ip`: {probed:?}");
+        assert!(std::env::var_os("KESTREL_TEST_NAMESPACES").is_none(), "{why}");
+        // Unlike `eprintln`, this is shown even though the test passes.
+        return writeln!(std::io::stderr(), "SKIPPED {TEST}, as {why}").unwrap();
+    }
+    let mut again = Command::new("unshare");
+    again.args(UNSHARE).arg(std::env::current_exe().unwrap()).args(["--exact", TEST, "--nocapture"]).env(INSIDE, "1");
+    let output = again.output().unwrap();
+    let printed = format!("{}{}", String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+    println!("{printed}");
+}
+
+fn inside() {
+    let dir = tempfile::tempdir().unwrap();
+    std::env::set_current_dir(&dir).unwrap();
+    assert_eq!(sh("ip -o link show up"), "", "this is no fresh namespace");
+    sh("ip link add lan type bridge mcast_snooping 0 && ip link set lan up");
+    std::fs::write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,5000,1\n").unwrap();
+    sh(&format!("{KESTREL} forge trace.csv ours --keys 1,2,3,4,5 && {KESTREL} forge trace.csv theirs --keys 1"));
+
+    let mut phones = [1, 2, 3, 4].map(|number| Host::new(number, "ours", number, true));
+    let (shy, stranger) = (Host::new(5, "ours", 5, false), Host::new(6, "theirs", 1, true));
+    let all_have = |phones: &[Host], peers: usize| phones.iter().all(|phone| phone.status()["peers"] == peers);
+    phones[..3].iter().chain([&shy, &stranger]).for_each(Host::join);
+    eventually("three phones have one link a pair", || all_have(&phones[..3], 2));
+    phones[3].join();
+    eventually("a latecomer is linked to all", || all_have(&phones, 3));
+
+    eventually("the payer may sign", || phones[0].status()["may_sign"] == true);
+    let payee = phones[3].status()["address"].as_str().unwrap().to_owned();
+    phones[0].ask(&format!("pay {payee} 1250"));
+    eventually("the payment arrives", || phones[3].ask("balance")["balance"] == 1250);
+
+    phones[1].restart();
+    eventually("a phone that crashed is linked again", || all_have(&phones, 3));
+
+    // It keeps its address and its interface, as when a phone walks out of range, so only a new search finds it.
+    sh("ip link set port3 nomaster");
+    eventually("its links have ended", || phones[2].status()["peers"] == 0);
+    std::thread::sleep(Duration::from_secs(11));
+    sh("ip link set port3 master lan");
+    eventually("a phone that was given up is found again", || all_have(&phones, 3));
+
+    assert!(all_have(&[shy, stranger], 0));
+    let has_heard_of =
+        |log: &str| std::fs::read_to_string(log).unwrap().lines().filter(|l| l.contains("is nearby")).count();
+    assert!(has_heard_of("1.log") > 0 && has_heard_of("5.log") == 0);
+    let strangers_log = std::fs::read_to_string("6.log").unwrap();
+    let names = strangers_log.lines().filter_map(|line| line.split_once("is nearby")).map(|(_, name)| name);
+    assert!(names.collect::<std::collections::BTreeSet<_>>().len() <= 1, "it took others for its own: {strangers_log}");
+}
+
+/// A network namespace with one node in it.
+struct Host {
+    number: usize,
+    /// Keeps the namespace while the node is down.
+    keeper: Child,
+    command: String,
+    node: Option<Child>,
+}
+
+impl Host {
+    fn new(number: usize, network: &str, key: usize, discover: bool) -> Self {
+        let mut keeper = Command::new("unshare");
+        keeper.args(["--net", "sh", "-c", "ip link set lo up; echo; exec sleep 600"]).stdout(Stdio::piped());
+        let mut keeper = keeper.spawn().unwrap();
+        BufReader::new(keeper.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+        sh(&format!("cp -r {network}/all {number}"));
+        let flags = format!("--data {number} --listen 0.0.0.0:7700{}", if discover { " --discover" } else { "" });
+        let command = format!("node --network {network}/network.json --key {network}/keys/{key}.key {flags}");
+        let mut host = Self { number, keeper, command, node: None };
+        host.restart();
+        host
+    }
+
+    /// Its node is running already, as a phone is when it finds the Wi-Fi.
+    fn join(&self) {
+        let (number, keeper) = (self.number, self.keeper.id());
+        sh(&format!("ip link add port{number} type veth peer name wifi netns {keeper}"));
+        sh(&format!("ip link set port{number} master lan up"));
+        sh(&format!("nsenter -t {keeper} -n sh -c 'ip addr add 192.0.2.{number}/24 dev wifi && ip link set wifi up'"));
+    }
+
+    fn restart(&mut self) {
+        self.kill();
+        let log = std::fs::File::create(Path::new(&self.number.to_string()).with_extension("log")).unwrap();
+        let mut node = self.kestrel(&self.command);
+        self.node =
+            Some(node.env("KESTREL_LOG", "info,kestrel_node::shell::nearby=debug").stderr(log).spawn().unwrap());
+    }
+
+    fn kill(&mut self) {
+        if let Some(mut node) = self.node.take() {
+            node.kill().and(node.wait()).unwrap();
+        }
+    }
+
+    fn kestrel(&self, words: &str) -> Command {
+        let mut command = Command::new("nsenter");
+        command.args(["-t", &self.keeper.id().to_string(), "-n", KESTREL]).args(words.split(' '));
+        command
+    }
+
+    fn ask(&self, words: &str) -> Value {
+        let output = self.kestrel(&format!("{words} --data {} --json", self.number)).output().unwrap();
+        serde_json::from_slice(&output.stdout).unwrap_or_default()
+    }
+
+    fn status(&self) -> Value {
+        self.ask("status")
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.kill();
+        _ = self.keeper.kill().and(self.keeper.wait());
+    }
+}
+
+fn sh(script: &str) -> String {
+    let output = Command::new("sh").args(["-c", script]).output().unwrap();
+    assert!(output.status.success(), "`{script}`: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(90), "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    println!("{:5.1} s until {what}", began.elapsed().as_secs_f64());
+}

@@ -1,0 +1,119 @@
+//! Which of the announced phones to dial.
+//!
+//! A phone dials only names above its own, so a pair never has two links. Every phone but the highest dials somebody,
+//! so all paths lead to the highest, and the mesh is whole. It picks at random, which keeps paths short.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::Rng;
+
+/// As many dial in, on average.
+pub const DIALS: usize = 3;
+const MOST_CANDIDATES: usize = 64;
+const MOST_ADDRESSES: usize = 4;
+/// A dial that has had no link for this long gives up its phone, which has left, or never was one.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+struct Phone {
+    name: String,
+    addresses: Vec<SocketAddr>,
+}
+
+pub struct Choice {
+    own: String,
+    candidates: Vec<Phone>,
+    /// Each dial's phone, and when it was chosen or last linked.
+    dials: [Option<(Phone, Duration)>; DIALS],
+}
+
+impl Choice {
+    pub fn new(own: String) -> Self {
+        Self { own, candidates: Vec::new(), dials: Default::default() }
+    }
+
+    /// Takes an announcement from anybody.
+    pub fn hear(&mut self, name: &str, mut addresses: Vec<SocketAddr>, rng: &mut impl Rng) {
+        if name < self.own.as_str() || name.starts_with(&self.own) {
+            return;
+        }
+        addresses.truncate(MOST_ADDRESSES);
+        let dialled = self.dials.iter_mut().flatten().map(|(phone, _)| phone);
+        if let Some(known) = dialled.chain(&mut self.candidates).find(|phone| phone.name == name) {
+            known.addresses = addresses;
+            return;
+        }
+        if self.candidates.len() == MOST_CANDIDATES {
+            self.candidates.swap_remove(rng.random_range(..MOST_CANDIDATES));
+        }
+        self.candidates.push(Phone { name: name.to_owned(), addresses });
+    }
+
+    /// Where each dial should knock now. One that is linked keeps its phone.
+    pub fn aim(&mut self, now: Duration, linked: [bool; DIALS], rng: &mut impl Rng) -> [&[SocketAddr]; DIALS] {
+        for (dial, is_linked) in self.dials.iter_mut().zip(linked) {
+            match dial {
+                Some((_, since)) if is_linked => *since = now,
+                Some((_, since)) if now - *since < PATIENCE => {}
+                _ if self.candidates.is_empty() => *dial = None,
+                _ => *dial = Some((self.candidates.swap_remove(rng.random_range(..self.candidates.len())), now)),
+            }
+        }
+        self.dials.each_ref().map(|dial| dial.as_ref().map_or(&[][..], |(phone, _)| &phone.addresses))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
+    use super::*;
+
+    fn name(phone: u16) -> String {
+        format!("{phone:016x}")
+    }
+
+    fn announce(choice: &mut Choice, phone: u16, rng: &mut StdRng) {
+        choice.hear(&format!("{}._kestrel", name(phone)), vec![([127, 0, 0, 1], phone).into()], rng);
+    }
+
+    fn aims(choice: &mut Choice, seconds: u64, linked: [bool; DIALS], rng: &mut StdRng) -> Vec<u16> {
+        choice.aim(Duration::from_secs(seconds), linked, rng).concat().iter().map(SocketAddr::port).collect()
+    }
+
+    #[test]
+    fn a_crowd_is_one_mesh_with_one_link_a_pair() {
+        let (rng, mut pairs) = (&mut StdRng::seed_from_u64(1), BTreeSet::new());
+        for phone in 0..250 {
+            let mut choice = Choice::new(name(phone));
+            (0..500).for_each(|_| announce(&mut choice, rng.random_range(0..250), rng));
+            announce(&mut choice, 249, rng);
+            assert!(choice.candidates.len() <= MOST_CANDIDATES);
+            for other in aims(&mut choice, 0, [false; DIALS], rng) {
+                assert!(other != phone && pairs.insert([phone.min(other), phone.max(other)]));
+            }
+        }
+        let (mut reached, mut queue) = (BTreeSet::from([0]), vec![0]);
+        while let Some(phone) = queue.pop() {
+            queue.extend(
+                pairs.iter().filter(|pair| pair.contains(&phone)).flatten().filter(|&&end| reached.insert(end)),
+            );
+        }
+        assert_eq!(reached.len(), 250);
+    }
+
+    #[test]
+    fn a_silent_phone_gives_way_and_a_linked_one_never_does() {
+        let (rng, choice) = (&mut StdRng::seed_from_u64(1), &mut Choice::new(name(0)));
+        (1..=3).for_each(|phone| announce(choice, phone, rng));
+        let first = aims(choice, 0, [false; DIALS], rng);
+        announce(choice, 4, rng);
+        assert_eq!(aims(choice, 9, [true, false, false], rng), first);
+        assert_eq!(aims(choice, 10, [true, false, false], rng), [first[0], 4]);
+        announce(choice, first[2], rng);
+        assert_eq!(aims(choice, 99, [true, true, false], rng), [first[0], 4, first[2]]);
+    }
+}
