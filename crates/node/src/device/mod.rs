@@ -52,6 +52,8 @@ pub struct Device<D: Disk> {
     promises: Vec<Action>,
     /// The blocks below this are durable in the log, or are this wallet's own and in its diary.
     grounded: u32,
+    /// The log has a block of this wallet's that may not be durable there. Tools read only the log.
+    must_sync: bool,
     /// A sync that failed. The next flush reports it, and lets nothing out.
     failure: Option<io::Error>,
     storage_full: bool,
@@ -88,11 +90,12 @@ impl<D: Disk> Device<D> {
         seed: [u8; 32],
     ) -> Result<Self, kestrel_store::Error> {
         let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
-        let mut owner = None;
+        let (mut owner, mut must_sync) = (None, false);
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
             let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
             let (diary, notes) = Diary::open(&mut disk, &identity.address())?;
+            must_sync = !notes.is_empty();
             for note in notes {
                 wallet.record(&mut lattice, note);
             }
@@ -115,6 +118,7 @@ impl<D: Disk> Device<D> {
             actions: Vec::new(),
             promises: Vec::new(),
             grounded: 0,
+            must_sync,
             failure: None,
             storage_full: false,
             alarmed: false,
@@ -168,7 +172,7 @@ impl<D: Disk> Device<D> {
         self.watch_for_schism();
 
         self.commit();
-        if !self.storage_full && !self.promises.is_empty() {
+        if !self.storage_full && (std::mem::take(&mut self.must_sync) || !self.promises.is_empty()) {
             self.sync_log();
             self.actions.append(&mut self.promises);
         }

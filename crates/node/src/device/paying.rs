@@ -84,6 +84,7 @@ impl<D: Disk> Device<D> {
             return Err(Refusal::StorageFull);
         }
         (owner.last_signed, owner.has_signed) = (Some(id), true);
+        self.must_sync = true;
         self.grounded += u32::from(self.grounded == self.lattice.len());
         owner.wallet.record(&mut self.lattice, note);
         self.lattice.settle();
