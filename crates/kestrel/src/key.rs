@@ -4,8 +4,9 @@ use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
+use kestrel_agency::paper::Paper;
 use kestrel_lattice::SecretKey;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_wallet::{Identity, safekeeping};
@@ -19,6 +20,23 @@ pub enum Command {
         /// The key file
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+    },
+    /// Print a key's public half, for a kiosk to enrol or the agency to certify
+    Public {
+        /// The key file
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+    },
+    /// Take a kiosk's voucher, or the agency's certificate, into a key file
+    Accept {
+        /// What `kestrel enrol` or `kestrel certify` printed, or a file that holds it
+        #[arg(value_name = "VOUCHER", value_parser = crate::agency::paper)]
+        answer: Paper,
+        #[command(flatten)]
+        file: Args,
+        /// The network's public keys
+        #[arg(long, value_name = "FILE")]
+        network: PathBuf,
     },
     /// Print the 24 words that restore a key. Whoever has them has the money
     Phrase(Args),
@@ -70,6 +88,8 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Write down its recovery phrase: kestrel key phrase --key {}", new.file.key.display());
         }
         Command::Address { key } => println!("{}", KeyFile::read(&key)?.public.address()),
+        Command::Public { key } => println!("{}", Paper::Key(KeyFile::read(&key)?.public)),
+        Command::Accept { answer, file, network } => accept(answer, &file, &network)?,
         Command::Phrase(file) => print_phrase(&file.open()?.key),
         Command::Restore(args) => restore(&args)?,
     }
@@ -99,21 +119,41 @@ impl NewFile {
     }
 
     fn write(&self, identity: &Identity) -> Result<()> {
-        let passphrase = match &self.file.passphrase_file {
-            Some(path) => Some(read_passphrase(path)?),
-            None if self.lock => {
-                let passphrase = ask("New passphrase: ")?;
-                ensure!(passphrase == ask("The same again: ")?, "the two differ; nothing was written");
-                Some(passphrase)
-            }
-            None => None,
-        };
-        ensure!(passphrase.as_deref() != Some(""), "an empty passphrase locks nothing; nothing was written");
+        let passphrase = new_passphrase(self.file.passphrase_file.as_deref(), self.lock)?;
         self.check_is_free()?;
         KeyFile::new(identity, passphrase.as_deref()).write(&self.file.key)?;
         println!("{}", identity.address());
         Ok(())
     }
+}
+
+/// The passphrase to lock a new key under, if it is to have one.
+pub fn new_passphrase(file: Option<&Path>, lock: bool) -> Result<Option<String>> {
+    let passphrase = match file {
+        Some(path) => Some(read_passphrase(path)?),
+        None if lock => {
+            let passphrase = ask("New passphrase: ")?;
+            ensure!(passphrase == ask("The same again: ")?, "the two differ; nothing was written");
+            Some(passphrase)
+        }
+        None => None,
+    };
+    ensure!(passphrase.as_deref() != Some(""), "an empty passphrase locks nothing; nothing was written");
+    Ok(passphrase)
+}
+
+fn accept(answer: Paper, args: &Args, network: &Path) -> Result<()> {
+    let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
+    let (enrolment, role) = match answer {
+        Paper::Voucher(enrolment) => (*enrolment, "enrolled"),
+        Paper::Certificate(it) => (network.enrol(&args.open()?.key, Some(it), file.public), "a registrar"),
+        Paper::Key(_) => bail!("that is a public key: give it to `kestrel enrol` at a kiosk, and accept the answer"),
+    };
+    ensure!(enrolment.key == file.public && network.enrols(&enrolment), "that is for another key, or another network");
+    file.enrolment = Some(enrolment);
+    file.write(&args.key)?;
+    println!("{} is {role}.", file.public.address());
+    Ok(())
 }
 
 fn print_phrase(key: &SecretKey) {

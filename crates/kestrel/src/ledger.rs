@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::Network;
 use kestrel_ledger::{Books, BooksError, Pace, Postgres, Posting, Replication, Sqlite};
-use kestrel_node::api::Site;
 use kestrel_node::files;
 use kestrel_store::Folder;
 
@@ -64,7 +63,11 @@ pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> 
             open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
         }
     };
-    Ok(kestrel_ledger::run(&config, books, pace, |_| Site::default())?)
+    let console = |handle| {
+        _ = crate::client::offer_page(&config.data);
+        kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))
+    };
+    Ok(kestrel_ledger::run(&config, books, pace, console)?)
 }
 
 fn open_database(url: &str, replication: Replication, network: &Network) -> Result<(Box<dyn Books + Send>, Pace)> {

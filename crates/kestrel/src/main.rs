@@ -1,5 +1,6 @@
 //! The command line: parse, call, print.
 
+mod agency;
 mod client;
 mod config;
 mod dump;
@@ -50,6 +51,8 @@ enum Command {
     /// Make, back up or restore a key
     #[command(subcommand)]
     Key(key::Command),
+    #[command(flatten)]
+    Agency(agency::Command),
     /// Run the settlement ledger
     Ledger(ledger::Args),
     /// Make a network's ledger. Do this once only: a second would sign every checkpoint's number again
@@ -140,8 +143,10 @@ fn give_back_large_buffers() {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Node { device, peer, ledger, discover } => {
-            run_node(&Config { discover, ..device.config([peer, ledger].concat())? })
+            let is_gateway = !ledger.is_empty();
+            run_node(&Config { discover, ..device.config([peer, ledger].concat())? }, is_gateway)
         }
+        Command::Agency(command) => agency::run(command),
         Command::Client(command) => client::run(command),
         Command::Key(command) => key::run(command),
         Command::FindCode { width } => Ok(kestrel_web::wallet::scan::filter(width)?),
@@ -158,12 +163,15 @@ fn run(command: Command) -> Result<()> {
     }
 }
 
-fn run_node(config: &Config) -> Result<()> {
+fn run_node(config: &Config, is_gateway: bool) -> Result<()> {
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     let node = Node::start(config)?;
-    let wallet = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
+    let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
+    if is_gateway || config.identity.is_registrar(&config.network) {
+        site = site.merge(kestrel_web::console::site(node.handle(), config));
+    }
     client::offer_page(&config.data)?;
-    Ok(node.run(wallet)?)
+    Ok(node.run(site)?)
 }
 
 /// The level comes from `KESTREL_LOG`, or else `RUST_LOG`: `debug`, say, or `warn,kestrel_link=trace`.

@@ -8,5 +8,5 @@ mod device;
 pub mod files;
 mod shell;
 
-pub use device::{Action, Device, Evidence, Message};
+pub use device::{Action, Device, Evidence, Message, Uplink};
 pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};

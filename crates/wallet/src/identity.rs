@@ -23,6 +23,18 @@ impl Identity {
         self.credential(network, &[]).check(network, &[]) == Some(self.key.public())
     }
 
+    /// Vouches for `key`, if this is the agency or a registrar. A registrar enrols itself under its own certificate,
+    /// so that is kept in its voucher, and comes back with it if the key is ever restored.
+    pub fn enrol(&self, network: &Network, key: PublicKey) -> Option<Enrolment> {
+        let certificate = self.enrolment.as_ref()?.registrar.clone().filter(|it| it.key == self.key.public());
+        Some(network.enrol(&self.key, certificate, key)).filter(|enrolment| network.enrols(enrolment))
+    }
+
+    /// Whether it may enrol others.
+    pub fn is_registrar(&self, network: &Network) -> bool {
+        self.enrol(network, self.key.public()).is_some()
+    }
+
     /// Says that `link_key` speaks for this identity.
     pub fn credential(&self, network: &Network, link_key: &[u8]) -> Credential {
         Credential {

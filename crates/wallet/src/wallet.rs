@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Deed, Hash, Lattice, Proof, PublicKey, Ref, SecretKey, Shelf, Signed,
-    Verdict,
+    Acct, Address, Amount, Block, BlockId, Body, Deed, Domain, Hash, Lattice, Proof, PublicKey, Ref, SecretKey, Shelf,
+    Signed, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub enum Refusal {
     /// See the message.
     #[error("no enrolled account with that address is known here")]
     UnknownPayee,
+    /// See the message.
+    #[error("that would take all the money there is past 2^63-1 cents")]
+    TooMuch,
     /// See the message.
     #[error("too little money: the balance is {balance} cents")]
     TooLittle {
@@ -117,6 +120,29 @@ impl Wallet {
 
     /// Proposes the send for an order that is not paid already.
     pub fn pay(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+        Ok(self.sign(lattice, self.send(lattice, order)?, Some(order.request)))
+    }
+
+    /// [`Wallet::pay`] without the BLS share, which is most of the work. A share saves bytes only where many accounts
+    /// have a head to prove, and all grants are in one.
+    pub fn grant(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+        let block = self.send(lattice, order)?;
+        let signature = self.key.sign(Domain::Block, &lattice.network().id(&block).hash);
+        Ok(Note::Signed { block, signature: Signed { signature, share: None }, request: Some(order.request) })
+    }
+
+    /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
+    pub fn mint(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+        assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
+        let block = Block::after(&self.head(lattice).ok_or(Refusal::NotReady)?, Body::Mint { amount: order.amount });
+        assert!(order.to == block.account && lattice.network().admits(&block).is_ok(), "only the agency mints");
+        if order.amount.cents() > Amount::MOST - lattice.minted() {
+            return Err(Refusal::TooMuch);
+        }
+        Ok(self.sign(lattice, block, Some(order.request)))
+    }
+
+    fn send(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Block, Refusal> {
         assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
         let head = self.head(lattice).ok_or(Refusal::NotReady)?;
         if lattice.account(&order.to).is_none_or(|payee| lattice.winners(payee).is_empty()) {
@@ -126,8 +152,7 @@ impl Wallet {
         if order.amount.cents() > balance {
             return Err(Refusal::TooLittle { balance });
         }
-        let body = Body::Send { to: order.to, amount: order.amount, minute: order.minute };
-        Ok(self.sign(lattice, Block::after(&head, body), Some(order.request)))
+        Ok(Block::after(&head, Body::Send { to: order.to, amount: order.amount, minute: order.minute }))
     }
 
     /// Proposes a receive for the next send that this account can claim, from a payer that `has_turn`.
@@ -152,8 +177,13 @@ impl Wallet {
         match note {
             Note::Signed { block, signature, request } => {
                 let id = lattice.network().id(&block);
-                if let (Some(request), Body::Send { to, amount, .. }) = (request, &block.body) {
-                    self.orders.insert(request, (id, *to, *amount));
+                let paid = match block.body {
+                    Body::Send { to, amount, .. } => Some((id, to, amount)),
+                    Body::Mint { amount } => Some((id, id.account, amount)),
+                    Body::Open(_) | Body::Receive { .. } => None,
+                };
+                if let Some((request, paid)) = request.zip(paid) {
+                    self.orders.insert(request, paid);
                     self.unsaved.insert(id);
                 }
                 self.unplaced.insert(id, (block, signature));

@@ -12,10 +12,13 @@ static ASSETS: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/assets");
 
 /// Serves `assets/NAME/index.html` at `/`, and every file under `/assets/`.
 pub fn page(name: &'static str) -> Site {
-    let open = Router::new()
-        .route("/", get(move || async move { file(&format!("{name}/index.html")) }))
-        .route("/assets/{*path}", get(|Path(path): Path<String>| async move { file(&path) }));
+    let open = index("/", name).route("/assets/{*path}", get(|Path(path): Path<String>| async move { file(&path) }));
     Site { open, ..Site::default() }
+}
+
+/// Serves `assets/NAME/index.html` at `path`.
+pub(crate) fn index(path: &str, name: &'static str) -> Router {
+    Router::new().route(path, get(move || async move { file(&format!("{name}/index.html")) }))
 }
 
 fn file(path: &str) -> Result<Response, Problem> {

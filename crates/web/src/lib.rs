@@ -7,10 +7,12 @@
 //! | `assets/common` | what all pages share: the look, calls with the token, texts, icons |
 //! | `assets/locales/LANGUAGE` | every text, in Fluent |
 //! | `assets/wallet` | the wallet's page; its calls are in `src/wallet` |
+//! | `assets/console` | the page of the agency, the ledger and a kiosk; its calls are in `src/console` |
 //! | `assets/sim` | the simulator's page; its calls are in `src/sim` |
 //! | `assets/vendor` | Mozilla's Fluent runtime |
 
 mod assets;
+pub mod console;
 pub mod sim;
 pub mod wallet;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use kestrel_node::files;
 use reqwest::Method;
-use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::Value;
 
 /// A running node's HTTP API.
@@ -49,10 +49,19 @@ impl Api {
 
     /// Makes a call, and reads its JSON.
     pub fn send(&self, request: RequestBuilder) -> Result<Value> {
-        let silent =
-            || format!("the node of {} does not answer at {}: is it running?", self.data.display(), self.address);
-        let answer = request.send().ok().with_context(silent)?;
-        let (status, body) = (answer.status(), answer.json().ok().with_context(silent)?);
-        if status.is_success() { Ok(body) } else { Err(Problem(body).into()) }
+        self.open(request)?.json().ok().with_context(|| self.silence())
+    }
+
+    /// Makes a call whose answer is to be read as it comes.
+    pub fn open(&self, request: RequestBuilder) -> Result<Response> {
+        let answer = request.send().ok().with_context(|| self.silence())?;
+        if answer.status().is_success() {
+            return Ok(answer);
+        }
+        Err(Problem(answer.json().ok().with_context(|| self.silence())?).into())
+    }
+
+    fn silence(&self) -> String {
+        format!("the node of {} does not answer at {}: is it running?", self.data.display(), self.address)
     }
 }

@@ -42,6 +42,9 @@ pub enum Command {
         /// The node's data folder
         #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
         data: PathBuf,
+        /// Link to the console of the agency or a kiosk instead of its wallet
+        #[arg(long)]
+        console: bool,
     },
 }
 
@@ -80,7 +83,8 @@ pub fn run(command: Command) -> Result<()> {
             node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
         }
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
-        Command::Page { data } => print(&Api::of(&data)?.page()),
+        Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
+        Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
     }
 }
 
@@ -172,7 +176,7 @@ fn history(api: &Api, most: usize) -> Result<Value> {
     Ok(payments.into())
 }
 
-fn cents(text: &str) -> Result<Amount> {
+pub fn cents(text: &str) -> Result<Amount> {
     Ok(text.parse::<u64>().ok().context("give whole cents: 1250 pays 12.50")?.try_into()?)
 }
 

@@ -70,10 +70,12 @@ fn rejection(verdict: &str, can_flip: bool) -> String {
     format!("rejected, because {why}; {}", if can_flip { "it can still flip" } else { "that is final" })
 }
 
-fn amount(cents: &Value) -> String {
+/// Cents in JSON, as [`money`].
+pub fn amount(cents: &Value) -> String {
     cents.as_u64().map_or_else(|| "?".into(), money)
 }
 
-fn text(value: &Value) -> &str {
+/// A string in JSON.
+pub fn text(value: &Value) -> &str {
     value.as_str().unwrap_or_default()
 }

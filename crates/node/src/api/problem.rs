@@ -53,6 +53,7 @@ impl From<Refusal> for Problem {
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
+            Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
         };
         Self::new(status, refusal).code(code)

@@ -36,6 +36,11 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
+    pub fn is_admitting(&self) -> bool {
+        self.merge.is_admitting()
+    }
+
     pub(super) fn keep_up(&mut self) {
         for job in self.take_jobs() {
             self.finish(job.run());

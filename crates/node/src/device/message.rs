@@ -37,6 +37,8 @@ pub enum Message {
     Feed(feed::Message),
     /// Catching up in bulk.
     Merge(merge::Message),
+    /// From a gateway to the ledger: I hold this many blocks that are not final.
+    Backlog(u32),
 }
 
 /// Shows a wallet that it signed a block which it has forgotten.
@@ -84,7 +86,7 @@ impl Message {
             Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
                 Lane::Urgent
             }
-            Self::WantVoucher | Self::Voucher(_) => Lane::Urgent,
+            Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
             Self::Feed(feed::Message::Settled(_)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,

@@ -3,10 +3,12 @@
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
 mod door;
+mod issuing;
 mod merging;
 mod message;
 mod paying;
 mod recall;
+mod uplink;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -21,6 +23,7 @@ use kestrel_sync::merge::{Job, Merge};
 use kestrel_sync::{Meter, Peer};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Message};
+pub use uplink::Uplink;
 
 /// What the world is to do for a device.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -79,6 +82,7 @@ struct Neighbour {
     key: PublicKey,
     recall: recall::Conversation,
     witness: witness::Conversation,
+    uplink: uplink::Conversation,
 }
 
 impl<D: Disk> Device<D> {
@@ -133,7 +137,10 @@ impl<D: Disk> Device<D> {
         if !self.lets_in(&key) {
             return self.actions.push(Action::Close(peer));
         }
-        self.neighbours.insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default() });
+        self.neighbours.insert(
+            peer,
+            Neighbour { key, recall: Default::default(), witness: Default::default(), uplink: Default::default() },
+        );
         self.gossip.meet(peer, key == *self.lattice.network().ledger());
         self.feed.meet(peer);
         self.merge.meet(self.now, peer, key.address());
@@ -150,7 +157,9 @@ impl<D: Disk> Device<D> {
     /// Handles a peer's bytes.
     pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
         self.now = self.now.max(now);
-        let Some(key) = self.neighbours.get(&peer).map(|neighbour| neighbour.key) else { return };
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        neighbour.uplink.heard_at = Some(now);
+        let key = neighbour.key;
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
@@ -170,6 +179,7 @@ impl<D: Disk> Device<D> {
         self.claim();
         self.seek_witnesses(now);
         self.watch_for_schism();
+        self.report_backlog(now);
 
         self.commit();
         if !self.storage_full && (std::mem::take(&mut self.must_sync) || !self.promises.is_empty()) {
@@ -259,6 +269,9 @@ impl<D: Disk> Device<D> {
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
             Message::WantVoucher => self.return_voucher(peer),
             Message::Voucher(_) => {}
+            Message::Backlog(blocks) => {
+                _ = self.neighbours.entry(peer).and_modify(|it| it.uplink.backlog = Some(blocks))
+            }
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())

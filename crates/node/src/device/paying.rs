@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::Meter;
 use kestrel_sync::gossip::Item;
@@ -67,10 +67,16 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    pub(super) fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
+        let at = self.sign_quietly(note)?;
+        self.gossip.announce(Item::head(&self.lattice, at), None);
+        Ok(self.lattice.id(at))
+    }
+
     /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
     /// the block's past, its note in the diary, and the block in the log. Otherwise recovery could find a receive
     /// without its send, or a payment without the key that stops a retry from paying again.
-    fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
+    pub(super) fn sign_quietly(&mut self, note: Note) -> Result<Ref, Refusal> {
         let Note::Signed { block, .. } = &note else { unreachable!("the wallet proposes only blocks") };
         let id = self.lattice.network().id(block);
         let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
@@ -88,8 +94,6 @@ impl<D: Disk> Device<D> {
         self.grounded += u32::from(self.grounded == self.lattice.len());
         owner.wallet.record(&mut self.lattice, note);
         self.lattice.settle();
-        let at = self.lattice.find(&id).expect("a new block follows a held one");
-        self.gossip.announce(Item::head(&self.lattice, at), None);
-        Ok(id)
+        Ok(self.lattice.find(&id).expect("a new block follows a held one"))
     }
 }

@@ -292,6 +292,11 @@ impl<D: Depot> Merge<D> {
         std::mem::take(&mut self.events)
     }
 
+    /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
+    pub fn is_admitting(&self) -> bool {
+        self.is_admitting
+    }
+
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         self.swarm.progress(now)

@@ -1,0 +1,209 @@
+//! Checks an export with nothing but the network's two public keys.
+//!
+//! The evidence is believed only as far as signatures prove it. The rule is then run on it from nothing, and the
+//! postings and the losses must be exactly what comes out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, Read};
+
+use kestrel_lattice::{
+    Address, Block, BlockId, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Ref, Seal, Shelf, Verdict,
+    Warrant,
+};
+use rayon::prelude::*;
+
+use crate::evidence::{self, Piece};
+use crate::{DoubleSpend, Money, Postings, Trail, losses_csv};
+
+/// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
+const CHUNK: usize = 1 << 14;
+
+/// What is wrong with an export.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Finding {
+    /// See the message.
+    #[error("the evidence is garbled or cut short")]
+    Garbled,
+    /// See the message.
+    #[error("checkpoint {0} was not signed by this network's ledger")]
+    Forged(u64),
+    /// See the message.
+    #[error("the ledger has signed two checkpoints numbered {0}")]
+    Schism(u64),
+    /// See the message.
+    #[error("block {0} may not exist: {1}")]
+    Inadmissible(BlockId, Inadmissible),
+    /// See the message.
+    #[error("neither its owner's signature nor a checkpoint proves block {0}")]
+    Unproved(BlockId),
+    /// See the message.
+    #[error("the postings, line {line}: {why}")]
+    Posting {
+        /// From 1.
+        line: usize,
+        /// What should be there.
+        why: String,
+    },
+    /// See the message.
+    #[error("the losses, line {line}: the blocks give `{due}`")]
+    Loss {
+        /// From 1.
+        line: usize,
+        /// What should be there.
+        due: String,
+    },
+}
+
+/// Evidence that has been proved, and all that follows from it.
+pub struct Audit {
+    /// The rule's verdict on it.
+    pub lattice: Lattice<MemoryShelf>,
+    /// Both branches of each are signed by the account's key, or anchored.
+    pub double_spends: Vec<DoubleSpend>,
+}
+
+/// The figures of an export that has passed.
+#[derive(Debug, Clone, Copy)]
+pub struct Summary {
+    /// The last checkpoint that counts. No key can show that it is the latest, so compare it with a running node's.
+    pub checkpoint: (u64, Hash),
+    /// Checkpoints that are signed, but whose blocks or predecessor the evidence lacks.
+    pub uncounted: usize,
+    /// Rejected claims of a payment that the evidence lacks. Each may be a loss that was left out.
+    pub unexplained: usize,
+    /// Where the money is.
+    pub money: Money,
+}
+
+impl Audit {
+    /// Reads evidence, and checks every signature and voucher in it.
+    pub fn of(network: &Network, mut file: impl Read) -> Result<Self, Finding> {
+        let mut lattice = Lattice::new(network.clone(), MemoryShelf::default());
+        let (mut checkpoints, mut chunk, mut warrants) = (Vec::new(), Vec::new(), Vec::new());
+        evidence::read_magic(&mut file).then_some(()).ok_or(Finding::Garbled)?;
+        loop {
+            match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
+                Piece::Checkpoint(checkpoint) if checkpoint.is_authentic(network) => checkpoints.push(checkpoint),
+                Piece::Checkpoint(checkpoint) => return Err(Finding::Forged(checkpoint.number)),
+                Piece::Block(block, warrant) => chunk.push((block, warrant)),
+                Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
+                Piece::End => return Err(Finding::Garbled),
+            }
+            if chunk.len() == CHUNK {
+                insert(&mut lattice, &mut chunk, &mut warrants)?;
+            }
+        }
+        insert(&mut lattice, &mut chunk, &mut warrants)?;
+
+        let anchors = checkpoints.iter().flat_map(|checkpoint| &checkpoint.heads).filter_map(|head| lattice.find(head));
+        check_ancestry(&lattice, anchors.chain(warrants.iter().map(|(at, _)| *at)))?;
+        check_warrants(&lattice, &warrants)?;
+        checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
+        lattice.settle();
+        lattice.schism().map_or(Ok(()), |number| Err(Finding::Schism(number)))?;
+        Ok(Self { double_spends: Trail::whole(&lattice), lattice })
+    }
+
+    /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may
+    /// be interleaved in any way, so the ledger's own books pass too. Returns how many there are.
+    pub fn check_postings(&self, file: impl BufRead) -> Result<usize, Finding> {
+        let (mut rows, mut line) = (file.lines().map(Result::unwrap_or_default), 1);
+        let wrong = |line, why: String| Err(Finding::Posting { line, why });
+        if rows.next().as_deref() != Some(Postings::HEADER) {
+            return wrong(line, format!("it should be `{}`", Postings::HEADER));
+        }
+        let mut postings = Postings::start(&self.lattice);
+        while let Some(due) = postings.step(&self.lattice) {
+            let texts: Vec<String> = due.par_iter().map(ToString::to_string).collect();
+            let mut left: BTreeMap<&str, BlockId> =
+                texts.iter().map(String::as_str).zip(due.iter().map(|row| row.id)).collect();
+            let mut last: BTreeMap<Address, u32> = BTreeMap::new();
+            while !left.is_empty() {
+                line += 1;
+                let row = rows.next().unwrap_or_default();
+                let Some(id) = left.remove(row.as_str()) else {
+                    let about = |text: &&&str| text.split(',').nth(3) == row.split(',').nth(3);
+                    let instead = left.keys().find(about).or(left.keys().next()).copied().unwrap_or_default();
+                    return wrong(line, format!("it has `{row}`, but the blocks give `{instead}`"));
+                };
+                if last.insert(id.account, id.seq).is_some_and(|before| before > id.seq) {
+                    return wrong(line, "it is out of its account's order".into());
+                }
+            }
+        }
+        match rows.next() {
+            Some(_) => wrong(line + 1, "no checkpoint that the evidence bears out anchors that".into()),
+            None => Ok(line - 1),
+        }
+    }
+
+    /// Requires exactly the payable losses.
+    pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
+        let due = losses_csv(&self.double_spends);
+        let pairs = due.lines().map(Some).chain([None]).zip(file.lines().map(Some).chain([None]));
+        let wrong = pairs.zip(1..).find(|((due, said), _)| due != said);
+        wrong.map_or(Ok(()), |((due, _), line)| Err(Finding::Loss { line, due: due.unwrap_or("no more").into() }))
+    }
+
+    /// Its figures.
+    pub fn summary(&self) -> Summary {
+        let lattice = &self.lattice;
+        let rejected = (0..lattice.len()).map(Ref).filter(|at| lattice.standing(*at).verdict == Verdict::BadSource);
+        Summary {
+            checkpoint: lattice.last_checkpoint(),
+            uncounted: lattice.pending_checkpoints().count(),
+            unexplained: rejected.filter(|at| lattice.source(*at, &lattice.record(*at)).is_none()).count(),
+            money: Money::of(lattice),
+        }
+    }
+}
+
+fn insert(
+    lattice: &mut Lattice<MemoryShelf>,
+    chunk: &mut Vec<(Block, Option<Box<Warrant>>)>,
+    warrants: &mut Vec<(Ref, Box<Warrant>)>,
+) -> Result<(), Finding> {
+    let network = lattice.network();
+    let ids: Vec<_> = chunk.par_iter().map(|(block, _)| (network.id(block), network.admits(block))).collect();
+    for ((id, admitted), (block, warrant)) in ids.into_iter().zip(chunk.drain(..)) {
+        admitted.map_err(|why| Finding::Inadmissible(id, why))?;
+        let at = lattice.insert(&id, &block, None);
+        warrants.extend(warrant.map(|warrant| (at, warrant)));
+    }
+    Ok(())
+}
+
+/// Every block must be an `open`, which has its voucher, or lead up to one of `vouched`.
+fn check_ancestry(lattice: &Lattice<impl Shelf>, vouched: impl Iterator<Item = Ref>) -> Result<(), Finding> {
+    let mut proved = vec![false; lattice.len() as usize];
+    for head in vouched {
+        let mut next = Some(head);
+        while let Some(at) = next.filter(|at| !std::mem::replace(&mut proved[at.0 as usize], true)) {
+            next = lattice.prev(at, &lattice.record(at));
+        }
+    }
+    let unproved = (0..lattice.len()).map(Ref).find(|at| !proved[at.0 as usize] && lattice.record(*at).seq > 0);
+    unproved.map_or(Ok(()), |at| Err(Finding::Unproved(lattice.id(at))))
+}
+
+fn check_warrants(lattice: &Lattice<MemoryShelf>, warrants: &[(Ref, Box<Warrant>)]) -> Result<(), Finding> {
+    let key = |id: &BlockId| Some(lattice.enrolment(lattice.account(&id.account)?)?.key);
+    let holds =
+        |seal: &Seal| seal.heads.iter().map(key).collect::<Option<Vec<_>>>().is_some_and(|keys| seal.holds(&keys));
+    // A seal comes with each of its heads, and is dear to check.
+    let mut seals = BTreeSet::new();
+    let is_first = warrants.iter().map(|(_, warrant)| match &**warrant {
+        Warrant::Sealed(seal) => seals.insert((seal.sum.0, &seal.heads)),
+        Warrant::Signed(_) => true,
+    });
+    let is_first: Vec<bool> = is_first.collect();
+    let false_one = warrants.par_iter().zip(is_first).find_map_first(|((at, warrant), is_first)| {
+        let id = lattice.id(*at);
+        let is_true = match &**warrant {
+            Warrant::Signed(own) => key(&id).is_some_and(|key| key.signed(Domain::Block, &id.hash, &own.signature)),
+            Warrant::Sealed(seal) => seal.heads.contains(&id) && (!is_first || holds(seal)),
+        };
+        (!is_true).then_some(id)
+    });
+    false_one.map_or(Ok(()), |id| Err(Finding::Unproved(id)))
+}

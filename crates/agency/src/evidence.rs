@@ -1,0 +1,87 @@
+//! Every checkpoint and block that a node held at one moment, with what proves them.
+//!
+//! The file is [`MAGIC`], and then [`Piece`]s in postcard, each after its length as four bytes.
+
+use std::io::Read;
+
+use kestrel_lattice::{Acct, Block, Checkpoint, Lattice, Ref, Shelf, Warrant};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8] = b"kestrel evidence 1\n";
+/// The largest checkpoint is a quarter of this.
+const LARGEST_PIECE: usize = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Piece {
+    Checkpoint(Checkpoint),
+    /// An anchored block needs no proof of its own, but one in a forked account keeps it.
+    Block(Block, Option<Box<Warrant>>),
+    /// So that a file that was cut short is noticed.
+    End,
+}
+
+/// Writes that file, a part at a time.
+pub struct Evidence {
+    checkpoints: std::ops::Range<u32>,
+    blocks: std::ops::Range<u32>,
+    /// How many of each account's blocks those checkpoints anchor.
+    anchored: Vec<u32>,
+    /// How the next part begins. None after the last.
+    unwritten: Option<Vec<u8>>,
+}
+
+impl Evidence {
+    /// Of what is held now.
+    pub fn start(lattice: &Lattice<impl Shelf>) -> Self {
+        Self {
+            checkpoints: 0..lattice.shelf().checkpoints(),
+            blocks: 0..lattice.len(),
+            anchored: (0..lattice.shelf().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
+            unwritten: Some(MAGIC.to_vec()),
+        }
+    }
+
+    /// About `most` more bytes of it.
+    pub fn step(&mut self, lattice: &Lattice<impl Shelf>, most: usize) -> Option<Vec<u8>> {
+        let mut bytes = self.unwritten.take()?;
+        while bytes.len() < most {
+            let piece = self.next_piece(lattice);
+            let encoded = postcard::to_stdvec(&piece).expect("plain data always serialises");
+            bytes.extend((encoded.len() as u32).to_le_bytes().into_iter().chain(encoded));
+            if matches!(piece, Piece::End) {
+                return Some(bytes);
+            }
+        }
+        self.unwritten = Some(Vec::new());
+        Some(bytes)
+    }
+
+    fn next_piece(&mut self, lattice: &Lattice<impl Shelf>) -> Piece {
+        if let Some(index) = self.checkpoints.next() {
+            return Piece::Checkpoint(lattice.shelf().checkpoint(index));
+        }
+        let Some(at) = self.blocks.next().map(Ref) else { return Piece::End };
+        let record = lattice.record(at);
+        let needs_proof = record.seq >= self.anchored[record.account.0 as usize] || lattice.is_forked(record.account);
+        let mut warrant = needs_proof.then(|| lattice.warrant(at)).flatten();
+        if let Some(Warrant::Signed(signed)) = &mut warrant {
+            // Nobody checks a share, and every byte of this file should be checked.
+            signed.share = None;
+        }
+        Piece::Block(lattice.block(at), warrant.map(Box::new))
+    }
+}
+
+/// Whether the file starts as it should.
+pub(crate) fn read_magic(file: &mut impl Read) -> bool {
+    let mut start = [0; MAGIC.len()];
+    file.read_exact(&mut start).is_ok() && start == MAGIC
+}
+
+pub(crate) fn read_piece(file: &mut impl Read) -> Option<Piece> {
+    let mut length = [0; 4];
+    file.read_exact(&mut length).ok()?;
+    let mut bytes = vec![0; Some(u32::from_le_bytes(length) as usize).filter(|length| *length <= LARGEST_PIECE)?];
+    file.read_exact(&mut bytes).ok()?;
+    postcard::take_from_bytes(&bytes).ok().and_then(|(piece, rest)| rest.is_empty().then_some(piece))
+}

@@ -1,0 +1,27 @@
+//! What the agency needs to know and to prove. No sockets, files or clocks.
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | [`paper`] | the three texts that people carry in order to enrol |
+//! | [`grants`] | reading a file of grants |
+//! | [`Money`] | where all the money is |
+//! | [`Trail`], [`DoubleSpend`] | what each double spend did, and who lost how much |
+//! | [`Postings`], [`Evidence`] | the parts of an export |
+//! | [`audit`] | checking one against the network's public keys |
+//!
+//! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
+
+pub mod audit;
+mod evidence;
+pub mod grants;
+mod losses;
+mod money;
+pub mod paper;
+mod postings;
+mod trail;
+
+pub use evidence::Evidence;
+pub use losses::{DoubleSpend, Fate, Flow, losses_csv};
+pub use money::Money;
+pub use postings::{Posting, Postings};
+pub use trail::Trail;

@@ -1,0 +1,33 @@
+//! Where all the money is.
+
+use kestrel_lattice::{Acct, Lattice, Shelf};
+
+/// In cents. The last four add up to the first.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Money {
+    /// All that the agency has minted.
+    pub issued: u64,
+    /// Still in the agency's account.
+    pub reserve: u64,
+    /// In other accounts, and final.
+    pub settled: u64,
+    /// In other accounts, and not final yet.
+    pub provisional: u64,
+    /// Sent, and not yet claimed by the payee's phone.
+    pub unclaimed: u64,
+}
+
+impl Money {
+    /// Adds up the balances. It reads no block, so it can be done at one go and the parts always agree.
+    pub fn of(lattice: &Lattice<impl Shelf>) -> Self {
+        let agency = lattice.account(&lattice.network().agency().address());
+        let reserve = agency.map_or(0, |agency| lattice.balance(agency));
+        let mut money = Self { issued: lattice.minted(), reserve, ..Self::default() };
+        for account in (0..lattice.shelf().addresses()).map(Acct).filter(|account| Some(*account) != agency) {
+            let settled = lattice.final_balance(account).min(lattice.balance(account));
+            money.settled += settled;
+            money.provisional += lattice.balance(account) - settled;
+        }
+        Self { unclaimed: money.issued - reserve - money.settled - money.provisional, ..money }
+    }
+}

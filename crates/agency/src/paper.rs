@@ -1,0 +1,82 @@
+//! The texts that go between a phone, a kiosk and the agency, by any means. None of them is secret.
+
+use std::fmt;
+use std::str::FromStr;
+
+use kestrel_lattice::{Certificate, Enrolment, PublicKey};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const CHECK: usize = 4;
+
+/// One line of text: a name, a colon, and hex that ends in a checksum.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Paper {
+    /// A public key that asks to be enrolled or certified.
+    Key(PublicKey),
+    /// A kiosk's answer to a phone.
+    Voucher(Box<Enrolment>),
+    /// The agency's answer to a kiosk.
+    Certificate(Certificate),
+}
+
+/// See the message.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a whole kestrel-key, kestrel-voucher or kestrel-certificate: copy all of it again")]
+pub struct BadPaper;
+
+impl fmt::Display for Paper {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Key(key) => write!(f, "kestrel-key:{}", encode(key)),
+            Self::Voucher(voucher) => write!(f, "kestrel-voucher:{}", encode(voucher)),
+            Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
+        }
+    }
+}
+
+impl FromStr for Paper {
+    type Err = BadPaper;
+
+    /// Spaces and line breaks are ignored, since messengers add them.
+    fn from_str(text: &str) -> Result<Self, BadPaper> {
+        let text = text.split_whitespace().collect::<String>().to_lowercase();
+        let paper = match text.split_once(':') {
+            Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
+            Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
+            Some(("kestrel-certificate", rest)) => decode(rest).map(Self::Certificate),
+            _ => None,
+        };
+        paper.ok_or(BadPaper)
+    }
+}
+
+fn encode(value: &impl Serialize) -> String {
+    let bytes = postcard::to_stdvec(value).expect("plain data always serialises");
+    hex::encode([&bytes, &blake3::hash(&bytes).as_bytes()[..CHECK]].concat())
+}
+
+fn decode<T: DeserializeOwned>(text: &str) -> Option<T> {
+    let bytes = hex::decode(text).ok()?;
+    let (bytes, check) = bytes.split_last_chunk::<CHECK>()?;
+    blake3::hash(bytes).as_bytes().starts_with(check).then(|| postcard::from_bytes(bytes).ok())?
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_paper_survives_wrapping_and_not_a_mistyped_character() {
+        let paper = Paper::Voucher(Fixture::new(1).enrolment(1).into());
+        let text = paper.to_string();
+        assert_eq!(format!(" {}\r\n{}\n", &text[..70], &text[70..]).parse(), Ok(paper));
+        for (at, right) in text.char_indices() {
+            let mut mistyped = text.clone();
+            mistyped.replace_range(at..=at, if right == '0' { "1" } else { "0" });
+            assert_eq!(mistyped.parse::<Paper>(), Err(BadPaper));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! `kestrel create-network` and `kestrel certify`. Neither needs a running node.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_agency::paper::Paper;
+use kestrel_lattice::{Network, SecretKey};
+use kestrel_ledger::Postgres;
+use kestrel_node::files::{self, KeyFile};
+use kestrel_store::{Folder, Log};
+use kestrel_wallet::Identity;
+
+use crate::key;
+
+#[derive(clap::Args)]
+pub struct Create {
+    /// An empty or missing folder
+    dir: PathBuf,
+    /// Ask for a passphrase to lock the two keys under. --passphrase-file locks them too
+    #[arg(long)]
+    lock: bool,
+    /// Read that passphrase from this file
+    #[arg(long, value_name = "FILE", env = "KESTREL_PASSPHRASE_FILE")]
+    passphrase_file: Option<PathBuf>,
+    /// Make the ledger's books in this PostgreSQL database instead of in the folder
+    #[arg(long, value_name = "URL")]
+    database: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Certify {
+    /// What `kestrel key public` printed at the kiosk, or a file that holds it
+    #[arg(value_name = "PUBLIC_KEY", value_parser = super::paper)]
+    applicant: Paper,
+    /// The network's public keys
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    #[command(flatten)]
+    agency: key::Args,
+}
+
+pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Result<()> {
+    let name = dir.display();
+    ensure!(fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()), "{name} is not empty");
+    let passphrase = key::new_passphrase(passphrase_file.as_deref(), *lock)?;
+    let [agency, ledger] = [(); 2].map(|()| SecretKey::from_seed(rand::random()));
+    let network = Network::new(agency.public(), ledger.public());
+
+    fs::create_dir_all(dir).with_context(|| name.to_string())?;
+    match database {
+        Some(url) => Postgres::create(url, &network)?,
+        None => kestrel_ledger::create(&dir.join("ledger"), &network)?,
+    }
+    let enrolment = Some(network.enrol(&agency, None, agency.public()));
+    KeyFile::new(&Identity { key: agency, enrolment }, passphrase.as_deref()).write(&dir.join("agency.key"))?;
+    KeyFile::new(&Identity { key: ledger, enrolment: None }, passphrase.as_deref()).write(&dir.join("ledger.key"))?;
+    // Nothing has happened yet, so this folder lacks nothing. Every other must catch up from one that has.
+    let mut log = Log::open(&mut Folder::create(&dir.join("agency"))?, &network)?;
+    log.set_caught_up(true);
+    log.commit()?;
+    log.sync()?;
+    // Last, so that a folder without it is plainly unfinished.
+    files::write_network(&dir.join("network.json"), &network)?;
+
+    println!("Made a network in {name}.");
+    println!("  network.json  public: every device and auditor needs a copy");
+    println!("  agency.key    mints, pays grants and certifies kiosks; its node runs in agency/");
+    println!("  ledger.key    signs checkpoints; its node runs in ledger/");
+    println!("Neither key can be replaced. Write down each one's words: kestrel key phrase --key {name}/agency.key");
+    Ok(())
+}
+
+pub fn certify(Certify { applicant, network, agency }: &Certify) -> Result<()> {
+    let Paper::Key(kiosk) = applicant else { bail!("give what `kestrel key public` prints at the kiosk") };
+    let (network, agency) = (files::read_network(network)?, agency.open()?.key);
+    ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
+    eprintln!("{} may now enrol phones. It takes this certificate with `kestrel key accept`.", kiosk.address());
+    println!("{}", Paper::Certificate(network.certify(&agency, *kiosk)));
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! What only the agency and its registrars do: mint, pay grants, and enrol.
+
+use kestrel_lattice::{Block, BlockId, Enrolment, PublicKey};
+use kestrel_store::Disk;
+use kestrel_sync::gossip::Item;
+use kestrel_wallet::{Order, Refusal};
+
+use super::Device;
+
+impl<D: Disk> Device<D> {
+    /// [`Device::pay`] for new money. This device must be the agency's, and the order's payee too.
+    pub fn mint(&mut self, order: &Order) -> Result<BlockId, Refusal> {
+        if let Some(id) = self.already_paid(order)? {
+            return Ok(id);
+        }
+        let owner = self.owner.as_ref().filter(|_| self.may_sign()).ok_or(Refusal::NotReady)?;
+        self.sign(owner.wallet.mint(&self.lattice, order)?)
+    }
+
+    /// [`Device::pay`] for many, up to the first that is refused. One sync and one piece of news cover them all.
+    pub fn grant(&mut self, orders: &[Order]) -> Result<(), Refusal> {
+        let mut last = None;
+        let outcome = orders.iter().try_for_each(|order| {
+            if self.already_paid(order)?.is_none() {
+                let owner = self.owner.as_ref().filter(|_| self.may_sign()).ok_or(Refusal::NotReady)?;
+                last = Some(self.sign_quietly(owner.wallet.grant(&self.lattice, order)?)?);
+            }
+            Ok(())
+        });
+        last.into_iter().for_each(|at| self.gossip.announce(Item::head(&self.lattice, at), None));
+        outcome
+    }
+
+    /// The block that was signed for this order before, if one was.
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet.already_paid(order)
+    }
+
+    /// Vouches for a key, if this device may, and opens its account, so that it can be paid before it is ever seen.
+    pub fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> {
+        let enrolment = self.identity.enrol(self.lattice.network(), key)?;
+        let open = Block::open(enrolment.clone());
+        let id = self.lattice.network().id(&open);
+        let at = self.admit(|lattice| lattice.insert(&id, &open, None));
+        self.gossip.announce(Item::head(&self.lattice, at), None);
+        // If the disk is full, the phone still brings its own `open` when it starts.
+        self.keep_all();
+        Some(enrolment)
+    }
+}

@@ -1,0 +1,75 @@
+//! Files to take away. The large ones are read a part at a time, and only as fast as the client takes them.
+
+use std::fmt::Write;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kestrel_agency::{Evidence, Posting, Postings, losses_csv};
+use kestrel_node::api::Problem;
+use kestrel_node::{Device, Handle, Stopped};
+use kestrel_store::Folder;
+
+use super::Console;
+
+const CSV: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "text/csv")];
+const PART: usize = 256 << 10;
+
+/// The postings, through the last checkpoint that counts here
+#[utoipa::path(get, path = "/v1/export/postings.csv", responses(
+    (status = 200, description = "checkpoint,account,seq,id,change", body = String, content_type = "text/csv"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    let start = console.handle.with(|device| super::caught_up(device).map(|()| Postings::start(device.lattice())));
+    let parts = parts(console.handle.clone(), start.await??, |postings, device| postings.step(device.lattice()));
+    let print = |rows: Vec<Posting>| {
+        rows.iter().fold(String::new(), |mut text, row| {
+            _ = writeln!(text, "{row}");
+            text
+        })
+    };
+    let rows = parts.and_then(move |rows| async move { super::aside(move || print(rows)).await.map_err(|_| Stopped) });
+    Ok((CSV, Body::from_stream(stream::iter([Ok(format!("{}\n", Postings::HEADER))]).chain(rows))))
+}
+
+/// The final losses of accounts that have never forked, as a file of grants
+#[utoipa::path(get, path = "/v1/export/losses.csv", responses(
+    (status = 200, description = "address,cents,reference,double_spender,seq", body = String, content_type = "text/csv"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    let spends = console.search(true).await?;
+    Ok((CSV, super::aside(move || losses_csv(&spends)).await?))
+}
+
+/// Every checkpoint and block held here, with their proofs
+#[utoipa::path(get, path = "/v1/export/evidence.bin", responses(
+    (status = 200, description = "What `kestrel audit` reads", body = Vec<u8>, content_type = "application/octet-stream"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    let start = console.handle.with(|device| {
+        if device.is_admitting() {
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
+        }
+        super::caught_up(device).map(|()| Evidence::start(device.lattice()))
+    });
+    let parts = parts(console.handle.clone(), start.await??, |evidence, device| evidence.step(device.lattice(), PART));
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)))
+}
+
+/// One turn on the device's thread for each part. An error breaks the answer off, so it cannot pass for a whole file.
+fn parts<R: Send + 'static, T: Send + 'static>(
+    handle: Handle,
+    reader: R,
+    step: fn(&mut R, &Device<Folder>) -> Option<T>,
+) -> impl stream::Stream<Item = Result<T, Stopped>> {
+    stream::try_unfold(reader, move |mut reader| {
+        let handle = handle.clone();
+        async move { handle.with(move |device| step(&mut reader, device).map(|part| (part, reader))).await }
+    })
+}

@@ -1,0 +1,81 @@
+//! New money.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use kestrel_agency::grants::mint_request;
+use kestrel_node::api::Problem;
+use kestrel_wallet::Order;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Console, plan};
+
+const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize, ToSchema)]
+pub(super) struct Mint {
+    /// Any text, such as a donor's reference. One name never mints twice.
+    name: String,
+    /// In cents.
+    #[schema(minimum = 1)]
+    amount: u64,
+    /// Mint even if this amount has been minted under a name that this data folder does not know.
+    #[serde(default)]
+    even_if_doubtful: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Minted {
+    id: String,
+    /// False if this name had minted already, so that nothing was signed now.
+    new: bool,
+    /// Whether a second device has it on its disk.
+    saved: bool,
+    /// The agency's balance, in cents.
+    reserve: u64,
+}
+
+/// Mint money into the agency's account
+#[utoipa::path(post, path = "/v1/mints", responses(
+    (status = 200, description = "It is signed, now or before", body = Minted),
+    (status = 403, description = "This is not the agency's node"),
+    (status = 422, description = "Nothing was signed: see `code`"),
+    (status = 503, description = "The wallet may not sign yet"),
+))]
+pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<Mint>) -> Result<Json<Minted>, Problem> {
+    console.require_agency()?;
+    let (to, amount) = (console.agency, mint.amount.try_into()?);
+    let order = Order { request: mint_request(plan::named(&mint.name)?, &to), to, amount, minute: super::minute() };
+    let is_doubtful = plan::forgotten(&console).await?.contains(&(None, amount)) && !mint.even_if_doubtful;
+    let mut saved = console.handle.saved();
+    let signed = console.handle.with(move |device| {
+        let is_new = device
+            .already_paid(&order)
+            .map_err(|_| refuse("that name has minted another amount", "name-used"))?
+            .is_none();
+        if is_new && is_doubtful {
+            let why = "that amount has been minted before, and this data folder has no record of under what name";
+            return Err(refuse(why, "doubtful"));
+        }
+        Ok((device.mint(&order)?, is_new))
+    });
+    let (id, new) = signed.await??;
+    if new {
+        _ = tokio::time::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
+    }
+    let minted = console.handle.with(move |device| Minted {
+        id: id.to_string(),
+        new,
+        saved: device.is_saved(&id) == Some(true),
+        reserve: device.lattice().account(&to).map_or(0, |agency| device.lattice().balance(agency)),
+    });
+    Ok(Json(minted.await?))
+}
+
+fn refuse(why: &str, code: &'static str) -> Problem {
+    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code(code)
+}

@@ -1,0 +1,158 @@
+//! The console of the agency, the ledger and a kiosk, and the calls behind it.
+
+mod enrol;
+mod exports;
+mod gateways;
+mod grants;
+mod mint;
+mod plan;
+mod spends;
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::Json;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use kestrel_agency::Money;
+use kestrel_lattice::Address;
+use kestrel_node::api::{Problem, Site};
+use kestrel_node::{Config, Device, Handle};
+use kestrel_store::Folder;
+use serde::Serialize;
+use tokio::sync::Mutex;
+use utoipa::ToSchema;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+/// The blocks or rows that one turn on the device's thread may look through, so that links get their turns too.
+const SLICE: usize = 5_000;
+
+/// The page at `/console`, and its calls.
+pub fn site(handle: Handle, config: &Config) -> Site {
+    let role = match config.identity.key.public() {
+        key if key == *config.network.ledger() => Role::Ledger,
+        key if key == *config.network.agency() => Role::Agency,
+        _ if config.identity.is_registrar(&config.network) => Role::Registrar,
+        _ => Role::Gateway,
+    };
+    let gateways =
+        gateways::Watch::start(handle.clone(), config.data.join(format!("gateways-{}", config.identity.address())));
+    let console =
+        Console { handle, role, agency: config.network.agency().address(), gateways, spends: Mutex::default() };
+    let calls = OpenApiRouter::new()
+        .routes(routes!(grants::check))
+        .routes(routes!(grants::pay))
+        .layer(DefaultBodyLimit::max(grants::LARGEST_FILE))
+        .routes(routes!(overview))
+        .routes(routes!(mint::mint))
+        .routes(routes!(enrol::enrol))
+        .routes(routes!(spends::list))
+        .routes(routes!(spends::one))
+        .routes(routes!(exports::postings))
+        .routes(routes!(exports::losses))
+        .routes(routes!(exports::evidence));
+    Site { calls: calls.with_state(Arc::new(console)), open: crate::assets::index("/console", "console") }
+}
+
+struct Console {
+    handle: Handle,
+    role: Role,
+    agency: Address,
+    gateways: gateways::Watch,
+    spends: Mutex<Option<spends::Kept>>,
+}
+
+/// Whose node this is. The agency is a registrar too.
+#[derive(Clone, Copy, PartialEq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    Ledger,
+    Agency,
+    Registrar,
+    Gateway,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Overview {
+    role: Role,
+    address: String,
+    agency: String,
+    /// Missing until this node has caught up.
+    money: Option<Totals>,
+    /// The number of the last checkpoint that counts.
+    checkpoint: u64,
+    /// Its hash, which an audit prints too.
+    checkpoint_hash: String,
+    /// Whether the ledger has signed one number twice.
+    schism: bool,
+    /// On a ledger, `signing` or the reason why not.
+    settlement: Option<&'static str>,
+    /// On a ledger, all that it has heard from. On a gateway, itself.
+    gateways: Vec<gateways::Gateway>,
+    /// This node's clock, in seconds since 1970.
+    now: u64,
+}
+
+/// In cents, as far as this node knows. The last four add up to the first.
+#[derive(Serialize, ToSchema)]
+struct Totals {
+    issued: u64,
+    /// Still in the agency's account.
+    reserve: u64,
+    /// In other accounts, and final.
+    settled: u64,
+    /// In other accounts, and not final yet.
+    provisional: u64,
+    /// Sent, and not yet claimed by the payee's phone.
+    unclaimed: u64,
+}
+
+/// Where the money is, and how the gateways are doing
+#[utoipa::path(get, path = "/v1/console", responses((status = 200, description = "As of now", body = Overview)))]
+async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>, Problem> {
+    let (role, agency, gateways) = (console.role, console.agency.to_string(), console.gateways.list());
+    let overview = console.handle.with(move |device| {
+        let lattice = device.lattice();
+        let Money { issued, reserve, settled, provisional, unclaimed } = Money::of(lattice);
+        Overview {
+            role,
+            address: device.identity().address().to_string(),
+            agency,
+            money: caught_up(device).ok().map(|()| Totals { issued, reserve, settled, provisional, unclaimed }),
+            checkpoint: lattice.last_checkpoint().0,
+            checkpoint_hash: lattice.last_checkpoint().1.to_string(),
+            schism: lattice.schism().is_some(),
+            settlement: device.settlement(),
+            gateways,
+            now: now(),
+        }
+    });
+    Ok(Json(overview.await?))
+}
+
+impl Console {
+    fn require_agency(&self) -> Result<(), Problem> {
+        let refusal = || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints and pays grants");
+        (self.role == Role::Agency).then_some(()).ok_or_else(refusal)
+    }
+}
+
+/// A node that knows nothing yet must not report that nothing has happened.
+fn caught_up(device: &Device<Folder>) -> Result<(), Problem> {
+    let refusal = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready");
+    device.lattice().shelf().is_caught_up().then_some(()).ok_or_else(refusal)
+}
+
+/// Runs long work where it holds up neither the device nor the links.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Problem> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Problem::new(StatusCode::SERVICE_UNAVAILABLE, error))
+}
+
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
+}
+
+fn minute() -> u32 {
+    u32::try_from(now() / 60).unwrap_or(u32::MAX)
+}

@@ -1,0 +1,230 @@
+//! The double spends: the list, and each one's proof and flows.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use kestrel_agency::paper::Paper;
+use kestrel_agency::{DoubleSpend, Fate, Trail};
+use kestrel_lattice::{Address, Deed, Lattice, Ref, Shelf, Verdict, Warrant};
+use kestrel_node::api::Problem;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Console, SLICE};
+
+const PAGE: usize = 50;
+const MOST_BRANCHES: usize = 8;
+const MOST_FLOWS: usize = 500;
+/// How far along a branch its signature is looked for.
+const FURTHEST_PROOF: usize = 4096;
+
+/// The last search. It stands for a second, or ten times as long as it took, however many pages are asking.
+pub(super) struct Kept {
+    spends: Arc<Vec<DoubleSpend>>,
+    until: Instant,
+}
+
+impl Console {
+    /// The largest loss first.
+    pub(super) async fn search(&self, afresh: bool) -> Result<Arc<Vec<DoubleSpend>>, Problem> {
+        let (mut kept, began) = (self.spends.lock().await, Instant::now());
+        if let Some(kept) = kept.as_ref().filter(|kept| !afresh && began < kept.until) {
+            return Ok(kept.spends.clone());
+        }
+        let start = self.handle.with(|device| super::caught_up(device).map(|()| Trail::start(device.lattice())));
+        let (mut trail, mut is_whole) = (start.await??, false);
+        while !is_whole {
+            (is_whole, trail) = self.handle.with(move |device| (trail.step(device.lattice(), SLICE), trail)).await?;
+        }
+        let spends = super::aside(move || {
+            let mut spends = trail.finish();
+            spends.sort_by_cached_key(|spend| Reverse(spend.lost()));
+            Arc::new(spends)
+        });
+        let spends = spends.await?;
+        *kept = Some(Kept { spends: spends.clone(), until: began + Duration::from_secs(1) + 10 * began.elapsed() });
+        Ok(spends)
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Paging {
+    /// How many to leave out.
+    #[serde(default)]
+    skip: usize,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Spends {
+    /// How many there are in all.
+    count: usize,
+    /// All that was lost, in cents.
+    lost: u64,
+    /// The part that is in the file of losses.
+    payable: u64,
+    /// Up to 50, the largest loss first.
+    spends: Vec<Spend>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Spend {
+    account: String,
+    seq: u32,
+    /// Whether the ledger has chosen the winner.
+    #[serde(rename = "final")]
+    is_final: bool,
+    /// How many payments fell with it.
+    rejected: usize,
+    /// In cents.
+    lost: u64,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Case {
+    spend: Spend,
+    /// The key that signed twice.
+    key: Option<String>,
+    /// The registrar that enrolled it, unless the agency did.
+    registrar: Option<String>,
+    /// The winner first.
+    branches: Vec<Branch>,
+    /// The first 500 rejected payments.
+    flows: Vec<Flow>,
+    /// The 500 largest losses.
+    losses: Vec<Flow>,
+}
+
+/// One of the blocks that have the same place.
+#[derive(Serialize, ToSchema)]
+struct Branch {
+    id: String,
+    verdict: &'static str,
+    /// The payee, if it is a send.
+    to: Option<String>,
+    cents: Option<u64>,
+    /// The signer's clock, in seconds since 1970.
+    time: Option<u64>,
+    /// `signature`, `seal` or `checkpoint`.
+    proof: Option<&'static str>,
+    /// The block that the signature or seal is on: this one, or a later one whose hash covers it.
+    signed: Option<String>,
+    /// In hex.
+    signature: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Flow {
+    id: String,
+    to: String,
+    cents: u64,
+    /// The place in `flows` of the payment that brought its payer the bad money.
+    parent: Option<usize>,
+    /// `taken` by the payee's phone, `unclaimed`, or `uncovered` even on the losing branch.
+    fate: &'static str,
+    /// How much of it the payee did not spend on.
+    lost: u64,
+    #[serde(rename = "final")]
+    is_final: bool,
+    /// Whether it is in the file of losses.
+    payable: bool,
+}
+
+/// The double spends that this node knows of
+#[utoipa::path(get, path = "/v1/double-spends", operation_id = "double_spends", params(Paging), responses(
+    (status = 200, description = "As of a moment ago", body = Spends),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn list(
+    State(console): State<Arc<Console>>,
+    Query(Paging { skip }): Query<Paging>,
+) -> Result<Json<Spends>, Problem> {
+    let spends = console.search(false).await?;
+    let flows = || spends.iter().flat_map(|spend| &spend.flows);
+    Ok(Json(Spends {
+        count: spends.len(),
+        lost: flows().fold(0, |sum, flow| sum.saturating_add(flow.lost)),
+        payable: flows().filter(|flow| flow.is_payable).fold(0, |sum, flow| sum.saturating_add(flow.lost)),
+        spends: spends.iter().skip(skip).take(PAGE).map(Spend::of).collect(),
+    }))
+}
+
+/// One double spend: its proof, where the money went, and who lost it
+#[utoipa::path(get, path = "/v1/double-spends/{account}/{seq}", operation_id = "double_spend", responses(
+    (status = 200, description = "As of a moment ago", body = Case),
+    (status = 404, description = "None is known there"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn one(
+    State(console): State<Arc<Console>>,
+    Path((account, seq)): Path<(String, u32)>,
+) -> Result<Json<Case>, Problem> {
+    let (address, spends): (Address, _) = (account.parse()?, console.search(false).await?);
+    let spend = spends.iter().find(|spend| (spend.account, spend.seq) == (address, seq));
+    let spend = spend.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such double spend is known here"))?;
+    let mut losses: Vec<_> = spend.flows.iter().filter(|flow| flow.lost > 0).collect();
+    losses.sort_by_key(|flow| Reverse(flow.lost));
+
+    let proof = console.handle.with(move |device| {
+        let (lattice, account) = (device.lattice(), device.lattice().account(&address));
+        let rivals = account.into_iter().flat_map(|account| lattice.at_seq(account, seq)).take(MOST_BRANCHES);
+        (account.and_then(|account| lattice.enrolment(account)), rivals.map(|at| Branch::of(lattice, at)).collect())
+    });
+    let (enrolment, branches) = proof.await?;
+    Ok(Json(Case {
+        spend: Spend::of(spend),
+        key: enrolment.as_ref().map(|enrolment| Paper::Key(enrolment.key).to_string()),
+        registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),
+        branches,
+        flows: spend.flows.iter().take(MOST_FLOWS).map(Flow::of).collect(),
+        losses: losses.into_iter().take(MOST_FLOWS).map(Flow::of).collect(),
+    }))
+}
+
+impl Spend {
+    fn of(spend: &DoubleSpend) -> Self {
+        let DoubleSpend { account, seq, is_final, ref flows } = *spend;
+        Self { account: account.to_string(), seq, is_final, rejected: flows.len(), lost: spend.lost() }
+    }
+}
+
+impl Flow {
+    fn of(flow: &kestrel_agency::Flow) -> Self {
+        let kestrel_agency::Flow { id, to, cents, parent, fate, lost, is_final, is_payable } = *flow;
+        let fate = match fate {
+            Fate::Taken => "taken",
+            Fate::Unclaimed => "unclaimed",
+            Fate::Uncovered => "uncovered",
+        };
+        Self { id: id.to_string(), to: to.to_string(), cents, parent, fate, lost, is_final, payable: is_payable }
+    }
+}
+
+impl Branch {
+    fn of(lattice: &Lattice<impl Shelf>, at: Ref) -> Self {
+        let (record, standing) = (lattice.record(at), lattice.standing(at));
+        let child = |parent: &Ref| {
+            let mut next = lattice.at_seq(record.account, lattice.record(*parent).seq + 1).take(MOST_BRANCHES);
+            next.find(|child| lattice.prev(*child, &lattice.record(*child)) == Some(*parent))
+        };
+        let mut branch = std::iter::successors(Some(at), child).take(FURTHEST_PROOF);
+        let signed = branch.find_map(|at| Some((lattice.id(at), lattice.warrant(at)?)));
+        let (proof, signature) = match &signed {
+            Some((_, Warrant::Signed(own))) => (Some("signature"), Some(hex::encode(own.signature.0))),
+            Some((_, Warrant::Sealed(seal))) => (Some("seal"), Some(hex::encode(seal.sum.0))),
+            None => ((standing.is_final && standing.verdict != Verdict::Lost).then_some("checkpoint"), None),
+        };
+        let (to, cents, time) = match record.deed {
+            Deed::Send { to, amount, minute } => {
+                (Some(lattice.address(to).to_string()), Some(amount.cents()), Some(60 * u64::from(minute)))
+            }
+            _ => (None, None, None),
+        };
+        let (id, signed) = (lattice.id(at).to_string(), signed.map(|(id, _)| id.to_string()));
+        Self { id, verdict: standing.verdict.name(), to, cents, time, proof, signed, signature }
+    }
+}
