@@ -1,0 +1,128 @@
+// The console's main paths, as the agency and a kiosk's operator take them.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, test } from "node:test";
+import { Node, PHONE, Rig, shot, until } from "./rig.js";
+
+const DESK = { viewport: { width: 1200, height: 800 } };
+const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
+
+const click = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).click();
+const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const consoleOf = (rig, node, options = DESK) => rig.open(rig.run(`page --console --data ${node.data}`), options);
+const csv = (text) => ({ name: "grants.csv", mimeType: "text/csv", buffer: Buffer.from(text) });
+
+async function downloaded(page, name) {
+  const [download] = await Promise.all([page.waitForEvent("download"), click(page, name)]);
+  return readFileSync(await download.path(), "utf8");
+}
+
+async function mint(page, amount, name) {
+  await page.getByLabel("Amount to mint").fill(amount);
+  await page.getByLabel("Name of this mint").fill(name);
+  page.once("dialog", (dialog) => dialog.accept());
+  await click(page, /^Mint$/);
+}
+
+async function check(page, programme, text) {
+  await page.getByLabel(/^Programme/).fill(programme);
+  await page.getByLabel(/^File/).setInputFiles(csv(text));
+  await click(page, "Check it first");
+}
+
+describe("the console", { concurrency: 2 }, () => {
+  test("a kiosk enrols a phone while offline, and the agency mints and pays it once", async (t) => {
+    const rig = new Rig(t);
+    const network = "--network net/network.json";
+    rig.run("create-network net");
+    const [, address] = ["kiosk", "phone"].map((name) => rig.run(`key new --key ${name}.key`));
+    const certificate = rig.run(`certify ${rig.run("key public --key kiosk.key")} ${network} --key net/agency.key`);
+    rig.run(`key accept ${certificate} ${network} --key kiosk.key`);
+    const kiosk = await new Node(rig, `node ${network} --key kiosk.key`, "kiosk").start();
+
+    const counter = await consoleOf(rig, kiosk);
+    await click(counter, "Enrol");
+    const key = rig.run("key public --key phone.key");
+    await counter.getByLabel("public key").fill(key.slice(0, -2));
+    await counter.locator("button.main").click();
+    await sees(counter, ".note.bad", "not a whole public key");
+    await counter.getByLabel("public key").fill(key);
+    await counter.locator("button.main").click();
+    writeFileSync(join(rig.dir, "voucher.txt"), await downloaded(counter, "Save as a file"));
+    await shot(counter, "console-enrol");
+    rig.run(`key accept voucher.txt ${network} --key phone.key`);
+
+    const ledger = await new Node(rig, `ledger ${network} --key net/ledger.key`, "net/ledger").start();
+    const agency = await new Node(rig, `node ${network} --key net/agency.key`, "net/agency").start([ledger, kiosk]);
+    const phone = await new Node(rig, `node ${network} --key phone.key`, "phone").start([kiosk]);
+    await agency.ready();
+    await until(() => agency.call(`accounts/${address}`));
+    const page = await consoleOf(rig, agency);
+    await click(page, "Grants");
+    const file = `address,cents\n${address},5000\n${address},5000\n${kiosk.address},12.50\n`;
+    await check(page, "May", file);
+    await sees(page, ".note.bad", /short by .?50\.00/);
+    await sees(page, "tr", /3.*duplicate of line .?2/);
+    await mint(page, "1000", "Appeal");
+    await sees(page, "output.reserve", "1,000.00");
+    await check(page, "May", file);
+    await page.getByRole("button", { name: "leave out the faults" }).dblclick();
+    await sees(page, ".note.good", "All are paid and saved");
+    await shot(page, "console-grants");
+    await check(page, "May", file);
+    await sees(page, ".note.good", "nothing to pay");
+    await until(async () => (await phone.call("wallet")).money?.final === 5000);
+    await click(page, "Overview");
+    await sees(page, ".tile.settled output", /^50\.00$/);
+    await sees(page, ".tile.reserve output", /^950\.00$/);
+  });
+
+  test("the ledger shows a silent gateway and a double spend, whose losses the agency pays", async (t) => {
+    const rig = new Rig(t);
+    const rows = ["all,0,1,9000,1", "all,0,8,14000,1", "all,0,7,4000,0", "west,1,2,9000,1"];
+    rows.push("east,1,3,6000,1", "east,1,4,3000,1", "east,3,5,4500,1", "east,5,6,2000,1", "east,4,9,3000,1");
+    rig.forge(rows.map((row) => `${TODAY},${row}`), [0, 2, 3]);
+    const ledger = await rig.ledger();
+    const west = await rig.phone(2, { side: "west", peers: [ledger] });
+    await until(async () => (await west.call("status")).provisional === 0);
+    const page = await rig.open(ledger.link, DESK);
+    await sees(page, ".spends", "None is known");
+    await rig.phone(3, { side: "east", peers: [ledger] });
+    const agency = await rig.phone(0, { peers: [ledger] });
+    await west.stop();
+    await sees(page, ".gateways tr", "Cut off just now");
+    await sees(page, ".spends .soft", /90\.00.? of that is final/);
+    await sees(page, ".tile.unclaimed output", /^40\.00$/);
+    assert.match(await downloaded(page, "Postings"), /^checkpoint,account,seq,id,change\n1,kes/);
+    const losses = await downloaded(page, "Losses");
+
+    await agency.ready();
+    const office = await consoleOf(rig, agency);
+    await click(office, "Grants");
+    await mint(office, "150", "Losses");
+    await sees(office, ".mint .note.good", "Minted");
+    await check(office, "losses", losses);
+    await click(office, /Pay .?90\.00/);
+    await sees(office, ".note.good", "All are paid and saved");
+    await sees(page, ".tile.reserve output", /^60\.00$/);
+    await shot(page, "console-overview");
+
+    await page.locator(".spends td a").click();
+    await sees(page, ".holder.winner", "Was paid");
+    assert.deepEqual(await page.locator(".losses td:last-child").allTextContents(), ["30.00", "25.00", "20.00", "15.00"]);
+    assert.equal(await page.locator(".holder.loser").count(), 4);
+    assert.equal(await page.locator(".branch dt", { hasText: "Signature" }).count(), 2);
+    await shot(page, "console-spend");
+    await page.locator(".proof").scrollIntoViewIfNeeded();
+    await shot(page, "console-proof");
+
+    await click(page, "العربية");
+    await sees(page, "[dir=rtl] .holder.cheat", "وقّع مرتين");
+    await shot(page, "console-spend-arabic");
+    const small = await rig.open(ledger.link, { ...PHONE, locale: "ar" });
+    await small.locator(".spends td a").waitFor();
+    await shot(small, "console-phone-arabic");
+  });
+});

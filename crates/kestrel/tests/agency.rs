@@ -1,0 +1,229 @@
+//! The agency's commands, against real processes. The console's page is tested in `browser/`.
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+/// A folder, a loopback address that no other test has, and the processes that were started there.
+struct Desk {
+    dir: tempfile::TempDir,
+    host: String,
+    running: BTreeMap<String, Child>,
+}
+
+impl Desk {
+    fn new() -> Self {
+        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
+        Self { dir: tempfile::tempdir().unwrap(), host: format!("127.{a}.{b}.{c}"), running: BTreeMap::new() }
+    }
+
+    fn shell(&self, line: &str) -> Command {
+        let binaries = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap();
+        let mut shell = Command::new("/bin/sh");
+        shell.arg("-c").arg(format!("PATH='{}':$PATH; {}", binaries.display(), line.replace("127.0.0.1", &self.host)));
+        shell.current_dir(&self.dir).stdin(Stdio::null());
+        shell
+    }
+
+    /// What a line prints, as `Err` if it fails.
+    fn attempt(&self, line: &str) -> Result<String, String> {
+        let output = self.shell(line).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        if output.status.success() { Ok(said) } else { Err(said) }
+    }
+
+    fn run(&self, line: &str) -> String {
+        self.attempt(line).unwrap_or_else(|said| panic!("`{line}`: {said}"))
+    }
+
+    fn refuses(&self, line: &str, because: &str) {
+        let said = self.attempt(line).expect_err(line);
+        assert!(said.contains(because), "`{line}`: {said}");
+    }
+
+    /// Starts a node, and waits until it answers. It is known by its data folder.
+    fn start(&mut self, line: &str) {
+        let data = line.split_whitespace().skip_while(|word| *word != "--data").nth(1).unwrap();
+        self.running.insert(data.into(), self.shell(&format!("exec {line}")).stderr(Stdio::null()).spawn().unwrap());
+        eventually(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+    }
+
+    fn kill(&mut self, data: &str) {
+        let mut node = self.running.remove(data).unwrap();
+        node.kill().unwrap();
+        node.wait().unwrap();
+    }
+
+    fn request(&self, data: &str, method: &str, path: &str) -> reqwest::blocking::RequestBuilder {
+        let (address, token) = kestrel_node::files::read_api(&self.dir.path().join(data)).unwrap();
+        let http = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+        http.request(method.parse().unwrap(), format!("http://{address}/v1/{path}")).bearer_auth(token)
+    }
+
+    fn get(&self, data: &str, path: &str) -> Value {
+        self.request(data, "GET", path).send().unwrap().json().unwrap()
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.dir.path().join(name), text).unwrap();
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.dir.path().join(name)).unwrap()
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        self.running.values_mut().for_each(|node| _ = (node.kill(), node.wait()));
+    }
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+const LEDGER: &str = "kestrel ledger --network net/network.json --key net/keys/ledger.key --data net/ledger \
+                      --listen 127.0.0.1:7701 --api 127.0.0.1:7781";
+const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.key --data net/all \
+                      --listen 127.0.0.1:7702 --api 127.0.0.1:7782 --ledger 127.0.0.1:7701";
+
+#[test]
+fn the_operators_guide_works_as_it_is_written() {
+    let (mut desk, guide) = (Desk::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
+    for line in guide.split("```sh\n").skip(1).flat_map(|block| block.split("```").next().unwrap().lines()) {
+        match line.strip_suffix(" &") {
+            Some(node) => desk.start(node),
+            // A script types faster than a new account travels from the kiosk to the agency.
+            None if line.starts_with("kestrel grants") => eventually(|| desk.attempt(line).is_ok()),
+            None => _ = desk.run(line),
+        }
+    }
+    eventually(|| desk.get("relief/ledger", "console")["money"]["settled"] == 5000);
+    eventually(|| desk.get("phone", "wallet")["money"]["final"] == 5000);
+    assert!(desk.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
+    assert_eq!(desk.get("relief/agency", "console")["money"]["issued"], 100_000);
+
+    desk.refuses("kestrel mint 5 --name 'first appeal' --data relief/agency", "another amount");
+    desk.refuses("kestrel mint 5 --name mine --data kiosk", "only the agency");
+    desk.refuses("kestrel enrol phone.txt --data relief/ledger", "not a registrar");
+    desk.refuses("kestrel enrol phone.txt --data phone", "is a phone's");
+    desk.refuses("kestrel certify phone.txt --network relief/network.json --key kiosk.key", "not the key");
+    desk.refuses("kestrel key accept certificate.txt --network relief/network.json --key phone.key", "another key");
+    desk.refuses("kestrel create-network relief", "not empty");
+
+    // With the ledger gone a kiosk still enrols, and the agency can pay that phone once they are linked again.
+    desk.kill("relief/ledger");
+    desk.run("kestrel key new --key late.key && kestrel enrol $(kestrel key public --key late.key) --data kiosk");
+    desk.run("echo Badr,$(kestrel key address --key late.key),700 >> may.csv");
+    let pay = "kestrel grants may.csv --programme 'May food' --data relief/agency --pay";
+    desk.refuses(pay, "line 3: that account is not known");
+    desk.start(guide.lines().find(|line| line.starts_with("kestrel ledger")).unwrap().trim_end_matches('&'));
+    assert_eq!(desk.get("relief/ledger", "console")["gateways"].as_array().unwrap().len(), 2);
+    eventually(|| desk.attempt(pay).is_ok());
+    eventually(|| desk.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
+}
+
+#[test]
+fn grants_are_paid_once_whatever_is_killed_or_lost() {
+    const ROWS: usize = 12_000;
+    let mut desk = Desk::new();
+    desk.write(
+        "trace.csv",
+        &(1..=20).fold("time,side,payer,payee,amount,received\n".into(), |rows: String, n| {
+            rows + &format!("0,all,0,{n},1,1\n")
+        }),
+    );
+    desk.run("kestrel forge trace.csv net --keys 0");
+    let accounts = desk.read("net/accounts.csv");
+    let payees: Vec<&str> = accounts.lines().skip(2).map(|row| row.split_once(',').unwrap().1).collect();
+    let rows: Vec<String> = (0..ROWS).map(|n| format!("{},{},{n}\n", payees[n % 20], 100 + n)).collect();
+    let (file, total) = (format!("address,cents,reference\n{}", rows.concat()), (100..100 + ROWS).sum::<usize>());
+    desk.write("all.csv", &file);
+    desk.write("faulty.csv", &format!("{file}{}nobody,5,\n", rows[0]));
+    desk.start(LEDGER);
+    desk.start(AGENCY);
+
+    let pay = "kestrel grants all.csv --programme May --data net/all --pay";
+    desk.refuses(pay, &format!("`kestrel mint {total}`"));
+    desk.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total));
+    desk.refuses(
+        &pay.replace("all.csv", "faulty.csv"),
+        "line 12002: a duplicate of line 2\nline 12003: that is not an address",
+    );
+    assert!(desk.run(pay.trim_end_matches("--pay")).contains("dry run"));
+    assert_eq!(desk.get("net/all", "console")["money"]["unclaimed"], 0);
+
+    // First the client goes away after a batch, and then the node is killed after one.
+    let begin = |desk: &Desk| {
+        let answer = desk.request("net/all", "POST", "grants?programme=May").body(file.clone()).send().unwrap();
+        let mut lines = BufReader::new(answer.error_for_status().unwrap()).lines();
+        lines.next().unwrap().unwrap();
+        lines
+    };
+    drop(begin(&desk));
+    let listening = begin(&desk);
+    desk.kill("net/all");
+    drop(listening);
+    desk.start(AGENCY);
+    desk.write("all.csv", &format!("address,cents,reference\n{}", rows.iter().rev().cloned().collect::<String>()));
+    desk.run(pay);
+    assert!(desk.run(pay).contains("Paid 0 grants"));
+    assert_eq!(desk.get("net/ledger", "console")["money"]["unclaimed"], total);
+
+    desk.kill("net/all");
+    desk.run("rm -r net/all");
+    desk.start(AGENCY);
+    desk.refuses(pay, "no record");
+    desk.refuses(&format!("kestrel mint {} --name appeal --data net/all", 2 * total), "no record");
+    assert!(desk.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
+    assert_eq!(desk.get("net/all", "console")["money"]["unclaimed"], total);
+}
+
+#[test]
+fn a_double_spend_is_exported_audited_and_made_good_once() {
+    let mut desk = Desk::new();
+    let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";
+    desk.write("trace.csv", &format!("time,side,payer,payee,amount,received\n{sides}"));
+    desk.run("kestrel forge trace.csv net --keys 0,2,3");
+    desk.start(LEDGER);
+    desk.start(AGENCY);
+    for (key, side) in [(2, "west"), (3, "east")] {
+        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/{side}"));
+        desk.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        eventually(|| desk.get(&format!("net/{side}"), "status")["provisional"] == 0);
+    }
+    eventually(|| desk.get("net/ledger", "double-spends")["payable"] == 900);
+
+    desk.run("kestrel export out --network net/network.json --data net/ledger");
+    let audit = "kestrel audit out --network net/network.json";
+    assert!(desk.run(audit).contains("twice; others lost 9.00"));
+    let download = |name| desk.request("net/ledger", "GET", &format!("export/{name}")).send().unwrap().text().unwrap();
+    assert_eq!(download("losses.csv"), desk.read("out/losses.csv"));
+    for postings in [download("postings.csv"), desk.run("kestrel postings --data net/ledger")] {
+        desk.write("out/postings.csv", &postings);
+        desk.run(audit);
+    }
+    for (name, true_part, false_part) in [("out/postings.csv", ",-900", ",-90"), ("out/losses.csv", ",600,", ",6000,")]
+    {
+        let honest = desk.read(name);
+        desk.write(name, &honest.replace(true_part, false_part));
+        desk.refuses(audit, "FAILED");
+        desk.write(name, &honest);
+    }
+
+    desk.run("kestrel mint 5000 --name losses --data net/all");
+    let pay = "kestrel grants out/losses.csv --programme losses --data net/all --pay";
+    assert!(desk.run(pay).contains("Paid 2 grants") && desk.run(pay).contains("Paid 0 grants"));
+    assert_eq!(desk.get("net/all", "console")["money"]["reserve"], 4100);
+}

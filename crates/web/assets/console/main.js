@@ -1,0 +1,65 @@
+// The console: which screen is shown, and the notices above them all.
+//
+// A screen is a function of its address's parts, and returns its elements. It may pass `watch` a function that
+// fetches and redraws whatever is live, which is run after each fresh overview until the screen is left.
+
+import { call } from "../common/api.js";
+import { h, show } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { explain, languageButtons, loadTexts, t } from "../common/text.js";
+import { enrol } from "./enrol.js";
+import { grants } from "./grants.js";
+import { overview } from "./overview.js";
+import { note, state } from "./parts.js";
+import { spend } from "./spend.js";
+
+const REFRESH_MS = 2000;
+const SCREENS = { overview, spend, grants, enrol };
+const TABS = { ledger: [], gateway: [], registrar: ["overview", "enrol"], agency: ["overview", "grants", "enrol"] };
+
+const [header, notices, main] = ["header", "#notices", "main"].map((selector) => document.querySelector(selector));
+let watchers = [];
+
+function open() {
+  const [asked, ...parts] = location.hash.slice(2).split("/");
+  const name = Object.hasOwn(SCREENS, asked) ? asked : "overview";
+  const current = name === "spend" ? "overview" : name;
+  const tab = (to) => h("a", { href: `#/${to}`, "aria-current": to === current && "page" }, t(`tab-${to}`));
+  show(
+    header,
+    h("a.brand.row", { href: "#/" }, icon("agency"), t(`role-${state.node.role}`)),
+    h("nav.grow", {}, TABS[state.node.role].map(tab)),
+    languageButtons(),
+  );
+  watchers = [];
+  main.replaceChildren(h("div.screen", {}, SCREENS[name](parts, (draw) => watchers.push(draw))));
+  main.focus({ preventScroll: true });
+  scrollTo(0, 0);
+  refresh();
+}
+
+async function refresh() {
+  try {
+    state.node = await call("console");
+    await Promise.all(watchers.map((draw) => draw()));
+    const { schism, money, settlement } = state.node;
+    show(
+      notices,
+      schism && note("bad", "warning", t("notice-schism")),
+      !money && note("care", "wait", t("notice-catching-up")),
+      ["behind", "unavailable", "schism"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
+    );
+  } catch (error) {
+    show(notices, note("bad", "alone", explain(error)));
+  }
+}
+
+await loadTexts("console");
+for (let opened = false; ; await new Promise((resume) => setTimeout(resume, REFRESH_MS))) {
+  if (!opened || !document.hidden) await refresh();
+  if (state.node && !opened) {
+    opened = true;
+    addEventListener("hashchange", open);
+    open();
+  }
+}

@@ -1,0 +1,74 @@
+// The first screen: the money, the gateways, the double spends, and the files to take away.
+
+import { call, request } from "../common/api.js";
+import { h, show, svg } from "../common/dom.js";
+import { icon } from "../common/icons.js";
+import { count, money, t, when } from "../common/text.js";
+import { attempt, card, download, finality, note, person, state, table } from "./parts.js";
+
+const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", reserve: "agency" };
+
+export function overview([skip], watch) {
+  const [totals, gateways, spends] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const first = Number(skip) || 0;
+  watch(async () => {
+    show(gateways, gatewayList(state.node));
+    if (!state.node.money) return;
+    show(totals, moneyParts(state.node));
+    show(spends, spendList(await call(`double-spends?skip=${first}`), first));
+  });
+  return [
+    card("money", t("issued"), totals),
+    h("div.pair", {}, card("spends", t("double-spends"), spends), card("gateways", t("gateways"), gateways)),
+    exports(),
+  ];
+}
+
+function moneyParts({ money: cents, checkpoint }) {
+  let x = 0;
+  const slice = (part) => {
+    const width = (100 * cents[part]) / (cents.issued || 1);
+    return svg(`rect.${part}`, { x: `${(x += width) - width}%`, width: `${width}%`, height: "100%" });
+  };
+  const tile = ([part, picture]) =>
+    h(`div.tile.${part}`, {}, h("b.row", {}, icon(picture), t(part)), h("output", {}, money(cents[part])), h("span.soft", {}, t(`${part}-means`)));
+  return [
+    h("div.row", {}, h("output.issued.grow", {}, money(cents.issued)), h("span.soft", {}, t("checkpoint", { number: checkpoint }))),
+    svg("svg.shares", { "aria-hidden": "true" }, Object.keys(PARTS).map(slice)),
+    h("div.tiles", {}, Object.entries(PARTS).map(tile)),
+  ];
+}
+
+function gatewayList({ gateways, now, role }) {
+  const contact = ({ linked, last_contact }) => {
+    if (linked) return h("span.stage.final", {}, icon("near"), t("linked"));
+    const minutes = Math.max(0, Math.floor((now - last_contact) / 60));
+    const ago = minutes < 120 ? t("minutes-ago", { minutes }) : t("hours-ago", { hours: Math.floor(minutes / 60) });
+    return [h("span.stage.rejected", {}, icon("alone"), ago), h("div.soft", {}, when(last_contact))];
+  };
+  const row = (gateway) => [person(gateway.address), contact(gateway), gateway.backlog === null ? "–" : count(gateway.backlog)];
+  return [
+    gateways.length ? table(["gateway", "contact", "backlog#"], gateways.map(row)) : note("care", "alone", t("no-gateways")),
+    h("p.soft", {}, t(role === "ledger" ? "backlog-means" : "own-uplink")),
+  ];
+}
+
+function spendList({ count: all, lost, payable, spends }, first) {
+  if (!all) return note("good", "yes", t("no-double-spends"));
+  const row = (spend) => [h("a", { href: `#/spend/${spend.account}/${spend.seq}` }, person(spend.account)), finality(spend), count(spend.rejected), h("b", {}, money(spend.lost))];
+  const next = first + spends.length;
+  return [
+    table(["signer", "verdict", "rejected#", "lost#"], spends.map(row)),
+    next < all && h("a.button.small", { href: `#/overview/${next}` }, t("next")),
+    h("p.soft", {}, t("losses-total", { lost: money(lost), payable: money(payable) })),
+  ];
+}
+
+function exports() {
+  const outcome = h("div.stack", { role: "alert" });
+  const button = (name) => {
+    const onclick = attempt(outcome, async () => download(`${name}.csv`, await (await request(`export/${name}.csv`)).blob()));
+    return h("button.small", { onclick }, icon("in"), t(`export-${name}`));
+  };
+  return card("exports", t("export"), h("div.row", {}, button("postings"), button("losses"), h("p.soft.grow", {}, t("export-means"))), outcome);
+}

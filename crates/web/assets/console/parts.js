@@ -1,0 +1,55 @@
+// Pieces that several screens use.
+
+import { h, show } from "../common/dom.js";
+import { face, icon, shorten } from "../common/icons.js";
+import { explain, t } from "../common/text.js";
+
+/** `node` is the last answer of `/v1/console`. */
+export const state = { node: null };
+
+export const note = (tone, picture, text) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, text));
+
+export const stage = (name, text = t(`stage-${name}`)) => h(`span.stage.${name}`, {}, icon(name), text);
+
+export const finality = (thing) => stage(thing.final ? "final" : "provisional");
+
+export const card = (name, title, ...children) => h(`section.card.stack.${name}`, {}, h("h2", {}, title), children);
+
+export function person(address) {
+  const isAgency = address === state.node.agency;
+  const picture = isAgency ? h("span.face.agency", {}, icon("agency")) : face(address);
+  return h("span.row.person", { title: address }, picture, h("bdi", {}, isAgency ? t("agency") : shorten(address)));
+}
+
+/** `columns` are the names of texts. One that ends in `#` holds figures. */
+export function table(columns, rows) {
+  const cell = (tag) => (content, at) => h(columns[at].endsWith("#") ? `${tag}.figure` : tag, {}, content);
+  const titles = columns.map((name) => t(`column-${name.replace("#", "")}`));
+  const body = rows.map((row) => h("tr", {}, row.map(cell("td"))));
+  return h("div.table", {}, h("table", {}, h("thead", {}, h("tr", {}, titles.map(cell("th")))), h("tbody", {}, body)));
+}
+
+export const field = (label, control, hint) => h("label.field", {}, h("b", {}, label), control, hint && h("span.soft", {}, hint));
+
+/** A handler that does `work` once at a time, and shows in `outcome` what it returns, or why it failed. */
+export function attempt(outcome, work) {
+  return async (event) => {
+    event.preventDefault();
+    const button = event.submitter ?? event.currentTarget;
+    button.disabled = true;
+    show(outcome);
+    try {
+      show(outcome, await work());
+    } catch (error) {
+      show(outcome, note("bad", "warning", error.code === "not-ready" ? t("problem-catching-up") : explain(error)));
+    }
+    button.disabled = false;
+  };
+}
+
+/** Hands the browser a file to keep. */
+export function download(name, blob) {
+  const href = URL.createObjectURL(blob);
+  h("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}

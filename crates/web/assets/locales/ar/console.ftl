@@ -1,0 +1,168 @@
+console-title = لوحة كستريل
+role-ledger = سجل كستريل
+role-agency = وكالة كستريل
+role-registrar = كشك كستريل
+role-gateway = بوابة كستريل
+tab-overview = نظرة عامة
+tab-grants = المنح
+tab-enrol = التسجيل
+agency = الوكالة
+notice-schism = إنذار: وقّع السجل نقطتي تثبيت برقم واحد. لن يصبح أي شيء آخر نهائيًا.
+notice-catching-up = لم يلحق هذا الجهاز بجهاز آخر بعد، لذا لا يعرض أرقامًا.
+notice-not-signing = السجل لا يوقّع ({ $settlement }). السبب مذكور في ملف أحداثه.
+
+## Money
+
+issued = المال المُصدَر
+checkpoint = نقطة التثبيت { $number }
+settled = مُسوّى
+settled-means = في حسابات الناس، ونهائي
+provisional = مؤقت
+provisional-means = في حسابات الناس، وليس نهائيًا بعد
+unclaimed = غير مستلَم
+unclaimed-means = أُرسل، ولم يستلمه أي هاتف
+reserve = احتياطي الوكالة
+reserve-means = أُصدر، ولم يُصرف
+
+## Gateways
+
+gateways = البوابات
+linked = متصلة الآن
+minutes-ago =
+    { $minutes ->
+        [0] انقطعت قبل لحظات
+        [one] قبل دقيقة
+        [two] قبل دقيقتين
+        [few] قبل { $minutes } دقائق
+       *[other] قبل { $minutes } دقيقة
+    }
+hours-ago =
+    { $hours ->
+        [two] قبل ساعتين
+        [few] قبل { $hours } ساعات
+       *[other] قبل { $hours } ساعة
+    }
+no-gateways = لا يُعرف هنا أي اتصال بين بوابة والسجل.
+backlog-means = المتراكم هو الكتل التي لم تكن نهائية في البوابة عند آخر اتصال.
+own-uplink = هذا اتصال هذا الجهاز وحده بالسجل. لوحة السجل تعرض كل البوابات.
+
+## Tables
+
+column-gateway = البوابة
+column-contact = آخر اتصال
+column-backlog = المتراكم
+column-signer = وقّع مرتين
+column-verdict = الحالة
+column-rejected = الدفعات
+column-lost = الخسارة
+column-account = الحساب
+column-address = العنوان
+column-taken = استلم
+column-line = السطر
+column-fault = الخطأ
+
+## Double spends
+
+double-spends = الإنفاق المزدوج
+no-double-spends = لا توجد حالة معروفة.
+losses-total = خسر الناس { $lost } إجمالًا، منها { $payable } نهائية ويمكن تعويضها.
+spend-title = إنفاق مزدوج كلّف الآخرين { $lost }
+spend-can-flip = لم يحسم السجل بعد. قد تنقلب النتيجة.
+where-it-went = أين ذهب المال
+signed-twice = وقّع مرتين
+fate-won = وصله المال
+fate-taken = أنفقه بدوره
+fate-unclaimed = لم يستلمه
+fate-uncovered = بلا رصيد أصلًا
+lost-amount = خسر { $lost }
+goes-on = ويستمر
+who-lost = من خسر وكم
+nobody-lost = لا يُعرف أن أحدًا خسر شيئًا.
+not-payable = لا يُعوَّض
+more-losses = وخسر آخرون { $lost }.
+loss-means = من أنفق المال المرفوض نقل الخسارة معه. لا تُعوَّض الوكالة، ولا من وقّع مرتين.
+proof = الدليل
+proof-means = وقّع مفتاح واحد هذه الكتل المختلفة، وكلها بالرقم { $seq }. يمكن لأي شخص التحقق بالأمر «kestrel audit».
+branch-won = الرابحة
+branch-lost = الخاسرة
+branch-waiting = تنتظر ما قبلها
+pays = تدفع { $amount } إلى
+pays-nobody = لا تدفع لأحد
+fact-block = الكتلة
+fact-signed = موضع التوقيع
+fact-signature = التوقيع
+fact-seal = الختم
+fact-account = الحساب
+fact-registrar = سجّله
+fact-key = المفتاح العام
+proof-checkpoint = تحقق السجل من توقيعها، وثبّتها في نقطة تثبيت.
+proof-far = التوقيع على كتلة لاحقة بعيدة في هذا الفرع.
+
+## Export
+
+export = التصدير
+export-postings = القيود، CSV
+export-losses = الخسائر، CSV
+export-means = يمكن دفع ملف الخسائر كمنح. وللمدقق، يضيف الأمر «kestrel export» الأدلة.
+
+## Minting and grants
+
+mint = أصدِر
+mint-amount = المبلغ المراد إصداره
+mint-name = اسم هذا الإصدار
+mint-name-means = مرجع المتبرع مثلًا. الاسم الواحد لا يُصدر مرتين.
+mint-confirm = إصدار { $amount }؟ لا يمكن التراجع.
+minted = تم إصدار { $amount }.
+minted-before = سبق إصدار { $amount } بهذا الاسم. لم يُصدر شيء جديد.
+pay-grants = دفع المنح
+programme = البرنامج
+programme-means = البرنامج الواحد لا يدفع السطر نفسه مرتين. استخدم الاسم نفسه للمتابعة بعد انقطاع.
+file = الملف
+file-means = ملف CSV فيه العمودان «address» و«cents». الرقم 1250 يدفع 12.50.
+check = افحصه أولًا
+due = للدفع
+paid-before = دُفع سابقًا
+faults = فيها أخطاء
+faults-means = مستبعدة
+fault-columns = عدد أعمدته يخالف السطر الأول.
+fault-address = هذا ليس عنوانًا.
+fault-amount = يجب أن يكون المبلغ سنتات صحيحة فوق الصفر.
+fault-duplicate = تكرار للسطر { $line }.
+fault-unknown-payee = غير مسجّل، أو لم يتصل كشكه بالسجل منذ تسجيله.
+fault-changed = سبق أن دفع له هذا البرنامج مبلغًا مختلفًا.
+fault-rejected = رُفضت دفعته: وقّع مفتاح الوكالة على جهازين.
+fault-doubtful = دُفع له هذا المبلغ من قبل، ولا يعرف هذا الجهاز السبب.
+more-faults = هناك المزيد. الأمر «kestrel grants» يعرضها كلها.
+short = ينقص الوكالة { $amount }. أصدِر أولًا ثم افحص من جديد.
+nothing-due = لا شيء للدفع.
+pay-all = ادفع { $amount }
+pay-sound = ادفع { $amount } واستبعد الأخطاء
+progress-signed = وُقّع: { $done } من { $due }
+progress-saved = حُفظ على جهاز ثانٍ: { $done } من { $due }
+all-paid = دُفعت كلها وحُفظت.
+interrupted = حدث انقطاع. افحص الملف من جديد وادفع الباقي: لن يُدفع لأحد مرتين.
+
+## Enrolling
+
+enrol-title = تسجيل هاتف
+enrol-means = لا حاجة إلى الإنترنت. تأكد أولًا أن الشخص ليس له حساب.
+public-key = المفتاح العام للهاتف
+public-key-means = يطبعه الأمر «kestrel key public». يبقى السر في الهاتف.
+open-file = من ملف
+enrol = سجّل
+voucher-title = أعد هذا إلى الهاتف
+enrolled = تم التسجيل.
+enrolled-before = هذا المفتاح مسجّل من قبل. هذه قسيمته مرة أخرى.
+voucher = القسيمة
+voucher-means = يقبلها الهاتف بالأمر «kestrel key accept».
+save-voucher = احفظها في ملف
+
+## Errors
+
+problem-catching-up = يجب أن يلحق هذا الجهاز بالسجل أو بجهاز آخر أولًا. حاول بعد ثوانٍ.
+problem-bad-key = هذا ليس مفتاحًا عامًا كاملًا. انسخه كله من جديد.
+problem-no-header = يجب أن يسمّي السطر الأول أعمدة الملف: address,cents
+problem-no-name = أعطه اسمًا.
+problem-name-used = سبق إصدار مبلغ آخر بهذا الاسم. اختر اسمًا جديدًا.
+problem-doubtful = سبق إصدار هذا المبلغ، ولا يعرف هذا الجهاز بأي اسم. إن كان مالًا جديدًا فاستخدم «kestrel mint».
+problem-faults = صار في الملف أخطاء.

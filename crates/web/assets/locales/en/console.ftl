@@ -1,0 +1,160 @@
+console-title = Kestrel console
+role-ledger = Kestrel ledger
+role-agency = Kestrel agency
+role-registrar = Kestrel kiosk
+role-gateway = Kestrel gateway
+tab-overview = Overview
+tab-grants = Grants
+tab-enrol = Enrol
+agency = The agency
+notice-schism = Alarm: the ledger has signed two checkpoints with one number. Nothing more can become final.
+notice-catching-up = This node has not caught up with another yet, so it shows no figures.
+notice-not-signing = The ledger is not signing ({ $settlement }). Its log says why.
+
+## Money
+
+issued = Money issued
+checkpoint = Checkpoint { $number }
+settled = Settled
+settled-means = In people’s accounts, and final
+provisional = Provisional
+provisional-means = In people’s accounts, not final yet
+unclaimed = Unclaimed
+unclaimed-means = Sent, and no phone has claimed it
+reserve = Agency’s reserve
+reserve-means = Minted, and not paid out
+
+## Gateways
+
+gateways = Gateways
+linked = Linked now
+minutes-ago =
+    { $minutes ->
+        [0] Cut off just now
+       *[other] { $minutes } min ago
+    }
+hours-ago = { $hours } hours ago
+no-gateways = No contact between a gateway and the ledger is known here.
+backlog-means = A backlog is the blocks that were not final there at its last contact.
+own-uplink = This is this node’s own link to the ledger. The ledger’s console lists every gateway.
+
+## Tables
+
+column-gateway = Gateway
+column-contact = Last contact
+column-backlog = Backlog
+column-signer = Signed twice
+column-verdict = Stage
+column-rejected = Payments
+column-lost = Lost
+column-account = Account
+column-address = Address
+column-taken = Took
+column-line = Line
+column-fault = Fault
+
+## Double spends
+
+double-spends = Double spends
+no-double-spends = None is known.
+losses-total = People lost { $lost } in all. { $payable } of that is final and can be made good.
+spend-title = A double spend that cost others { $lost }
+spend-can-flip = The ledger has not chosen yet. The winner can still flip.
+where-it-went = Where the money went
+signed-twice = Signed twice
+fate-won = Was paid
+fate-taken = Spent it on
+fate-unclaimed = Has not claimed it
+fate-uncovered = Never had cover
+lost-amount = Lost { $lost }
+goes-on = and on
+who-lost = Who lost how much
+nobody-lost = Nobody is known to have lost anything.
+not-payable = Not payable
+more-losses = Others lost a further { $lost }.
+loss-means = Whoever spent the bad money on passed the loss on with it. The agency, and anybody who has signed twice, is not payable.
+proof = Proof
+proof-means = One key signed these different blocks, each as its number { $seq }. Anybody can check that with “kestrel audit”.
+branch-won = Wins
+branch-lost = Loses
+branch-waiting = Waits for its past
+pays = Pays { $amount } to
+pays-nobody = Pays nobody
+fact-block = Block
+fact-signed = Signed at
+fact-signature = Signature
+fact-seal = Seal
+fact-account = Account
+fact-registrar = Enrolled by
+fact-key = Public key
+proof-checkpoint = The ledger checked its signature, and anchored it in a checkpoint.
+proof-far = A much later block of this branch has the signature.
+
+## Export
+
+export = Export
+export-postings = Postings, CSV
+export-losses = Losses, CSV
+export-means = The losses file can be paid as grants. For an auditor, “kestrel export” adds the evidence.
+
+## Minting and grants
+
+mint = Mint
+mint-amount = Amount to mint
+mint-name = Name of this mint
+mint-name-means = A donor’s reference, say. One name never mints twice.
+mint-confirm = Mint { $amount }? It cannot be taken back.
+minted = Minted { $amount }.
+minted-before = That name has already minted { $amount }. Nothing new was made.
+pay-grants = Pay grants
+programme = Programme
+programme-means = One programme never pays the same row twice. Use the same name to go on after a break.
+file = File
+file-means = CSV with the columns “address” and “cents”. 1250 pays 12.50.
+check = Check it first
+due = To pay
+paid-before = Already paid
+faults = With faults
+faults-means = Left out
+fault-columns = It does not have as many columns as the first line.
+fault-address = That is not an address.
+fault-amount = The amount must be whole cents above zero.
+fault-duplicate = A duplicate of line { $line }.
+fault-unknown-payee = Not enrolled, or its kiosk has not reached the ledger since.
+fault-changed = This programme has already paid it a different amount.
+fault-rejected = Its payment was rejected: the agency’s key has signed on two machines.
+fault-doubtful = It has been paid this amount before, and this node has no record of what for.
+more-faults = There are more. “kestrel grants” lists them all.
+short = The agency is short by { $amount }. Mint first, and check again.
+nothing-due = There is nothing to pay.
+pay-all = Pay { $amount }
+pay-sound = Pay { $amount }, and leave out the faults
+progress-signed = Signed: { $done } of { $due }
+progress-saved = Saved on a second device: { $done } of { $due }
+all-paid = All are paid and saved.
+interrupted = It was interrupted. Check the file again and pay the rest: nobody is paid twice.
+
+## Enrolling
+
+enrol-title = Enrol a phone
+enrol-means = This needs no internet. First check that the person has no account yet.
+public-key = The phone’s public key
+public-key-means = “kestrel key public” prints it. The secret stays on the phone.
+open-file = From a file
+enrol = Enrol
+voucher-title = Give this back to the phone
+enrolled = Enrolled.
+enrolled-before = This key was enrolled already. Here is its voucher again.
+voucher = Voucher
+voucher-means = The phone takes it with “kestrel key accept”.
+save-voucher = Save as a file
+
+## Errors
+
+problem-catching-up = This node must catch up with the ledger or a peer first. Try again in a few seconds.
+problem-bad-key = That is not a whole public key. Copy all of it again.
+problem-no-header = The file’s first line must name its columns: address,cents
+problem-no-name = Give it a name.
+problem-name-used = That name has minted another amount. Choose a new one.
+problem-doubtful = That amount has been minted before, and this node has no record of under what name. If it is new money, use “kestrel mint”.
+problem-faults = The file now has faults.
