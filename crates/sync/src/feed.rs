@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{self, Draft};
@@ -19,16 +19,18 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const CLEAR_LEAD: u64 = 3;
 /// A follower is pushed no more while it is this many checkpoints behind what it was sent.
 const WINDOW: u64 = 8;
-/// After this many deliveries in a row that had no new block, the live gossip is clearly ahead, and names will do.
-const NEEDLESS: u32 = 3;
+/// A live block that has been here this long has been offered to every neighbour, and most likely fetched.
+const HEARD: Duration = Duration::from_secs(1);
+/// When that guess fails, so many deliveries come with all their blocks before it is tried again.
+const CAUTION: u32 = 10;
 
 /// How much a follower wants.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Form {
-    /// The checkpoints, and the blocks that they anchor.
-    WithBlocks,
-    /// Only the checkpoints, which can be read if their blocks are held already.
-    Bare,
+    /// The checkpoints, and all the blocks that they anchor.
+    Full,
+    /// Without the blocks that the live gossip should have brought.
+    Lean,
 }
 
 /// What peers say to each other.
@@ -53,6 +55,8 @@ pub struct Delivery {
 /// One node's part in the spread of checkpoints.
 #[derive(Default)]
 pub struct Feed {
+    /// The ledger does not gossip what it is about to anchor.
+    is_ledger: bool,
     peers: BTreeMap<Peer, Neighbour>,
     source: Option<Source>,
     /// Our count when we were first seen to be behind, and the time then.
@@ -60,13 +64,17 @@ pub struct Feed {
     /// Followers mostly want the same bytes, so the last few are kept, each with the count that it reaches.
     packed: Vec<(u64, Delivery)>,
     left_behind: Vec<Peer>,
+    /// When a delivery last made a checkpoint count.
+    fed_at: Option<Duration>,
+    /// How many blocks were held at two recent moments, [`HEARD`] apart, and when the later was.
+    marks: (u32, u32, Duration),
     outbox: Vec<(Peer, Message)>,
 }
 
 struct Source {
     peer: Peer,
-    form: Form,
-    needless: u32,
+    /// How many more deliveries should be full.
+    caution: u32,
 }
 
 #[derive(Default)]
@@ -81,7 +89,18 @@ struct Neighbour {
     failed_at: Option<Duration>,
 }
 
+impl Source {
+    fn form(&self) -> Form {
+        if self.caution == 0 { Form::Lean } else { Form::Full }
+    }
+}
+
 impl Feed {
+    /// The feed of the ledger, or of any other node.
+    pub fn new(is_ledger: bool) -> Self {
+        Self { is_ledger, ..Self::default() }
+    }
+
     /// A link has come up.
     pub fn meet(&mut self, peer: Peer) {
         self.peers.insert(peer, Neighbour::default());
@@ -94,7 +113,7 @@ impl Feed {
     }
 
     /// Handles a peer's message. Whatever is new and authentic in it is inserted.
-    pub fn receive(&mut self, lattice: &mut Lattice<impl Shelf>, peer: Peer, message: Message) {
+    pub fn receive(&mut self, lattice: &mut Lattice<impl Shelf>, peer: Peer, message: Message, now: Duration) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         match message {
             Message::Counted(number) => neighbour.counted = neighbour.counted.max(number),
@@ -105,11 +124,12 @@ impl Feed {
                 let Some(source) = self.source.as_mut().filter(is_ours) else { return };
                 let admitted = bundle::admit_settled(lattice, &delivery.bundle);
                 if lattice.last_checkpoint().0 > counted {
-                    neighbour.failed_at = None;
+                    (neighbour.failed_at, self.fed_at) = (None, Some(now));
                 }
-                source.needless = if admitted.is_ok_and(|new| new.blocks == 0) { source.needless + 1 } else { 0 };
-                let form = if source.needless < NEEDLESS { Form::WithBlocks } else { Form::Bare };
-                if std::mem::replace(&mut source.form, form) != form {
+                let before = source.form();
+                source.caution = if admitted.is_ok() { source.caution.saturating_sub(1) } else { CAUTION };
+                let form = source.form();
+                if form != before {
                     self.tell_count(lattice, peer);
                     self.outbox.push((peer, Message::Follow(Some(form))));
                 }
@@ -119,6 +139,9 @@ impl Feed {
 
     /// The messages that are due.
     pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration) -> Vec<(Peer, Message)> {
+        if now >= self.marks.2 + HEARD {
+            self.marks = (self.marks.1, lattice.len(), now);
+        }
         for peer in self.peers.keys().copied().collect::<Vec<_>>() {
             self.tell_count(lattice, peer);
             self.push(lattice, peer);
@@ -127,9 +150,14 @@ impl Feed {
         std::mem::take(&mut self.outbox)
     }
 
-    /// The followers that have fallen too far behind, and need a round. One burst of blocks is enough for that.
+    /// The peers that need a round, since one end has fallen too far behind to be fed. One burst is enough for that.
     pub fn take_left_behind(&mut self) -> Vec<Peer> {
         std::mem::take(&mut self.left_behind)
+    }
+
+    /// Whether checkpoints are arriving.
+    pub fn is_flowing(&self, now: Duration) -> bool {
+        self.fed_at.is_some_and(|at| now < at + PATIENCE)
     }
 
     fn tell_count(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
@@ -157,7 +185,8 @@ impl Feed {
         self.packed.retain(|(reach, _)| *reach == ours);
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));
         let delivery = known.map(|(_, delivery)| delivery.clone()).unwrap_or_else(|| {
-            let mut blocks: Vec<_> = anchored.filter(|_| form == Form::WithBlocks).collect();
+            let heard_below = if form == Form::Lean && !self.is_ledger { self.marks.0 } else { 0 };
+            let mut blocks = unheard(lattice, anchored.collect(), heard_below);
             blocks.sort_unstable();
             let lack = Lack { mark: lattice.len(), blocks, checkpoint: after, ..Lack::default() };
             let delivery = Delivery { after, form, bundle: Draft::extract(lattice, &lack).encode() };
@@ -178,6 +207,7 @@ impl Feed {
         let current = self.source.as_ref().map(|source| source.peer);
         if let Some(neighbour) = current.filter(|_| is_stuck).and_then(|peer| self.peers.get_mut(&peer)) {
             neighbour.failed_at = Some(now);
+            self.left_behind.extend(current);
         }
         let ahead = self.peers.iter().filter(|(_, neighbour)| neighbour.counted > counted);
         let best = ahead.min_by_key(|(_, neighbour)| (neighbour.failed_at, std::cmp::Reverse(neighbour.counted)));
@@ -188,9 +218,18 @@ impl Feed {
         if is_stuck || current.is_none_or(is_nearer) {
             self.outbox
                 .extend(current.filter(|current| *current != peer).map(|current| (current, Message::Follow(None))));
-            self.outbox.push((peer, Message::Follow(Some(Form::WithBlocks))));
-            self.source = Some(Source { peer, form: Form::WithBlocks, needless: 0 });
+            self.outbox.push((peer, Message::Follow(Some(Form::Full))));
+            self.source = Some(Source { peer, caution: 1 });
             self.stuck = None;
         }
     }
+}
+
+/// Drops each account's blocks up to the last that came live before the mark, since its signature carried them all.
+fn unheard(lattice: &Lattice<impl Shelf>, mut blocks: Vec<Ref>, mark: u32) -> Vec<Ref> {
+    let heard = blocks.iter().filter(|at| at.0 < mark && lattice.signed(**at).is_some());
+    // An account's blocks come in order, so its last one stays in the map.
+    let heads: BTreeMap<_, _> = heard.map(|at| (lattice.record(*at).account, *at)).collect();
+    blocks.retain(|at| heads.get(&lattice.record(*at).account).is_none_or(|head| at > head));
+    blocks
 }

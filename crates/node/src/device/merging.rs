@@ -45,7 +45,11 @@ impl<D: Disk> Device<D> {
         for job in self.take_jobs() {
             self.finish(job.run());
         }
-        let health = Health { caught_up: self.lattice.shelf().is_caught_up(), has_room: !self.storage_full };
+        let health = Health {
+            caught_up: self.lattice.shelf().is_caught_up(),
+            has_room: !self.storage_full,
+            is_fed: self.feed.is_flowing(self.now),
+        };
         for (peer, message) in self.merge.poll(self.now, &self.lattice, &mut self.gossip, health) {
             self.send(peer, Message::Merge(message));
         }

@@ -108,14 +108,15 @@ impl<D: Disk> Device<D> {
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
+        let is_ledger = identity.key.public() == *network.ledger();
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
-            gossip: Gossip::new(identity.key.public() == *network.ledger()),
+            gossip: Gossip::new(is_ledger),
             identity,
             lattice,
             owner,
             neighbours: BTreeMap::new(),
-            feed: Feed::default(),
+            feed: Feed::new(is_ledger),
             knocks: door::knocks(),
             jobs: Vec::new(),
             now: Duration::ZERO,
@@ -277,7 +278,7 @@ impl<D: Disk> Device<D> {
                 self.take_recalled(peer, caught_up, head, evidence.as_ref())
             }
             Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
-            Message::Feed(message) => self.feed.receive(&mut self.lattice, peer, message),
+            Message::Feed(message) => self.feed.receive(&mut self.lattice, peer, message, now),
             Message::Merge(message) => {
                 let handled = self.merge.receive(self.now, &mut self.lattice, &mut self.gossip, peer, message);
                 handled.map_err(gossip::Offence::Run)?;

@@ -17,7 +17,7 @@ use crate::bounded::at_most;
 use crate::{BadRun, Peer, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
-const TELL_EVERY: Duration = Duration::from_millis(150);
+const TELL_EVERY: Duration = Duration::from_millis(300);
 /// How long a peer may leave all our questions unanswered before they go to others.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The most items asked of one peer at a time.

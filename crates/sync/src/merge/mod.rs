@@ -72,6 +72,8 @@ pub struct Health {
     pub caught_up: bool,
     /// Its disk can take more blocks.
     pub has_room: bool,
+    /// The feed is bringing it checkpoints.
+    pub is_fed: bool,
 }
 
 /// One device's merging with all its peers. Times are since any fixed moment, and never go back.
@@ -92,6 +94,7 @@ pub struct Merge<D> {
     /// Its packer, and how many blocks were held before it.
     to_charge: Option<(Address, u32)>,
     has_room: bool,
+    is_fed: bool,
     /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
     admitted_len: u32,
     merged_at: Option<Duration>,
@@ -125,6 +128,7 @@ impl<D: Depot> Merge<D> {
             is_admitting: false,
             to_charge: None,
             has_room: true,
+            is_fed: false,
             admitted_len: 0,
             merged_at: None,
             tick_at: Duration::ZERO,
@@ -241,7 +245,7 @@ impl<D: Depot> Merge<D> {
         gossip: &mut Gossip,
         health: Health,
     ) -> Vec<(Peer, Message)> {
-        self.has_room = health.has_room;
+        (self.has_room, self.is_fed) = (health.has_room, health.is_fed);
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.swarm.tick(now, lattice);
@@ -306,7 +310,8 @@ impl<D: Depot> Merge<D> {
     fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let is_bringing = self.swarm.is_bringing(now, peer);
-        neighbour.hush |= is_bringing || gossip.backlog(peer) > SWAMPED;
+        // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
+        neighbour.hush |= is_bringing || gossip.backlog(peer) > SWAMPED && !self.is_fed;
         gossip.hold(peer, neighbour.has_hushed_us());
         if neighbour.talk.is_stuck(now) {
             neighbour.talk.stage = Stage::Over;

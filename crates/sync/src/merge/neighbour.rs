@@ -15,6 +15,8 @@ use crate::difference::Round;
 const YIELD: Duration = Duration::from_millis(1500);
 /// Live news has arrived, or is lost, once neither digest has moved for this long.
 const STILL: Duration = Duration::from_secs(2);
+/// Rounds on a busy mesh mostly find what is on its way, and fetch it twice.
+const BUSY: Duration = Duration::from_secs(45);
 /// A cheat can make digests collide, but not a round's keyed ones.
 const AT_THE_LEAST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(60);
@@ -114,7 +116,7 @@ impl Neighbour {
             self.level_at = now;
         }
         // On a busy mesh the digests never stand still or meet, and a round now and then is the only check.
-        let busy_period = Duration::from_secs(10 + u64::from(us.blocks) / 250_000);
+        let busy_period = BUSY + Duration::from_secs(u64::from(us.blocks) / 250_000);
         let is_still = self.still_since.is_some_and(|since| now >= since + STILL);
         let differs = us.digest != theirs.digest && (is_still || now >= self.level_at + busy_period);
         // A peer that has hushed us is known to differ, and will begin a talk itself when it is ready.
