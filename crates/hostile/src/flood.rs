@@ -166,7 +166,7 @@ impl Cheat {
                     Run { bodies: vec![kestrel_lattice::fixture::mint(1); 4096], seq: u32::MAX / 2, ..self.run(1) };
                 let runs = vec![(Item::Checkpoint { number: 0, hash: [0; 4] }, Answer::Whole(run)); 128];
                 let news = vec![Item::Checkpoint { number: 1, hash: [0; 4] }; 690_000];
-                [gossip::Message::Runs(runs), gossip::Message::Have(news)].map(Message::Gossip).into()
+                [gossip::Message::Runs(runs), have(news)].map(Message::Gossip).into()
             }
             Flood::BundledForks => self.hoard(now, 500, 1),
             Flood::BundledOrphans => self.hoard(now, 40_000, 1000),
@@ -246,10 +246,15 @@ impl Cheat {
             (0..8192).map(|seq| Item::Head { account: self.payee.prefix().to_be_bytes(), seq, hash: rand::random() });
         vec![
             Message::Gossip(gossip::Message::Want(vec![longest; 16])),
-            Message::Gossip(gossip::Message::Have(rumours.collect())),
+            Message::Gossip(have(rumours.collect())),
             Message::Feed(feed::Message::Counted(u64::MAX)),
             Message::Recall(0),
             Message::KeepFrom(0),
         ]
     }
+}
+
+/// News that claims to be from next door, so that it is never rationed.
+fn have(items: Vec<Item>) -> gossip::Message {
+    gossip::Message::Have(items.into_iter().map(|item| (item, 0)).collect())
 }

@@ -193,7 +193,7 @@ impl<D: Disk> Device<D> {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
-        let gossip = self.gossip.poll(&self.lattice, now).into_iter();
+        let gossip = self.gossip.poll(&self.lattice, now, self.feed.is_flowing(now)).into_iter();
         self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
         Ok(std::mem::take(&mut self.actions))
     }

@@ -143,7 +143,7 @@ impl<D: Disk> Device<D> {
         neighbour
             .witness
             .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
-        self.gossip.offer(&self.lattice, peer, head);
+        self.gossip.offer(&self.lattice, peer, head.map(|head| (head, 0)));
     }
 }
 

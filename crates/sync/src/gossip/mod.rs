@@ -4,6 +4,7 @@
 
 mod brief;
 mod item;
+mod untold;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,6 +13,7 @@ pub use brief::Brief;
 pub use item::Item;
 use kestrel_lattice::{Checkpoint, Lattice, Shelf, Warrant};
 use serde::{Deserialize, Serialize};
+use untold::Untold;
 
 use crate::bounded::at_most;
 use crate::{BadRun, Peer, Run};
@@ -34,8 +36,8 @@ const ANSWER_SIZE: usize = 64;
 /// What peers say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// I hold these.
-    Have(Vec<Item>),
+    /// I hold these, and each has made so many hops.
+    Have(Vec<(Item, u8)>),
     /// Send me these.
     Want(Vec<(Item, Wish)>),
     /// Blocks towards each head that was wanted.
@@ -80,19 +82,19 @@ pub struct Gossip {
     /// The ledger's news is its checkpoints, and it must see any that it has forgotten.
     is_ledger: bool,
     peers: BTreeMap<Peer, Neighbour>,
-    /// What is being fetched, and who else has it.
-    fetching: BTreeMap<Item, Vec<Peer>>,
+    /// What is being fetched, the hops that it will have made, and who else has it.
+    fetching: BTreeMap<Item, (u8, Vec<Peer>)>,
     outbox: Vec<(Peer, Message)>,
 }
 
 #[derive(Default)]
 struct Neighbour {
     is_ledger: bool,
-    untold: BTreeSet<Item>,
+    untold: Untold,
     told_at: Option<Duration>,
     is_on_hold: bool,
-    /// What it has and we have not asked for yet, with where to start if that is known.
-    offered: VecDeque<(Item, Option<u32>)>,
+    /// What it has and we have not asked for yet, with its hops, and where to start if a first try has shown that.
+    offered: VecDeque<(Item, u8, Option<u32>)>,
     asked: BTreeSet<Item>,
     answered_at: Duration,
 }
@@ -111,7 +113,7 @@ impl Gossip {
     /// A link has gone down.
     pub fn part(&mut self, peer: Peer) {
         let Some(gone) = self.peers.remove(&peer) else { return };
-        let begun = gone.offered.into_iter().filter(|(_, from)| from.is_some()).map(|(item, _)| item);
+        let begun = gone.offered.into_iter().filter(|(.., from)| from.is_some()).map(|(item, ..)| item);
         for item in gone.asked.into_iter().chain(begun) {
             self.ask_another(item);
         }
@@ -119,10 +121,10 @@ impl Gossip {
 
     /// Tells every peer, but the one that it came from, of something new.
     pub fn announce(&mut self, item: Item, from: Option<Peer>) {
-        let holders = self.fetching.remove(&item).unwrap_or_default();
+        let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
         for (peer, neighbour) in &mut self.peers {
             if Some(*peer) != from && !holders.contains(peer) && neighbour.untold.len() < BACKLOG {
-                neighbour.untold.insert(item);
+                neighbour.untold.add(item, hops);
             }
         }
     }
@@ -136,20 +138,20 @@ impl Gossip {
     pub fn cover(&mut self, peer: Peer, besides: impl Iterator<Item = Item>) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         if neighbour.is_on_hold {
-            neighbour.untold.clear();
+            neighbour.untold = Untold::default();
         }
-        neighbour.untold.extend(besides);
+        besides.for_each(|item| neighbour.untold.add(item, 0));
     }
 
     /// Notes that a peer holds these, and will fetch those that we lack.
-    pub fn offer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, items: impl IntoIterator<Item = Item>) {
+    pub fn offer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, items: impl IntoIterator<Item = (Item, u8)>) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
-        for item in items {
+        for (item, hops) in items {
             neighbour.untold.remove(&item);
             // The feed brings the checkpoints ahead far more cheaply. One that is not ahead may be a rival.
             let is_fed = matches!(item, Item::Checkpoint { number, .. } if number > lattice.last_checkpoint().0);
             if neighbour.offered.len() < BACKLOG && (self.is_ledger || !is_fed) && !item.is_held(lattice) {
-                neighbour.offered.push_back((item, None));
+                neighbour.offered.push_back((item, hops.saturating_add(1), None));
             }
         }
     }
@@ -173,7 +175,9 @@ impl Gossip {
             matches!(item, Item::Head { .. }) || checkpoints <= MOST_CHECKPOINTS
         };
         match message {
-            Message::Have(items) => self.offer(lattice, peer, items.into_iter().filter(heeds).take(2 * BACKLOG)),
+            Message::Have(items) => {
+                self.offer(lattice, peer, items.into_iter().filter(|(item, _)| heeds(item)).take(2 * BACKLOG))
+            }
             Message::Want(mut wants) => {
                 wants.retain(|(item, _)| heeds(item));
                 self.answer(lattice, peer, &wants);
@@ -198,18 +202,17 @@ impl Gossip {
         Ok(())
     }
 
-    /// The messages that are due.
-    pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration) -> Vec<(Peer, Message)> {
+    /// The messages that are due. `is_fed` says whether checkpoints are arriving.
+    pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) -> Vec<(Peer, Message)> {
         let silent = self.peers.values_mut().filter(|neighbour| now > neighbour.answered_at + PATIENCE);
         for item in silent.flat_map(|neighbour| std::mem::take(&mut neighbour.asked)).collect::<Vec<_>>() {
             self.ask_another(item);
         }
         for (&peer, neighbour) in &mut self.peers {
             let may_tell = !neighbour.is_on_hold && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
-            if may_tell && !neighbour.untold.is_empty() {
+            if may_tell && neighbour.untold.len() > 0 {
                 neighbour.told_at = Some(now);
-                let untold = std::mem::take(&mut neighbour.untold).into_iter();
-                let news: Vec<Item> = untold.filter(|item| is_news(lattice, item, self.is_ledger)).collect();
+                let news = neighbour.untold.take(lattice, self.is_ledger, is_fed);
                 self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
             }
             if neighbour.asked.is_empty() {
@@ -217,18 +220,18 @@ impl Gossip {
             }
             let mut wants = Vec::new();
             while neighbour.asked.len() < WINDOW
-                && let Some((item, from)) = neighbour.offered.pop_front()
+                && let Some((item, hops, from)) = neighbour.offered.pop_front()
             {
                 if item.is_held(lattice) {
                     if from.is_some() {
                         self.fetching.remove(&item);
                     }
-                } else if let (Some(holders), None) = (self.fetching.get_mut(&item), from) {
+                } else if let (Some((_, holders)), None) = (self.fetching.get_mut(&item), from) {
                     if !holders.contains(&peer) && !neighbour.asked.contains(&item) {
                         holders.push(peer);
                     }
                 } else {
-                    self.fetching.entry(item).or_default();
+                    self.fetching.entry(item).or_insert((hops, Vec::new()));
                     neighbour.asked.insert(item);
                     let first_try = || Wish { from: item.first_missing(lattice), whole: false };
                     wants.push((item, from.map_or_else(first_try, |from| Wish { from, whole: true })));
@@ -321,7 +324,7 @@ impl Gossip {
             match (again_from, self.peers.get_mut(&peer)) {
                 _ if item.is_held(lattice) => _ = self.fetching.remove(item),
                 (Some(from), Some(neighbour)) if neighbour.offered.len() < 2 * BACKLOG => {
-                    neighbour.offered.push_front((*item, Some(from)))
+                    neighbour.offered.push_front((*item, 0, Some(from)))
                 }
                 _ => self.ask_another(*item),
             }
@@ -330,19 +333,11 @@ impl Gossip {
     }
 
     fn ask_another(&mut self, item: Item) {
-        for peer in self.fetching.remove(&item).unwrap_or_default() {
+        let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
+        for peer in holders {
             if let Some(neighbour) = self.peers.get_mut(&peer) {
-                neighbour.offered.push_front((item, None));
+                neighbour.offered.push_front((item, hops, None));
             }
         }
     }
-}
-
-/// The feed carries what is anchored, and the ledger is about to anchor whatever nobody contests.
-fn is_news(lattice: &Lattice<impl Shelf>, item: &Item, is_ledger: bool) -> bool {
-    item.find_block(lattice).is_none_or(|at| {
-        let record = lattice.record(at);
-        let wins = lattice.winners(record.account).get(record.seq as usize) == Some(&at);
-        !wins || !lattice.standing(at).is_final && (!is_ledger || lattice.is_forked(record.account))
-    })
 }
