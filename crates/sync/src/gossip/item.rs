@@ -55,6 +55,14 @@ impl Item {
         lattice.checkpoints_numbered(number).find(|held| Self::checkpoint(lattice, held) == *self)
     }
 
+    /// If `earlier` is a lower head of the same account, the sequence number that follows it.
+    pub(super) fn after(&self, earlier: &Self) -> Option<u32> {
+        let (Self::Head { account, seq, .. }, Self::Head { account: same, seq: lower, .. }) = (self, earlier) else {
+            return None;
+        };
+        (account == same && lower < seq).then(|| lower + 1)
+    }
+
     /// Where our copy of that account ends: the right place to start, unless it has forked.
     pub(super) fn first_missing(&self, lattice: &Lattice<impl Shelf>) -> u32 {
         let Self::Head { account, seq, .. } = *self else { return 0 };

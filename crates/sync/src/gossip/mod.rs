@@ -232,8 +232,11 @@ impl Gossip {
                     }
                 } else {
                     self.fetching.entry(item).or_insert((hops, Vec::new()));
+                    // Answers come in order, so what is asked for already need not be asked for again.
+                    let coming = neighbour.asked.range(..item).next_back().and_then(|earlier| item.after(earlier));
                     neighbour.asked.insert(item);
-                    let first_try = || Wish { from: item.first_missing(lattice), whole: false };
+                    let first_try =
+                        || Wish { from: item.first_missing(lattice).max(coming.unwrap_or(0)), whole: false };
                     wants.push((item, from.map_or_else(first_try, |from| Wish { from, whole: true })));
                 }
             }
