@@ -40,6 +40,9 @@ impl World {
         trace!(self, "THE STORM ENDS");
         self.is_calm = true;
         for host in 0..self.hosts.len() {
+            if self.hosts[host].disk.has_failed() {
+                self.crash(host)?;
+            }
             self.hosts[host].disk.set_room(None);
             self.hosts[host].disk.set_fuse(None);
             self.start(host)?;

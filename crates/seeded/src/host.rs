@@ -182,7 +182,9 @@ impl World {
         unanswered.truncate(unanswered.len() - life.as_ref().map_or(0, |life| life.watch.answers.len()));
         self.check_device(host)?;
         self.take_jobs(host);
-        actions.into_iter().try_for_each(|action| self.act(host, action))
+        actions.into_iter().try_for_each(|action| self.act(host, action))?;
+        self.hosts[host].life().watch.asked.clear();
+        Ok(())
     }
 
     /// Each takes its own time, so they finish in any order, and after much else has happened.

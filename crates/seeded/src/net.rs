@@ -129,7 +129,7 @@ impl World {
         if from >= self.plan.honest() {
             self.mangle(message, &mut bytes);
         }
-        let knows = self.knowledge_in(message, from, to);
+        let knows = self.knowledge_in(message, from, peer);
         if is_stormy && self.dice.percent(self.plan.duplication) {
             self.coverage.note(Seen::Duplicated);
             let later = Duration::from_millis(self.dice.skewed(0..=8000));
@@ -146,6 +146,7 @@ impl World {
     pub fn deliver(&mut self, to: usize, peer: Peer, bytes: Vec<u8>, knows: Option<u32>, delay: Duration) {
         self.on(to, delay, move |world| {
             let now = world.hosts[to].clock(world.now);
+            world.note_question(to, peer, &bytes);
             let life = world.hosts[to].life();
             if life.links.contains_key(&peer) {
                 life.watch.hear(knows);

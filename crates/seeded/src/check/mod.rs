@@ -8,6 +8,7 @@ mod verdicts;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
+use kestrel_sync::Peer;
 
 use crate::Checked;
 use crate::world::World;
@@ -40,6 +41,8 @@ pub struct Watch {
     /// The state of the lattice when it was last checked.
     checked: Option<(u32, u32, Hash)>,
     checkpoints: u32,
+    /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
+    pub asked: BTreeMap<Peer, u32>,
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
     /// Blocks whose whole past is known to be durable.

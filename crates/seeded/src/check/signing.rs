@@ -2,6 +2,7 @@
 
 use kestrel_lattice::{Block, BlockId, Body, Proof, Ref, Standing, Verdict};
 use kestrel_node::Message;
+use kestrel_sync::Peer;
 use kestrel_wallet::Order;
 
 use super::Watch;
@@ -15,13 +16,24 @@ impl Watch {
 }
 
 impl World {
-    /// If this message answers a wallet's question about its own chain: how long a chain its sender can prove.
-    pub fn knowledge_in(&self, message: &Message, from: usize, to: usize) -> Option<u32> {
-        let owner = self.hosts[to].address;
-        let life = self.hosts[from].life.as_ref()?;
-        let is_shown = |id: &BlockId| id.account == owner && self.truth.is_provable(life.device.lattice(), id);
-        let held = life.watch.held.iter().filter(|(id, _)| is_shown(id));
-        matches!(message, Message::Recalled { .. }).then(|| held.map(|(id, _)| id.seq + 1).max().unwrap_or(0))
+    /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
+    pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
+        let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return };
+        if bytes.len() < 16 && matches!(Message::decode(bytes), Some(Message::Recall(_))) {
+            let [a, b] = self.edges[edge].ends;
+            let owner = self.hosts[a + b - host].address;
+            let life = self.hosts[host].life();
+            let own = self.truth.blocks.keys().rev().filter(|id| id.account == owner);
+            let mut provable = own.filter(|id| self.truth.is_provable(life.device.lattice(), id));
+            let known = provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1);
+            life.watch.asked.entry(peer).or_insert(known);
+        }
+    }
+
+    /// If this message answers such a question: what its sender knew when it was asked.
+    pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
+        let known = self.hosts[from].life().watch.asked.get(&peer).copied();
+        matches!(message, Message::Recalled { .. }).then(|| known.unwrap_or(0))
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
