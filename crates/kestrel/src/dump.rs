@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, BlockId, Body, Lattice, MemoryShelf, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockId, Body, Deed, Lattice, MemoryShelf, Ref, Shelf};
 use kestrel_ledger::{BooksError, Pace};
 use kestrel_store::{Folder, Log};
 
@@ -50,7 +50,13 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final")?;
-    for at in (0..lattice.len()).map(Ref) {
+    if lattice.floor() > 0 {
+        eprintln!(
+            "kestrel: history is pruned up to checkpoint {}, to which what is left of it is ascribed",
+            lattice.floor()
+        );
+    }
+    for at in (0..lattice.len()).map(Ref).filter(|at| lattice.record(*at).deed != Deed::Pruned) {
         let (block, standing) = (lattice.block(at), lattice.standing(at));
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
@@ -74,11 +80,12 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
 /// For each block, the number of the checkpoint that anchored it, or 0.
 fn anchors(lattice: &Lattice<impl Shelf>) -> Vec<u64> {
     let mut anchors = vec![0; lattice.len() as usize];
+    anchors[..lattice.shelf().floor().map_or(0, |floor| floor.relics) as usize].fill(lattice.floor());
     for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
     {
         for head in &checkpoint.heads {
-            let winners = lattice.account(&head.account).map_or(&[][..], |account| lattice.winners(account));
-            for at in winners[..=head.seq as usize].iter().rev() {
+            let account = lattice.account(&head.account).expect("an anchored block is held");
+            for at in (0..=head.seq).rev().map_while(|seq| lattice.winner(account, seq)) {
                 match &mut anchors[at.0 as usize] {
                     unanchored @ 0 => *unanchored = checkpoint.number,
                     _ => break,

@@ -15,7 +15,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, CommandFactory, Parser, Subcommand};
-use kestrel_node::{Config, Node, files};
+use kestrel_node::{Config, Node, Retention, files};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -45,6 +45,9 @@ enum Command {
         /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
         #[arg(long)]
         discover: bool,
+        /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
+        #[arg(long, value_name = "BYTES", default_value_t = 1_250_000_000)]
+        storage_budget: u64,
     },
     #[command(flatten)]
     Client(client::Command),
@@ -104,7 +107,7 @@ struct DeviceArgs {
 }
 
 impl DeviceArgs {
-    fn config(self, dial: Vec<String>) -> Result<Config> {
+    fn config(self, dial: Vec<String>, retention: Retention) -> Result<Config> {
         let Self { network, key, data, listen, api } = self;
         Ok(Config {
             network: files::read_network(&network)?,
@@ -114,6 +117,7 @@ impl DeviceArgs {
             api,
             dial,
             discover: false,
+            retention,
         })
     }
 }
@@ -142,9 +146,13 @@ fn give_back_large_buffers() {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Node { device, peer, ledger, discover } => {
+        Command::Node { device, peer, ledger, discover, storage_budget } => {
             let is_gateway = !ledger.is_empty();
-            run_node(&Config { discover, ..device.config([peer, ledger].concat())? }, is_gateway)
+            let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
+            // The console reads all of history.
+            let has_console = is_gateway || config.identity.is_registrar(&config.network);
+            config.retention.budget = (!has_console).then_some(storage_budget);
+            run_node(&config, has_console)
         }
         Command::Agency(command) => agency::run(command),
         Command::Client(command) => client::run(command),
@@ -163,11 +171,11 @@ fn run(command: Command) -> Result<()> {
     }
 }
 
-fn run_node(config: &Config, is_gateway: bool) -> Result<()> {
+fn run_node(config: &Config, has_console: bool) -> Result<()> {
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     let node = Node::start(config)?;
     let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
-    if is_gateway || config.identity.is_registrar(&config.network) {
+    if has_console {
         site = site.merge(kestrel_web::console::site(node.handle(), config));
     }
     client::offer_page(&config.data)?;

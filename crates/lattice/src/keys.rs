@@ -31,6 +31,8 @@ pub enum Domain {
     Checkpoint,
     /// The ledger wrote this entry in its books.
     Entry,
+    /// The ledger vouches for a snapshot.
+    Stamp,
 }
 
 impl Domain {
@@ -45,6 +47,7 @@ impl Domain {
             Self::Certificate => b"kestrel certificate\0",
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
+            Self::Stamp => b"kestrel stamp\0",
         };
         [tag, &subject.0].concat()
     }

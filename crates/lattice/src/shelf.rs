@@ -1,13 +1,15 @@
 //! Where the lattice keeps what never changes, so that only verdicts and chains need memory.
 
-use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, Seal};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, Seal, Stamp};
 
 /// A held block, numbered in order of arrival. It means nothing on another device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ref(pub u32);
 
 /// An address, numbered in the order first seen. It means nothing on another device.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Acct(pub u32);
 
 /// A block with its long names replaced by local numbers.
@@ -51,6 +53,24 @@ pub enum Deed {
         /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
         offered: u64,
     },
+    /// Not known: this is an account's head in a snapshot, which gives only its id.
+    Pruned,
+}
+
+/// What a pruned shelf has in place of settled history. Its first blocks are *relics*, anchored blocks that outlive
+/// the pruning. An account's highest relic is its *root*: its head in the snapshot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floor {
+    /// That of the snapshot.
+    pub stamp: Stamp,
+    /// How many relics there are.
+    pub relics: u32,
+    /// Each account's balance after its root.
+    pub balances: Vec<u64>,
+    /// The places of all anchored blocks that moved no money, relics or not, and whether each is a receive.
+    pub rejected: Vec<((Acct, u32), bool)>,
+    /// The relics that are sends still to be claimed.
+    pub unclaimed: Vec<Ref>,
 }
 
 /// Append-only storage for a lattice. Addresses, blocks, checkpoints and seals are each numbered from 0.
@@ -66,6 +86,8 @@ pub trait Shelf {
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
     /// Adds a seal, and returns its number.
     fn push_seal(&mut self, seal: &Seal) -> u32;
+    /// Adds the floor, once, straight after the relics.
+    fn push_floor(&mut self, floor: &Floor);
 
     /// How many addresses there are.
     fn addresses(&self) -> u32;
@@ -88,6 +110,8 @@ pub trait Shelf {
     fn checkpoint(&self, index: u32) -> Checkpoint;
     /// How many blocks had been pushed before that checkpoint was.
     fn blocks_before(&self, checkpoint: u32) -> u32;
+    /// Reads the floor, if the shelf is a pruned one.
+    fn floor(&self) -> Option<Floor>;
 }
 
 /// A shelf on the heap, for tests and tools.
@@ -97,6 +121,7 @@ pub struct MemoryShelf {
     blocks: Vec<(Record, Option<Box<Block>>, Option<Proof>)>,
     checkpoints: Vec<(Checkpoint, u32)>,
     seals: Vec<Seal>,
+    floor: Option<Floor>,
 }
 
 impl Shelf for MemoryShelf {
@@ -115,6 +140,10 @@ impl Shelf for MemoryShelf {
     fn push_seal(&mut self, seal: &Seal) -> u32 {
         self.seals.push(seal.clone());
         self.seals.len() as u32 - 1
+    }
+
+    fn push_floor(&mut self, floor: &Floor) {
+        self.floor = Some(floor.clone());
     }
 
     fn addresses(&self) -> u32 {
@@ -155,5 +184,9 @@ impl Shelf for MemoryShelf {
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {
         self.checkpoints[checkpoint as usize].1
+    }
+
+    fn floor(&self) -> Option<Floor> {
+        self.floor.clone()
     }
 }

@@ -9,4 +9,5 @@ pub mod files;
 mod shell;
 
 pub use device::{Action, Device, Evidence, Message, Uplink};
+pub use kestrel_sync::merge::Retention;
 pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};

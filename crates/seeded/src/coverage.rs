@@ -82,6 +82,10 @@ kinds! {
     Checkpoint: "checkpoints released",
     Posting: "postings",
     Recomputed: "comparisons with the plain rule",
+    Pruned: "phones that pruned their own history",
+    Adopted: "phones that started from a peer's snapshot",
+    Stray: "dead branches sent without their past",
+    RecomputedPruned: "comparisons of a pruned phone with the plain rule",
     Outlived: "saved payments settled after the payer's disk lost them",
 }
 

@@ -37,13 +37,14 @@ mod net;
 mod plan;
 mod world;
 
-use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use coverage::{Coverage, Seen};
 use world::World;
+
+/// From this seed on, phones prune.
+pub const FIRST_PRUNING_SEED: u64 = 1_000_000_000;
 
 /// A promise that did not hold.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -86,10 +87,10 @@ pub struct Sweep {
 }
 
 /// Runs seeds in order on so many threads, and starts no more once `most_failures` have failed.
-pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
-    let (next, sweep) = (AtomicU64::new(seeds.start), Mutex::new(Sweep::default()));
+pub fn sweep(seeds: impl Iterator<Item = u64> + Send, threads: usize, most_failures: usize) -> Sweep {
+    let (next, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
     let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)) {
+        for seed in std::iter::from_fn(|| next.lock().expect("panics are caught").next()) {
             let run = run(seed, false);
             let mut sweep = sweep.lock().expect("panics are caught");
             sweep.seeds += 1;

@@ -88,12 +88,14 @@ impl World {
         });
     }
 
-    /// A device has taken offence.
+    /// A device has taken offence, or has pruned.
     pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
         let Some(Some(edge)) = self.hosts[host].life().links.remove(&peer) else { return Ok(()) };
         let [a, b] = self.edges[edge].ends;
-        ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
-        self.coverage.note(Seen::HungUp);
+        if !self.hosts[host].life().watch.has_just_pruned {
+            ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
+            self.coverage.note(Seen::HungUp);
+        }
         if self.edges[edge].link == Some(peer) {
             self.hang_up(edge);
         }
@@ -169,6 +171,7 @@ fn path_of(message: &Message) -> Option<Seen> {
         merge::Message::Swarm(swarm::Message::Piece(..)) => Some(Seen::Piece),
         merge::Message::Again(..) => Some(Seen::Again),
         merge::Message::Forks(_) => Some(Seen::ForksFirst),
+        merge::Message::StrayRuns(_) => Some(Seen::Stray),
         merge::Message::Plea(..) => Some(Seen::Plea),
         merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,

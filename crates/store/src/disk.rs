@@ -18,6 +18,12 @@ pub trait Disk {
 
     /// Opens a file, which is created if it is missing. Its name is durable once its content is.
     fn open(&mut self, name: &str) -> io::Result<Self::File>;
+
+    /// Puts a file in the place of another, durably. A crash leaves the one or the other there.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Deletes a file if it is there. After a crash it may be back.
+    fn remove(&mut self, name: &str);
 }
 
 /// An append-only file that is read in place.

@@ -56,6 +56,15 @@ impl Disk for Folder {
         file.write_behind();
         Ok(file)
     }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        self.directory.sync_all()
+    }
+
+    fn remove(&mut self, name: &str) {
+        _ = fs::remove_file(self.path.join(name));
+    }
 }
 
 /// A file that is read through a memory map, so that it costs no heap and the system may page it out.

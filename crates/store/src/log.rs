@@ -5,12 +5,14 @@
 
 use std::io;
 
-use kestrel_lattice::{Acct, Address, Block, Checkpoint, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
+use kestrel_lattice::{Acct, Address, Block, Checkpoint, Floor, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
 
 use crate::entry::{self, Entry, Tag, UNIT};
 use crate::{Disk, Error, File};
 
 const NAME: &str = "blocks.log";
+/// A pruned log has this name until it is whole and durable.
+const SUCCESSOR: &str = "blocks.new";
 const FORMAT: u32 = 2;
 const COMMIT_MARK: [u8; 8] = *b"kestrel\n";
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
@@ -38,16 +40,17 @@ struct Index {
     blocks: Vec<u32>,
     checkpoints: Vec<u32>,
     seals: Vec<u32>,
+    floor: Vec<u32>,
     caught_up: bool,
 }
 
 impl<F: File> Log<F> {
     /// Opens or starts the log of `network`, and cuts off whatever a crash or the disk has spoiled.
     pub fn open(disk: &mut impl Disk<File = F>, network: &Network) -> Result<Self, Error> {
+        Self::abandon(disk);
         let mut log = Self::recover(disk.open(NAME)?);
         if log.written == 0 {
-            entry::write_value(&mut log.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
-            log.close_group();
+            log.start(network);
         } else if log.network()? != *network {
             return Err(Error::OtherNetwork);
         }
@@ -74,12 +77,50 @@ impl<F: File> Log<F> {
         Ok((log.network()?, log))
     }
 
+    /// Starts an empty log beside the one in use. It means nothing until [`Log::succeed`].
+    pub fn successor(disk: &mut impl Disk<File = F>, network: &Network) -> io::Result<Self> {
+        let mut file = disk.open(SUCCESSOR)?;
+        file.truncate(0)?;
+        let mut log = Self::recover(file);
+        log.start(network);
+        Ok(log)
+    }
+
+    /// Puts a successor that is committed and synced in the place of the log in use, which must not be written again.
+    pub fn succeed(self, disk: &mut impl Disk<File = F>) -> io::Result<Self> {
+        drop(self);
+        disk.rename(SUCCESSOR, NAME)?;
+        let log = Self::recover(disk.open(NAME)?);
+        if log.dropped > 0 { Err(io::Error::other(ROT)) } else { Ok(log) }
+    }
+
+    /// Deletes any successor.
+    pub fn abandon(disk: &mut impl Disk<File = F>) {
+        disk.remove(SUCCESSOR);
+    }
+
+    /// How many bytes it takes.
+    pub fn size(&self) -> u64 {
+        (self.written + self.tail.len()) as u64
+    }
+
     /// Writes all that was pushed, as one group. If that fails it stays in memory, for the next try.
     pub fn commit(&mut self) -> io::Result<()> {
         if self.written + self.tail.len() > self.committed.0 {
             self.close_group();
         }
         self.write_tail()
+    }
+
+    /// Writes all that was pushed, and leaves its group open.
+    pub fn write_tail(&mut self) -> io::Result<()> {
+        if !self.tail.is_empty() {
+            self.file.append(&self.tail)?;
+            self.written += self.tail.len();
+            self.tail.clear();
+            self.tail.shrink_to(2 * SPILL);
+        }
+        Ok(())
     }
 
     /// Makes all that was written durable. After an error the caller must stop.
@@ -125,18 +166,26 @@ impl<F: File> Log<F> {
                 Tag::CaughtUp => caught_up = entry.value() == Some(true),
                 Tag::Address => index.addresses.push(units(at)),
                 Tag::Checkpoint => index.checkpoints.push(units(at)),
+                Tag::Floor => index.floor.push(units(at)),
                 Tag::Seal => index.seals.push(units(at)),
-                Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => index.blocks.push(units(at)),
+                Tag::Open | Tag::Mint | Tag::Send | Tag::Receive | Tag::Pruned => index.blocks.push(units(at)),
                 Tag::Start | Tag::Proof | Tag::Whole => {}
             }
             at += entry.bytes.len();
         }
-        for list in [&mut index.addresses, &mut index.blocks, &mut index.checkpoints, &mut index.seals] {
+        for list in
+            [&mut index.addresses, &mut index.blocks, &mut index.checkpoints, &mut index.seals, &mut index.floor]
+        {
             list.truncate(list.partition_point(|start| *start < units(committed.0)));
         }
         let dropped = bytes.len() - committed.0;
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         Self { file, written: committed.0, tail: Vec::new(), committed, synced: 0, index, dropped }
+    }
+
+    fn start(&mut self, network: &Network) {
+        entry::write_value(&mut self.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
+        self.close_group();
     }
 
     fn network(&self) -> Result<Network, Error> {
@@ -153,16 +202,6 @@ impl<F: File> Log<F> {
         let sum = crc(crc(before, in_file), &self.tail[from.saturating_sub(self.written)..]);
         entry::write(&mut self.tail, Tag::Commit, &[&commit(sum)]);
         self.committed = (self.written + self.tail.len(), sum);
-    }
-
-    fn write_tail(&mut self) -> io::Result<()> {
-        if !self.tail.is_empty() {
-            self.file.append(&self.tail)?;
-            self.written += self.tail.len();
-            self.tail.clear();
-            self.tail.shrink_to(2 * SPILL);
-        }
-        Ok(())
     }
 
     /// Where the next entry will start.
@@ -242,6 +281,14 @@ impl<F: File> Shelf for Log<F> {
         self.index.seals.len() as u32 - 1
     }
 
+    fn push_floor(&mut self, floor: &Floor) {
+        for part in postcard::to_stdvec(floor).expect("plain data always serialises").chunks(SPILL) {
+            let start = self.next_entry();
+            self.index.floor.push(start);
+            entry::write_value(&mut self.tail, Tag::Floor, &part);
+        }
+    }
+
     fn addresses(&self) -> u32 {
         self.index.addresses.len() as u32
     }
@@ -281,6 +328,12 @@ impl<F: File> Shelf for Log<F> {
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {
         self.index.blocks.partition_point(|start| *start < self.index.checkpoints[checkpoint as usize]) as u32
+    }
+
+    fn floor(&self) -> Option<Floor> {
+        let parts = self.index.floor.iter().map(|start| self.entry(*start).value::<Vec<u8>>().expect(ROT));
+        let bytes = parts.collect::<Vec<_>>().concat();
+        (!bytes.is_empty()).then(|| postcard::from_bytes(&bytes).expect(ROT))
     }
 }
 

@@ -28,6 +28,16 @@ struct Content {
     synced: usize,
 }
 
+impl Platter {
+    fn burn_fuse(&mut self) -> io::Result<()> {
+        self.has_failed |= self.fuse == Some(0);
+        if let Some(fuse) = &mut self.fuse {
+            *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
+        }
+        Ok(())
+    }
+}
+
 impl MemoryDisk {
     /// Another disk with the same content, as a backup is.
     pub fn copy(&self) -> Self {
@@ -39,7 +49,7 @@ impl MemoryDisk {
         self.0.borrow_mut().room = room;
     }
 
-    /// Lets only so many more appends, truncations and syncs happen, or any number. Those after fail and change
+    /// Lets only so many more appends, truncations, syncs and renamings happen, or any number. Those after fail and change
     /// nothing, so the disk is left as a crash at that very point would leave it.
     pub fn set_fuse(&self, fuse: Option<u32>) {
         let mut platter = self.0.borrow_mut();
@@ -72,6 +82,18 @@ impl Disk for MemoryDisk {
     fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
         let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
         Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.0.borrow_mut().burn_fuse()?;
+        let files = &mut self.0.borrow_mut().files;
+        let content = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        files.insert(to.into(), content);
+        Ok(())
+    }
+
+    fn remove(&mut self, name: &str) {
+        self.0.borrow_mut().files.remove(name);
     }
 }
 
@@ -113,10 +135,7 @@ pub struct MemoryFile {
 impl MemoryFile {
     fn on_disk(&self, change: impl FnOnce(&mut Content)) -> io::Result<()> {
         let mut platter = self.disk.0.borrow_mut();
-        platter.has_failed |= platter.fuse == Some(0);
-        if let Some(fuse) = &mut platter.fuse {
-            *fuse = fuse.checked_sub(1).ok_or(io::ErrorKind::Interrupted)?;
-        }
+        platter.burn_fuse()?;
         platter.files.get_mut(&self.name).map(change);
         Ok(())
     }

@@ -70,7 +70,7 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
     let forked =
         theirs.filter(|record| packer.at_seq(record.account, record.seq).next().is_some()).map(|record| record.account);
     let (blocks, checkpoint) = (lacks(packer, peer), peer.last_checkpoint().0);
-    let lack = Lack { mark: packer.len(), blocks, forked: forked.collect(), strangers: Vec::new(), checkpoint };
+    let lack = Lack { mark: packer.len(), blocks, forked: forked.collect(), checkpoint, ..Lack::default() };
 
     let draft = timed("extract", || Draft::extract(packer, &lack));
     let bytes = timed("encode", || draft.encode());

@@ -24,7 +24,7 @@ pub enum BadRun {
     #[error("the block before it is not held")]
     Unrooted,
     /// See the message.
-    #[error("its seal names an account that is not known here, or it came with too many others")]
+    #[error("it ends where history is pruned, or its seal names an unknown account or came with too many others")]
     Unchecked,
     /// See the message.
     #[error("it is empty or too long")]
@@ -72,15 +72,16 @@ impl Run {
 
     fn path(lattice: &Lattice<impl Shelf>, head: Ref, from: u32, key: Option<&SecretKey>) -> Option<Self> {
         let record = lattice.record(head);
-        let (winners, from) = (lattice.winners(record.account), from.min(record.seq) as usize);
-        let (mut branch, mut end) = (Vec::new(), record.seq as usize + 1);
+        let (winner, from) = (|seq| lattice.winner(record.account, seq), from.min(record.seq));
+        let (mut branch, mut end) = (Vec::new(), record.seq + 1);
         let mut next = Some(head);
-        while let Some(at) = next.filter(|at| end > from && winners.get(end - 1) != Some(at)) {
+        while let Some(at) = next.filter(|at| end > from && winner(end - 1) != Some(*at)) {
             branch.push(at);
             (next, end) = (lattice.prev(at, &lattice.record(at)), end - 1);
         }
-        let trunk = winners.get(from..end).unwrap_or_default();
-        let path: Vec<Ref> = trunk.iter().chain(branch.iter().rev()).copied().take(LONGEST).collect();
+        // Where part of the way is pruned, a run from later on would only be asked for again.
+        let trunk = (from..end).map(|seq| next.and(winner(seq)).filter(|at| lattice.is_whole(*at)));
+        let path: Vec<Ref> = trunk.chain(branch.into_iter().rev().map(Some)).take(LONGEST).collect::<Option<_>>()?;
 
         let usual = path.len().min(USUAL_LENGTH);
         let can_prove = |last: &usize| key.is_some() || lattice.proof(path[*last]).is_some();
@@ -104,11 +105,20 @@ impl Run {
         lattice: &mut Lattice<impl Shelf>,
         runs: impl Iterator<Item = &'a Self>,
     ) -> Vec<Result<Ref, BadRun>> {
+        Self::admit_with(lattice, runs, false)
+    }
+
+    /// With `strays`, a run may follow a dead block that is not held: its sender may have pruned the way there.
+    pub(crate) fn admit_with<'a>(
+        lattice: &mut Lattice<impl Shelf>,
+        runs: impl Iterator<Item = &'a Self>,
+        strays: bool,
+    ) -> Vec<Result<Ref, BadRun>> {
         let runs: Vec<&Self> = runs.collect();
         let mut blocks = 0;
         let examine = |run: &&'a Self| {
             blocks += run.bodies.len().min(LONGEST);
-            if blocks <= MOST_BLOCKS { run.examine(lattice) } else { Err(BadRun::Unchecked) }
+            if blocks <= MOST_BLOCKS { run.examine(lattice, strays) } else { Err(BadRun::Unchecked) }
         };
         let examined: Vec<_> = runs.iter().map(examine).collect();
         let signed = |run: &Unsigned| match run.claim? {
@@ -125,7 +135,7 @@ impl Run {
         let admit = |(run, examined): (&'a Self, Result<Unsigned<'a>, BadRun>)| {
             // An earlier run of the same batch may have rooted this one.
             let (unsigned, trusted) = match examined {
-                Err(BadRun::Unrooted) => (run.examine(lattice)?, false),
+                Err(BadRun::Unrooted) => (run.examine(lattice, strays)?, false),
                 examined => (examined?, all_signed),
             };
             let ((last_id, last), before) = unsigned.blocks.split_last().ok_or(BadRun::Length)?;
@@ -167,10 +177,16 @@ impl Run {
         }
     }
 
-    fn examine(&self, lattice: &Lattice<impl Shelf>) -> Result<Unsigned<'_>, BadRun> {
-        let blocks = self.blocks(lattice)?;
+    fn examine(&self, lattice: &Lattice<impl Shelf>, strays: bool) -> Result<Unsigned<'_>, BadRun> {
+        let mut blocks = self.blocks(lattice)?;
+        let root = lattice.account(&self.account).map_or(0, |account| lattice.root(account));
+        if blocks.last().is_some_and(|(last, _)| lattice.is_pruned(last)) {
+            return Err(BadRun::Unchecked);
+        }
+        blocks.drain(..(root.saturating_sub(self.seq) as usize).min(blocks.len().saturating_sub(1)));
         let ((_, first), (last, _)) = blocks.first().zip(blocks.last()).ok_or(BadRun::Length)?;
-        if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none()) {
+        let may_lack = |prev: &BlockId| (strays || root > 0 && prev.seq <= root) && lattice.is_dead_or_pruned(prev);
+        if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none() && !may_lack(&prev)) {
             return Err(BadRun::Unrooted);
         }
         if last.seq == 0 || lattice.find(last).is_some() {
@@ -218,5 +234,5 @@ fn seals(lattice: &Lattice<impl Shelf>, seal: &Seal, head: &BlockId, key: &Publi
 /// The length of an account's longest branch.
 pub(crate) fn height(lattice: &Lattice<impl Shelf>, account: Acct) -> u32 {
     let others = lattice.others(account).next_back().map_or(0, |at| lattice.record(at).seq + 1);
-    others.max(lattice.winners(account).len() as u32)
+    others.max(lattice.height(account))
 }

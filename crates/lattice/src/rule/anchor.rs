@@ -12,7 +12,9 @@ const RECENT_CHECKPOINTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// Where on the shelf those that count are, from number 1 on.
+    /// The number of the last one that was pruned, or 0.
+    floor: u64,
+    /// Where on the shelf the later ones that count are.
     counted: Vec<u32>,
     last_hash: Hash,
     /// Those that are held and do not count, by number and hash.
@@ -22,6 +24,12 @@ pub(super) struct Checkpoints {
     next: Option<Attempt>,
     /// What each of the latest checkpoints anchored, and how many blocks that is in all.
     recent: (VecDeque<Vec<Ref>>, usize),
+}
+
+impl Checkpoints {
+    pub fn after(floor: u64, last_hash: Hash) -> Self {
+        Self { floor, last_hash, ..Self::default() }
+    }
 }
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
@@ -41,7 +49,7 @@ enum Obstacle {
 type Paths = BTreeMap<Acct, Vec<Ref>>;
 
 impl<S: Shelf> Lattice<S> {
-    /// Holds a checkpoint. False if it was held already.
+    /// Holds a checkpoint. False if it was held already, or is pruned.
     pub fn insert_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
         if self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network)) {
             return false;
@@ -53,23 +61,23 @@ impl<S: Shelf> Lattice<S> {
 
     /// The number and hash of the last checkpoint that counts; zeros if none does.
     pub fn last_checkpoint(&self) -> (u64, Hash) {
-        (self.checkpoints.counted.len() as u64, self.checkpoints.last_hash)
+        (self.checkpoints.floor + self.checkpoints.counted.len() as u64, self.checkpoints.last_hash)
     }
 
     /// The checkpoints held with this number: one that counts first, and more than one only in a schism.
     pub fn checkpoints_numbered(&self, number: u64) -> impl Iterator<Item = Checkpoint> {
-        let counted =
-            number.checked_sub(1).and_then(|index| self.checkpoints.counted.get(usize::try_from(index).ok()?));
+        let index = number.checked_sub(self.checkpoints.floor + 1);
+        let counted = index.and_then(|index| self.checkpoints.counted.get(usize::try_from(index).ok()?));
         let pending = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX));
         counted.into_iter().chain(pending.map(|(_, index)| index)).map(|index| self.shelf.checkpoint(*index))
     }
 
     /// Where on the shelf the checkpoints after `number` are, those that count first, each kind in order.
     pub fn checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
-        let Checkpoints { counted, pending, schism, .. } = &self.checkpoints;
+        let Checkpoints { floor, counted, pending, schism, .. } = &self.checkpoints;
         // Only both sides of a schism show it to a device that has counted one of them.
         let number = schism.map_or(number, |schism| number.min(schism.saturating_sub(1)));
-        let counted = counted.iter().skip(usize::try_from(number).unwrap_or(usize::MAX));
+        let counted = counted.iter().skip(usize::try_from(number.saturating_sub(*floor)).unwrap_or(usize::MAX));
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
 
@@ -83,9 +91,12 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.keys().copied()
     }
 
-    /// Whether this very checkpoint is held.
+    /// Whether this very checkpoint is held. One that is too old to tell is taken to be.
     pub fn holds_checkpoint(&self, number: u64, hash: &Hash) -> bool {
         (number, *hash) == self.last_checkpoint()
+            || self
+                .stamp
+                .is_some_and(|stamp| number < stamp.number || (number, *hash) == (stamp.number, stamp.checkpoint))
             || self.checkpoints.pending.contains_key(&(number, *hash))
             || self.checkpoints_numbered(number).next().is_some_and(|held| held.hash(&self.network) == *hash)
     }
@@ -102,7 +113,8 @@ impl<S: Shelf> Lattice<S> {
     }
 
     pub(super) fn note_checkpoint(&mut self, checkpoint: &Checkpoint, index: u32) {
-        if self.checkpoints_numbered(checkpoint.number).next().is_some() {
+        let is_pruned = (1..=self.checkpoints.floor).contains(&checkpoint.number);
+        if is_pruned || self.checkpoints_numbered(checkpoint.number).next().is_some() {
             self.note_schism(checkpoint.number);
         }
         self.checkpoints.pending.insert((checkpoint.number, checkpoint.hash(&self.network)), index);
@@ -130,6 +142,7 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
+        self.note_milestone();
         let (recent, size) = &mut self.checkpoints.recent;
         recent.push_back(paths.into_values().flatten().collect());
         *size += recent.back().map_or(0, Vec::len);
@@ -162,16 +175,16 @@ impl<S: Shelf> Lattice<S> {
     fn path_to(&self, head: &BlockId) -> Result<(Acct, Vec<Ref>), Obstacle> {
         let mut at = self.find(head).ok_or(Obstacle::Missing(*head))?;
         let account = self.record(at).account;
-        let anchored = &self.of(account).chain[..self.of(account).anchored as usize];
+        let anchored = self.of(account).anchored;
         let mut path = Vec::new();
-        for _ in anchored.len()..=head.seq as usize {
+        for _ in anchored..=head.seq {
             path.push(at);
             match self.prev(at, &self.record(at)) {
                 Some(prev) => at = prev,
                 None => self.block(at).prev_id().map_or(Ok(()), |id| Err(Obstacle::Missing(id)))?,
             }
         }
-        if path.is_empty() || anchored.last().is_some_and(|last| *last != at) {
+        if path.is_empty() || anchored > 0 && self.of(account).at(anchored - 1) != Some(at) {
             return Err(Obstacle::Contradiction);
         }
         path.reverse();
@@ -184,7 +197,7 @@ impl<S: Shelf> Lattice<S> {
             let Some(account) = self.account(&id.account) else { return false };
             let anchor =
                 id.seq.checked_sub(self.of(account).anchored).and_then(|at| paths.get(&account)?.get(at as usize));
-            self.is_dead(id) || anchor.is_some_and(|anchor| self.record(*anchor).hash != id.hash)
+            self.is_dead_or_pruned(id) || anchor.is_some_and(|anchor| self.record(*anchor).hash != id.hash)
         };
         let mut seen: BTreeSet<Ref> = paths.values().flatten().copied().filter(|at| !self.is_connected(*at)).collect();
         let mut queue: Vec<Ref> = seen.iter().copied().collect();
@@ -212,6 +225,7 @@ impl<S: Shelf> Lattice<S> {
                 let record = self.record(at);
                 assert!(!matches!(self.standing(at).verdict, Verdict::Waiting | Verdict::Lost), "an anchor wins");
                 self.standings.set_final(at, &record.hash);
+                self.note_settled(at, &record);
                 let balance = self.of(account).final_balance.saturating_add_signed(self.change(at));
                 self.of_mut(account).final_balance = balance;
             }
@@ -223,7 +237,7 @@ impl<S: Shelf> Lattice<S> {
     fn anchor_in(&mut self, account: Acct, path: &[Ref]) -> Vec<Ref> {
         let from = self.of(account).anchored;
         let to = from + path.len() as u32;
-        let agreed = path.iter().zip(&self.of(account).chain[from as usize..]).take_while(|(a, b)| a == b).count();
+        let agreed = path.iter().zip(self.winners_from(account, from)).take_while(|(a, b)| a == b).count();
         if agreed < path.len() {
             self.dethrone(account, from + agreed as u32);
             for &at in &path[agreed..] {
@@ -232,8 +246,8 @@ impl<S: Shelf> Lattice<S> {
             self.elect(account);
         }
         self.of_mut(account).anchored = to;
-        self.of_mut(account).anchored_by = self.checkpoints.counted.len() as u32 + 1;
-        if self.of(account).chain.len() == to as usize {
+        self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
+        if self.of(account).height() == to {
             self.unanchored.remove(&account);
         }
 

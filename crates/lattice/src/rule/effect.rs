@@ -87,7 +87,7 @@ impl<S: Shelf> Lattice<S> {
         }
         for seq in (seq..self.of(account).effected).rev() {
             self.visits += 1;
-            let at = self.of(account).chain[seq as usize];
+            let at = self.of(account).at(seq).expect("what took effect is a winner");
             if self.standing(at).verdict == Verdict::Applied {
                 self.move_money(at, &self.record(at), false);
             }
@@ -103,7 +103,7 @@ impl<S: Shelf> Lattice<S> {
         if was_applied != (verdict == Verdict::Applied) {
             for claim in self.claims.on(at).collect::<Vec<_>>() {
                 let Record { account, seq, .. } = self.record(claim);
-                if self.of(account).chain.get(seq as usize) == Some(&claim) {
+                if self.of(account).at(seq) == Some(claim) {
                     self.rewind(account, seq);
                 }
             }
@@ -125,11 +125,13 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// What a block does to its account's balance if it is applied.
-    pub(super) fn worth(&self, at: Ref, record: &Record) -> i64 {
+    pub(crate) fn worth(&self, at: Ref, record: &Record) -> i64 {
         match record.deed {
-            Deed::Open => 0,
+            Deed::Open | Deed::Pruned => 0,
             Deed::Mint { amount } => amount.cents() as i64,
             Deed::Send { amount, .. } => -(amount.cents() as i64),
+            // A relic remembers what it was offered, since its source may be pruned.
+            Deed::Receive { offered, .. } if offered > 0 => offered as i64,
             Deed::Receive { .. } => self.offer(at, record).map_or(0, |(_, cents)| cents as i64),
         }
     }
@@ -158,6 +160,6 @@ impl<S: Shelf> Lattice<S> {
     }
 
     fn next_to_apply(&self, account: Acct) -> Option<Ref> {
-        self.of(account).chain.get(self.of(account).effected as usize).copied()
+        self.of(account).at(self.of(account).effected)
     }
 }

@@ -6,8 +6,10 @@
 mod anchor;
 mod connect;
 mod effect;
+mod floor;
 mod propose;
 mod read;
+mod settled;
 mod standing;
 mod winner;
 
@@ -19,7 +21,9 @@ pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};
 
-use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Warrant};
+use crate::{
+    Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Stamp, Warrant,
+};
 
 /// A set of blocks and checkpoints, and the rule's verdict on each block.
 ///
@@ -43,6 +47,11 @@ pub struct Lattice<S> {
     /// Accounts whose `anchored` is short of their `chain`.
     unanchored: BTreeSet<Acct>,
     checkpoints: Checkpoints,
+    settled: settled::Settled,
+    /// On a pruned shelf: the stamp of its snapshot, and the anchored blocks that it keeps below their roots.
+    stamp: Option<Stamp>,
+    relics: BTreeMap<(Acct, u32), Ref>,
+    era: u32,
     minted: u64,
     visits: u64,
     repeats: u64,
@@ -50,13 +59,15 @@ pub struct Lattice<S> {
 
 #[derive(Default)]
 struct Account {
-    /// The winners, by sequence number.
+    /// The winners, in order.
     chain: Vec<Ref>,
-    /// How many of them are anchored.
+    /// The sequence number of the first of them: 0 unless the shelf is pruned.
+    root: u32,
+    /// How many winners are anchored.
     anchored: u32,
     /// The number of the checkpoint that anchored the last of those.
     anchored_by: u32,
-    /// How many of them `balance` reflects.
+    /// How many winners `balance` reflects.
     effected: u32,
     /// Wide, because until the lattice settles it may count money that is about to be rejected.
     balance: u128,
@@ -64,11 +75,33 @@ struct Account {
     forked: bool,
 }
 
+impl Account {
+    fn height(&self) -> u32 {
+        self.root + self.chain.len() as u32
+    }
+
+    fn at(&self, seq: u32) -> Option<Ref> {
+        self.chain.get(seq.checked_sub(self.root)? as usize).copied()
+    }
+}
+
 impl<S: Shelf> Lattice<S> {
     /// The lattice of everything on `shelf`, settled.
     pub fn new(network: Network, shelf: S) -> Self {
-        let (addresses, blocks) = (shelf.addresses(), shelf.blocks());
-        let mut lattice = Self {
+        let mut lattice = Self::unread(network, shelf);
+        lattice.replay();
+        lattice
+    }
+
+    /// Becomes the lattice of another shelf, without needing memory for both. Every [`Ref`] is void afterwards.
+    pub fn start_over(&mut self, shelf: S) {
+        *self = Self { era: self.era + 1, ..Self::unread(self.network.clone(), shelf) };
+        self.replay();
+    }
+
+    fn unread(network: Network, shelf: S) -> Self {
+        let addresses = shelf.addresses();
+        Self {
             network,
             accounts: (0..addresses).map(|_| Account::default()).collect(),
             by_prefix: (0..addresses).map(Acct).map(|account| (shelf.address(account).prefix(), account)).collect(),
@@ -82,27 +115,37 @@ impl<S: Shelf> Lattice<S> {
             stale: Vec::new(),
             unanchored: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
+            settled: settled::Settled::default(),
+            stamp: None,
+            relics: BTreeMap::new(),
+            era: 0,
             minted: 0,
             visits: 0,
             repeats: 0,
-        };
-        for index in 0..lattice.shelf.checkpoints() {
-            lattice.replay_to(lattice.shelf.blocks_before(index));
-            lattice.note_checkpoint(&lattice.shelf.checkpoint(index), index);
-            lattice.settle();
         }
-        lattice.replay_to(blocks);
-        lattice.settle();
-        lattice
     }
 
-    /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
+    fn replay(&mut self) {
+        if let Some(floor) = self.shelf.floor() {
+            self.lay_floor(floor);
+        }
+        for index in 0..self.shelf.checkpoints() {
+            self.replay_to(self.shelf.blocks_before(index));
+            self.note_checkpoint(&self.shelf.checkpoint(index), index);
+            self.settle();
+        }
+        self.replay_to(self.shelf.blocks());
+        self.settle();
+    }
+
+    /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`, and not [`Lattice::is_pruned`].
     pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
             self.repeats += 1;
             return held;
         }
+        assert!(id.seq >= self.root(account), "a pruned block would be taken for a lost one");
         let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
         let deed = match block.body {
             Body::Open(_) => Deed::Open,
@@ -124,8 +167,9 @@ impl<S: Shelf> Lattice<S> {
             self.repeats += 1;
             return held;
         }
+        assert!(seq + 1 >= self.root(account), "a pruned block would be taken for a lost one");
         let deed = match deed {
-            Deed::Open | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
+            Deed::Open | Deed::Pruned | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
             Deed::Receive { source, .. } => self.claim_of(account, source),
             other => other,
         };
@@ -181,7 +225,7 @@ impl<S: Shelf> Lattice<S> {
     fn arrive(&mut self, record: &Record) -> Ref {
         let at = self.standings.push(&record.hash);
         self.claims.grow();
-        if self.at_seq(record.account, record.seq).next().is_some() {
+        if record.seq < self.root(record.account) || self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
         }
         self.connect_or_wait(at, record);

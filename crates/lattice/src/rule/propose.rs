@@ -38,7 +38,7 @@ impl<S: Shelf> Lattice<S> {
     /// There are more only if they end in a knot, where each block needs all the others, and never over three
     /// times as many. A knot that is larger is cut, by proposing one block that has lost so far.
     pub fn propose(&self, most: usize) -> Proposal {
-        let winner = |account: Acct, seq: u32| self.of(account).chain.get(seq as usize).copied();
+        let winner = |account: Acct, seq: u32| self.of(account).at(seq);
         let turn = |account, seq| winner(account, seq).map(|at| Reverse((self.order(at), account, seq)));
         let mut turns: BinaryHeap<_> =
             self.unanchored.iter().filter_map(|account| turn(*account, self.of(*account).anchored)).collect();
@@ -51,7 +51,7 @@ impl<S: Shelf> Lattice<S> {
             turns.extend(turn(account, seq + 1));
             is_stuck = self.choose(&mut choice, (account, seq), most).is_err();
             if is_stuck && choice.blocks.is_empty() {
-                return self.cut_knot(self.of(account).chain[seq as usize]);
+                return self.cut_knot(self.winners_from(account, seq)[0]);
             }
         }
 
@@ -91,7 +91,7 @@ impl<S: Shelf> Lattice<S> {
                     if entered.len() == most.saturating_mul(2) {
                         return Err(TooLarge);
                     }
-                    let at = self.of(account).chain[seq as usize];
+                    let at = self.winners_from(account, seq)[0];
                     let decider = self.source(at, &self.record(at)).and_then(|source| self.what_decides(source));
                     steps.push(Step::Leave(entered.len()));
                     steps.extend(
@@ -103,7 +103,7 @@ impl<S: Shelf> Lattice<S> {
                 }
                 Step::Leave(position) if knots.pop_if(|start| *start == position).is_some() => {
                     for (account, seq) in entered.drain(position..) {
-                        choice.blocks.push(self.of(account).chain[seq as usize]);
+                        choice.blocks.push(self.winners_from(account, seq)[0]);
                         let height = choice.heights.entry(account).or_default();
                         *height = (seq + 1).max(*height);
                     }
@@ -127,9 +127,9 @@ impl<S: Shelf> Lattice<S> {
         let record = self.record(at);
         assert!(at != claim && record.seq == self.of(record.account).anchored, "all older winners are anchored");
         let is_applied = match record.deed {
-            Deed::Open => true,
+            Deed::Open | Deed::Pruned => true,
             Deed::Mint { amount } => {
-                let unanchored = self.of(record.account).chain[record.seq as usize..].iter();
+                let unanchored = self.winners_from(record.account, record.seq).iter();
                 let mints = unanchored.filter(|at| matches!(self.record(**at).deed, Deed::Mint { .. }));
                 amount.cents() <= Amount::MOST - self.minted + mints.map(|at| self.change(*at) as u64).sum::<u64>()
             }

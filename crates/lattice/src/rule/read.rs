@@ -20,7 +20,7 @@ impl<S: Shelf> Lattice<S> {
         &self.shelf
     }
 
-    /// How many blocks are held. Nothing is ever renumbered, so the blocks below a past length are a snapshot.
+    /// How many blocks are held. Only pruning renumbers them, so the blocks below a past length stay as they were.
     pub fn len(&self) -> u32 {
         self.standings.len()
     }
@@ -94,17 +94,32 @@ impl<S: Shelf> Lattice<S> {
         self.shelf.address(account)
     }
 
-    /// An account's key and voucher, if its `open` is held.
+    /// An account's key and voucher, if its `open` is held. A snapshot gives no voucher.
     pub fn enrolment(&self, account: Acct) -> Option<Enrolment> {
-        match self.block(*self.winners(account).first()?).body {
+        match self.block(self.winner(account, 0)?).body {
             Body::Open(enrolment) => Some(*enrolment),
             _ => None,
         }
     }
 
-    /// An account's winners, by sequence number.
+    /// An account's winners in order, from [`Lattice::root`] on.
     pub fn winners(&self, account: Acct) -> &[Ref] {
         &self.of(account).chain
+    }
+
+    /// An account's winners from `seq` on, which lies between its root and its height.
+    pub fn winners_from(&self, account: Acct, seq: u32) -> &[Ref] {
+        &self.winners(account)[(seq - self.root(account)) as usize..]
+    }
+
+    /// The winner at a place, unless there is none or it is pruned.
+    pub fn winner(&self, account: Acct, seq: u32) -> Option<Ref> {
+        if seq < self.root(account) { self.relics.get(&(account, seq)).copied() } else { self.of(account).at(seq) }
+    }
+
+    /// How many winners an account has, pruned or not.
+    pub fn height(&self, account: Acct) -> u32 {
+        self.of(account).height()
     }
 
     /// An account's other blocks, lost or waiting, by sequence number and hash.
@@ -121,7 +136,7 @@ impl<S: Shelf> Lattice<S> {
     /// An account's blocks with this sequence number, the winner first.
     pub fn at_seq(&self, account: Acct, seq: u32) -> impl Iterator<Item = Ref> {
         let others = self.others.range((account, seq, Hash::default())..=(account, seq, Hash::MAX));
-        self.winners(account).get(seq as usize).into_iter().chain(others.map(|(_, at)| at)).copied()
+        self.winner(account, seq).into_iter().chain(others.map(|(_, at)| *at))
     }
 
     /// Those of [`Lattice::at_seq`] whose hash starts so, however many rivals they have.
@@ -174,8 +189,8 @@ impl<S: Shelf> Lattice<S> {
 
     /// [`Lattice::find`], when the account's number is known.
     pub fn find_in(&self, account: Acct, seq: u32, hash: &Hash) -> Option<Ref> {
-        let winner = self.winners(account).get(seq as usize).filter(|at| self.record(**at).hash == *hash);
-        winner.or_else(|| self.others.get(&(account, seq, *hash))).copied()
+        let winner = self.winner(account, seq).filter(|at| self.record(*at).hash == *hash);
+        winner.or_else(|| self.others.get(&(account, seq, *hash)).copied())
     }
 
     /// A block in local numbers.
@@ -189,14 +204,14 @@ impl<S: Shelf> Lattice<S> {
         BlockId { account: self.address(account), seq, hash }
     }
 
-    /// A block as it was signed.
+    /// A block as it was signed. Its deed must not be [`Deed::Pruned`].
     pub fn block(&self, at: Ref) -> Block {
         let record = self.record(at);
         let body = match record.deed {
             Deed::Mint { amount } => Some(Body::Mint { amount }),
             Deed::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
             Deed::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
-            Deed::Open => None,
+            Deed::Open | Deed::Pruned => None,
         };
         match record.prev.zip(body) {
             Some((prev, body)) => Block::after(&self.id(prev), body),
@@ -239,7 +254,8 @@ impl<S: Shelf> Lattice<S> {
 
     /// The block before this one in its account, if it is held. `record` is that of `at`.
     pub fn prev(&self, at: Ref, record: &Record) -> Option<Ref> {
-        record.prev.or_else(|| self.find_in(record.account, record.seq.checked_sub(1)?, &self.block(at).prev))
+        let before = record.seq.checked_sub(1).filter(|_| record.deed != Deed::Pruned);
+        record.prev.or_else(|| self.find_in(record.account, before?, &self.block(at).prev))
     }
 
     /// The block that this receive claims, if it is held. `record` is that of `at`.

@@ -6,14 +6,13 @@ use crate::{Acct, Hash, Record, Ref, Shelf};
 impl<S: Shelf> Lattice<S> {
     /// Finds the place of a block that has just connected. It has no connected children yet.
     pub(super) fn compete(&mut self, at: Ref, record: &Record) {
-        let (account, seq) = (self.of(record.account), record.seq as usize);
-        let holder = account.chain.get(seq).copied();
+        let (account, seq) = (self.of(record.account), record.seq);
+        let holder = account.at(seq);
         if holder == Some(at) {
             // A checkpoint put it there while it still waited.
             return self.suspend(at, record);
         }
-        let follows_winner =
-            seq == 0 || self.prev(at, record).is_some_and(|prev| account.chain.get(seq - 1) == Some(&prev));
+        let follows_winner = seq == 0 || self.prev(at, record).is_some_and(|prev| account.at(seq - 1) == Some(prev));
         let lowest = holder.is_none_or(|holder| record.hash < self.record(holder).hash);
         if follows_winner && lowest && record.seq >= account.anchored {
             self.dethrone(record.account, record.seq);
@@ -27,8 +26,7 @@ impl<S: Shelf> Lattice<S> {
     /// Extends an account's chain with the lowest connected child, as long as there is one.
     pub(super) fn elect(&mut self, account: Acct) {
         loop {
-            let chain = &self.of(account).chain;
-            let (head, seq) = (chain.last().copied(), chain.len() as u32);
+            let (head, seq) = (self.winners(account).last().copied(), self.height(account));
             let mut rivals = self.others.range((account, seq, Hash::default())..=(account, seq, Hash::MAX));
             let is_heir = |at: Ref| self.is_connected(at) && self.prev(at, &self.record(at)) == head;
             let Some((_, &heir)) = rivals.find(|(_, at)| is_heir(**at)) else { return };
@@ -63,12 +61,12 @@ impl<S: Shelf> Lattice<S> {
 
     /// Makes losers of an account's winners from `seq` on.
     pub(super) fn dethrone(&mut self, account: Acct, seq: u32) {
-        if self.of(account).chain.len() <= seq as usize {
+        if self.height(account) <= seq {
             return;
         }
         self.rewind(account, seq);
         // Last first, and one at a time: losing rewinds claims, which may have to look up any of these by its id.
-        while self.of(account).chain.len() > seq as usize
+        while self.height(account) > seq
             && let Some(at) = self.of_mut(account).chain.pop()
         {
             self.lose(at, &self.record(at));

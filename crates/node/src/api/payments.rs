@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use kestrel_lattice::{BadText, BlockId, Body, Hash, Standing, Verdict};
+use kestrel_lattice::{BadText, BlockId, Deed, Hash, Standing, Verdict};
 use kestrel_store::Folder;
 use kestrel_wallet::Order;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,8 @@ pub struct Payment {
     /// Whether a second device has it on its disk. Known only to the payer's device.
     #[serde(skip_serializing_if = "Option::is_none")]
     saved: Option<bool>,
-    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`.
+    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`. Or `pruned`: its place was settled
+    /// so long ago that this phone no longer knows how. A gateway does.
     verdict: &'static str,
     /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
@@ -73,16 +74,16 @@ pub async fn pay(
 
 /// How any payment stands
 #[utoipa::path(get, path = "/v1/payments/{id}", responses(
-    (status = 200, description = "It is held here", body = Payment),
+    (status = 200, description = "It is held here, or pruned", body = Payment),
     (status = 404, description = "It is not held here"),
     (status = 422, description = "That is no block id"),
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| {
-        let send =
-            device.lattice().find(&id).filter(|at| matches!(device.lattice().block(*at).body, Body::Send { .. }));
-        send.map(|_| describe(device, &id))
+        let lattice = device.lattice();
+        let may_be_send = |at| matches!(lattice.record(at).deed, Deed::Send { .. } | Deed::Pruned);
+        (lattice.find(&id).is_some_and(may_be_send) || lattice.is_pruned(&id)).then(|| describe(device, &id))
     });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
 }
@@ -106,6 +107,10 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 }
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
+    let is_only_named = |at| device.lattice().record(at).deed == Deed::Pruned;
+    if device.lattice().is_pruned(id) || device.lattice().find(id).is_some_and(is_only_named) {
+        return Payment { id: id.to_string(), saved: device.is_saved(id), verdict: "pruned", is_final: true };
+    }
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let unplaced = Standing { verdict: Verdict::Waiting, is_final: false };
     let Standing { verdict, is_final } = device.lattice().find(id).map_or(unplaced, |at| device.lattice().standing(at));

@@ -25,6 +25,10 @@ pub struct Status {
     digest: String,
     /// The number of the last checkpoint that counts.
     checkpoint: u64,
+    /// The checkpoint up to which a snapshot stands for history, or 0.
+    pruned: u64,
+    /// The size of the log of blocks.
+    log_bytes: u64,
     /// Links that are up.
     peers: usize,
     /// Whether it has once had all that a peer had.
@@ -75,6 +79,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             waiting: lattice.waiting().len(),
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
+            pruned: lattice.floor(),
+            log_bytes: lattice.shelf().size(),
             peers: device.peers().len(),
             caught_up: lattice.shelf().is_caught_up(),
             may_sign: device.may_sign(),

@@ -10,11 +10,13 @@ use super::{Device, Message};
 impl<D: Disk> Device<D> {
     /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
     pub fn take_jobs(&mut self) -> Vec<Job> {
+        self.jobs_out += self.jobs.len();
         std::mem::take(&mut self.jobs)
     }
 
     /// Takes the result of a job.
     pub fn finish(&mut self, finished: Finished) {
+        self.jobs_out -= 1;
         self.merge.finish(self.now, &mut self.lattice, &mut self.gossip, finished);
     }
 

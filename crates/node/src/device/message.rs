@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Seal};
+use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Seal, Stamp};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, feed, merge, swarm};
@@ -50,6 +50,8 @@ pub enum Evidence {
     Anchored(Checkpoint),
     /// A seal that names it, and the keys in that seal, which a wallet with an empty disk does not know.
     Sealed(Seal, Vec<PublicKey>),
+    /// The stamp of a snapshot that names it. Only fetching that can show whether it does.
+    Pruned(Stamp),
 }
 
 impl Message {
@@ -77,7 +79,12 @@ impl Message {
 
     /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
     pub(super) fn has_runs(&self) -> bool {
-        matches!(self, Self::Keep(_) | Self::Gossip(gossip::Message::Runs(_)) | Self::Merge(merge::Message::Forks(_)))
+        matches!(
+            self,
+            Self::Keep(_)
+                | Self::Gossip(gossip::Message::Runs(_))
+                | Self::Merge(merge::Message::Forks(_) | merge::Message::StrayRuns(_))
+        )
     }
 
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.

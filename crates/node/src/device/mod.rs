@@ -7,6 +7,7 @@ mod issuing;
 mod merging;
 mod message;
 mod paying;
+mod pruning;
 mod recall;
 mod uplink;
 mod witness;
@@ -30,7 +31,7 @@ pub use uplink::Uplink;
 pub enum Action {
     /// Send this.
     Send(Peer, Message),
-    /// Hang up: the peer has broken the protocol.
+    /// Hang up: the peer has broken the protocol, or the log has just been pruned.
     Close(Peer),
     /// Tell whoever waits that this payment is saved.
     Saved(BlockId),
@@ -48,6 +49,9 @@ pub struct Device<D: Disk> {
     feed: Feed,
     merge: Merge<D::Depot>,
     jobs: Vec<Job>,
+    /// How many were taken and have not finished.
+    jobs_out: usize,
+    pruner: pruning::Pruner<D::File>,
     /// The latest time that it was told.
     now: Duration,
     actions: Vec<Action>,
@@ -64,7 +68,7 @@ pub struct Device<D: Disk> {
     heard: BTreeMap<&'static str, u64>,
     settlement: Option<&'static str>,
     /// Last, so that the folder stays locked until its files are closed.
-    _disk: D,
+    disk: D,
 }
 
 struct Owner<D: Disk> {
@@ -110,6 +114,7 @@ impl<D: Disk> Device<D> {
         }
         let is_ledger = identity.key.public() == *network.ledger();
         Ok(Self {
+            pruner: pruning::Pruner::new(lattice.shelf().size()),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(is_ledger),
             identity,
@@ -119,6 +124,7 @@ impl<D: Disk> Device<D> {
             feed: Feed::new(is_ledger),
             knocks: door::knocks(),
             jobs: Vec::new(),
+            jobs_out: 0,
             now: Duration::ZERO,
             actions: Vec::new(),
             promises: Vec::new(),
@@ -129,7 +135,7 @@ impl<D: Disk> Device<D> {
             alarmed: false,
             heard: BTreeMap::new(),
             settlement: None,
-            _disk: disk,
+            disk,
         })
     }
 
@@ -189,6 +195,7 @@ impl<D: Disk> Device<D> {
         }
         self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
+        self.prune()?;
         for (peer, message) in self.feed.poll(&self.lattice, now) {
             self.send(peer, Message::Feed(message));
         }

@@ -32,12 +32,14 @@ pub(super) struct Memory {
     is_settled: bool,
     /// The highest block of ours that a peer has proved to exist.
     proven: Option<BlockId>,
+    /// A checkpoint by which a peer says that we had signed more, though it has pruned the evidence.
+    alleged: u64,
 }
 
 impl Memory {
     pub fn new(is_caught_up: bool) -> Self {
         let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
-        Self { gather_until, confirmed_at: None, is_settled: false, proven: None }
+        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, alleged: 0 }
     }
 }
 
@@ -56,12 +58,14 @@ impl<D: Disk> Device<D> {
         self.owner.as_ref().is_some_and(|owner| {
             let proven = owner.memory.proven.filter(|id| self.lattice.find(id).is_none());
             let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);
-            owner.memory.is_settled && owner.wallet.head(&self.lattice).is_some_and(is_latest)
+            owner.memory.is_settled
+                && self.lattice.last_checkpoint().0 >= owner.memory.alleged
+                && owner.wallet.head(&self.lattice).is_some_and(is_latest)
         })
     }
 
     pub(super) fn recall(&mut self, now: Duration) {
-        let height = self.owner.as_ref().map_or(0, |owner| self.lattice.winners(owner.wallet.account()).len() as u32);
+        let height = self.owner.as_ref().map_or(0, |owner| self.lattice.height(owner.wallet.account()));
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.recall;
             if !talk.is_caught_up
@@ -88,7 +92,7 @@ impl<D: Disk> Device<D> {
 
     pub(super) fn return_voucher(&mut self, peer: Peer) {
         let account = self.lattice.account(&self.neighbours[&peer].key.address());
-        if let Some(enrolment) = account.and_then(|account| self.lattice.enrolment(account)) {
+        if let Some(enrolment) = account.and_then(|account| self.lattice.voucher(account)) {
             self.send(peer, Message::Voucher(enrolment.into()));
         }
     }
@@ -99,7 +103,11 @@ impl<D: Disk> Device<D> {
             let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
-        let evidence = head.and_then(|head| evidence(lattice, head, height.max(1)));
+        let pruned = |head: Ref| {
+            let is_beyond = lattice.root(lattice.record(head).account) >= height.max(1);
+            lattice.stamp().filter(|_| is_beyond).map(Evidence::Pruned)
+        };
+        let evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
         let answer = Message::Recalled {
             caught_up: lattice.shelf().is_caught_up(),
             head: head.map(|at| Item::head(lattice, at)),
@@ -127,6 +135,14 @@ impl<D: Disk> Device<D> {
                 Evidence::Anchored(checkpoint) => {
                     let head = checkpoint.heads.iter().find(|head| head.account == me);
                     head.copied().filter(|_| checkpoint.is_authentic(self.lattice.network()))
+                }
+                Evidence::Pruned(stamp) => {
+                    // It proves only that we are behind. So a liar can hold up no wallet that has begun to sign.
+                    let is_news = owner.last_signed.is_none() && stamp.number > owner.memory.alleged;
+                    if is_news && stamp.is_authentic(self.lattice.network()) {
+                        owner.memory.alleged = stamp.number;
+                    }
+                    None
                 }
                 Evidence::Sealed(seal, keys) => {
                     let head = seal.heads.iter().find(|head| head.account == me).copied();

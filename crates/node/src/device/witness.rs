@@ -37,11 +37,19 @@ impl Conversation {
 impl<D: Disk> Device<D> {
     /// Asks for the newest payment only, since its receipt covers those before it.
     pub(super) fn seek_witnesses(&mut self, now: Duration) {
-        let Some(owner) = &self.owner else { return };
-        let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
+        let Some(owner) = &mut self.owner else { return };
+        // Once there are snapshots, a neighbour may have pruned the place of a final payment, and cannot witness it.
+        let has_snapshots = self.merge.stamps().next().is_some();
+        if has_snapshots {
+            self.actions.extend(owner.wallet.note_anchored(&self.lattice).into_iter().map(Action::Saved));
+        }
+        let mut unsaved = owner.wallet.unsaved().iter().rev().filter_map(|id| self.lattice.find(id));
+        let Some(newest) = unsaved.find(|at| !has_snapshots || !self.lattice.standing(*at).is_final) else { return };
         let (me, seq) = (self.identity.address(), self.lattice.record(newest).seq);
         let oldest = owner.wallet.unsaved().first();
         let all_behind = self.neighbours.values().all(|neighbour| neighbour.witness.is_behind);
+        let root = self.lattice.root(owner.wallet.account());
+        let spare = seq.saturating_sub(SPARE_BLOCKS).max(root + u32::from(self.lattice.floor() > 0));
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.witness;
             talk.oldest = talk.oldest.filter(|(id, _)| Some(id) == oldest).or(oldest.map(|id| (*id, now)));
@@ -50,11 +58,12 @@ impl<D: Disk> Device<D> {
             let is_needed = !talk.is_behind || all_behind || talk.oldest.is_some_and(|(_, at)| now >= at + LAST_RESORT);
             if due && is_needed && neighbour.key.address() != me {
                 talk.asked = Some((newest, now));
-                let from = if talk.is_behind { talk.height } else { talk.height.max(seq.saturating_sub(SPARE_BLOCKS)) };
-                self.actions.extend(
-                    Run::own(&self.lattice, newest, from, &self.identity.key)
-                        .map(|run| Action::Send(peer, Message::Keep(run))),
-                );
+                let from = if talk.is_behind { talk.height } else { talk.height.max(spare) };
+                match Run::own(&self.lattice, newest, from, &self.identity.key) {
+                    Some(run) => self.actions.push(Action::Send(peer, Message::Keep(run))),
+                    // It lacks blocks that are pruned here, and will get a snapshot.
+                    None => talk.is_behind = false,
+                }
             }
         }
     }
@@ -71,8 +80,10 @@ impl<D: Disk> Device<D> {
                 if last.0 >= known {
                     self.gossip.announce(Item::head(&self.lattice, last), Some(peer));
                 }
-                let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
-                self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
+                if self.lattice.has_its_past(last) {
+                    let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
+                    self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
+                }
             }
             Err(BadRun::Unrooted) => self.send(peer, Message::KeepFrom(run.earlier_start(&self.lattice))),
             Err(BadRun::Unchecked) => {}

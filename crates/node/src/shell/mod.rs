@@ -15,6 +15,7 @@ pub use drive::{Handle, Stopped};
 use kestrel_lattice::Network;
 use kestrel_link::Links;
 use kestrel_store::Folder;
+use kestrel_sync::merge::Retention;
 use kestrel_wallet::Identity;
 pub use restore::fetch_voucher;
 use tokio::net::TcpListener;
@@ -41,6 +42,8 @@ pub struct Config {
     pub dial: Vec<String>,
     /// Whether to find this network's other nodes on the local network, by mDNS.
     pub discover: bool,
+    /// How much history is kept.
+    pub retention: Retention,
 }
 
 /// Why a node could not start, or had to stop.
@@ -55,6 +58,9 @@ pub enum Error {
     /// See the message.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
+    /// See the message.
+    #[error("{}: a phone has pruned this folder, and this node must keep everything; give it another", .0.display())]
+    Pruned(PathBuf),
     /// See the message.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
@@ -91,9 +97,13 @@ impl Node {
         if !identity.belongs_to(&network) {
             return Err(Error::NotEnrolled);
         }
-        let device = Folder::create(&config.data)
+        let mut device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
             .map_err(|error| Error::Store(config.data.clone(), error))?;
+        if config.retention.budget.is_none() && device.lattice().floor() > 0 {
+            return Err(Error::Pruned(config.data.clone()));
+        }
+        device.set_retention(config.retention);
         let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Hash, Network, Ref, Shelf};
+use kestrel_lattice::{BlockId, Hash, Ref, Shelf};
 use kestrel_node::Message;
 use kestrel_store::{Diary, Log, MemoryDisk};
 use kestrel_wallet::Note;
@@ -35,7 +35,8 @@ impl World {
             return Ok(());
         }
         trace!(self, "{} says that {id:?} is saved", self.hosts[payer].name);
-        let is_witnessed = (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
+        let is_witnessed = self.plan.pruning.is_some() && self.truth.is_anchored(id)
+            || (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
         ensure!(self.holds_chain(payer, id, true), "{id:?} is called saved, and is not durable on its payer");
         ensure!(is_witnessed, "{id:?} is called saved, and is durable on no other device");
         if self.truth.saved.insert(*id) {
@@ -54,7 +55,7 @@ impl World {
         let (lattice, mut queue, mut past) = (life.device.lattice(), vec![block], Vec::new());
         while let Some(at) = queue.pop() {
             // The rule does not need a dead block, which may well have arrived since.
-            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
+            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead_or_pruned(&lattice.id(at))) {
                 let record = lattice.record(at);
                 queue.extend([lattice.prev(at, &record), lattice.source(at, &record)].into_iter().flatten());
                 past.push(lattice.id(at));
@@ -90,7 +91,7 @@ impl World {
 
     /// What a host's disk holds, synced or not.
     pub(super) fn on_disk(&self, host: usize) -> BTreeSet<Hash> {
-        blocks_on(self.hosts[host].disk.copy(), &self.fixture.network, &self.hosts[host].address)
+        self.blocks_on(self.hosts[host].disk.copy(), host)
     }
 
     fn holds_chain(&mut self, host: usize, head: &BlockId, or_held: bool) -> bool {
@@ -111,20 +112,23 @@ impl World {
     fn recoverable(&self, host: usize) -> BTreeSet<Hash> {
         let disk = self.hosts[host].disk.copy();
         disk.tamper(|_, bytes, synced| bytes.truncate(synced));
-        blocks_on(disk, &self.fixture.network, &self.hosts[host].address)
+        self.blocks_on(disk, host)
     }
-}
 
-fn blocks_on(mut disk: MemoryDisk, network: &Network, owner: &Address) -> BTreeSet<Hash> {
-    disk.set_fuse(None);
-    let mut blocks = BTreeSet::new();
-    if let Ok((_, log)) = Log::inspect(&mut disk) {
-        blocks.extend((0..log.blocks()).map(|at| log.record(Ref(at)).hash));
-    }
-    for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
-        if let Note::Signed { block, .. } = note {
-            blocks.insert(network.id(&block).hash);
+    /// A snapshot stands for the blocks whose places it has settled.
+    fn blocks_on(&self, mut disk: MemoryDisk, host: usize) -> BTreeSet<Hash> {
+        let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
+        disk.set_fuse(None);
+        let mut blocks = BTreeSet::new();
+        if let Ok((_, log)) = Log::inspect(&mut disk) {
+            blocks.extend((0..log.blocks()).map(|at| log.record(Ref(at)).hash));
+            blocks.extend(log.floor().into_iter().flat_map(|floor| self.truth.below(floor.stamp.number)));
         }
+        for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
+            if let Note::Signed { block, .. } = note {
+                blocks.insert(network.id(&block).hash);
+            }
+        }
+        blocks
     }
-    blocks
 }

@@ -82,21 +82,27 @@ impl World {
         for (host, life) in lives {
             let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
             ensure!(life.watch.held.len() == lattice.len() as usize, "{name} has not flushed");
-            ensure!(life.watch.sum == ledger.watch.sum, "{name} and the ledger hold different blocks");
+            // Pruning lets devices differ in blocks that have lost for good. The digest covers all others.
+            let holds_the_same = self.plan.pruning.is_some() || life.watch.sum == ledger.watch.sum;
+            ensure!(holds_the_same, "{name} and the ledger hold different blocks");
+            ensure!(
+                lattice.digest() == ledger.device.lattice().digest(),
+                "{name} and the ledger have different digests"
+            );
             ensure!(lattice.last_checkpoint().0 == self.truth.released(), "{name} lacks a checkpoint");
             ensure!(lattice.provisional() as usize == lattice.waiting().len(), "{name} has unsettled blocks");
             ensure!(lattice.shelf().is_caught_up(), "{name} has not caught up");
             let Some(account) = lattice.account(&host.address) else { continue };
 
             let own = life.watch.held.iter().filter(|(id, _)| id.account == host.address);
-            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false));
+            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false) && !self.is_excused(id));
             ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
             let waiting = own.filter(|(_, standing)| standing.verdict == Verdict::Waiting);
-            let mut missing: Vec<_> = waiting.filter_map(|(id, _)| self.missing_past(id, &life.watch.held)).collect();
+            let mut missing: Vec<_> = waiting.filter_map(|(id, _)| self.missing_past(id, &ledger.watch.held)).collect();
             if !device.may_sign() && self.losses() >= 2 && self.now > self.plan.storm + PATIENCE / 10 {
                 // It may know of a block of its own that every disk has lost since.
                 let own = self.truth.blocks.keys().filter(|id| id.account == host.address);
-                missing.extend(own.filter(|id| lattice.find(id).is_none()));
+                missing.extend(own.filter(|id| lattice.find(id).is_none() && !lattice.is_pruned(id)));
             }
             if missing.is_empty() {
                 ensure!(life.watch.has_resumed && device.may_sign(), "{name} may not sign");
@@ -108,11 +114,18 @@ impl World {
         }
         let held: BTreeSet<Hash> = ledger.watch.held.iter().map(|(id, _)| id.hash).collect();
         let is_due = |id: &&BlockId| {
-            self.truth.saved.contains(id) && self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash))
+            self.truth.saved.contains(id)
+                && !self.is_excused(id)
+                && self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash))
         };
         let absent = self.truth.blocks.keys().filter(is_due).find(|id| !held.contains(&id.hash));
         ensure!(absent.is_none(), "nobody shows {absent:?}, which was saved and outlived the storm");
         Ok(stranded)
+    }
+
+    /// A pruned phone can neither witness a block on a dead branch, nor always know to keep one.
+    fn is_excused(&self, id: &BlockId) -> bool {
+        self.plan.pruning.is_some() && self.truth.is_on_dead_branch(id)
     }
 
     /// A forger's receipt is worth nothing, so it counts as a disk lost.
@@ -148,7 +161,7 @@ impl World {
             ensure!(losses + u32::from(is_cheats) >= 2, "a wallet waits for ever for {id:?}");
         }
         for id in &self.truth.saved {
-            let is_final = self.truth.finals.contains_key(id);
+            let is_final = self.truth.finals.contains_key(id) || self.is_excused(id);
             ensure!(is_final || losses >= 2 || !stranded.is_empty(), "{id:?} was saved, and one fault has lost it");
             let payer = self.hosts.iter().find(|host| host.address == id.account);
             self.coverage

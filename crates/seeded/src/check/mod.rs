@@ -2,12 +2,13 @@
 
 mod durable;
 mod ending;
+mod pruned;
 mod signing;
 mod verdicts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
 use kestrel_sync::Peer;
 
 use crate::Checked;
@@ -25,6 +26,9 @@ pub struct Truth {
     saved: BTreeSet<BlockId>,
     finals: BTreeMap<BlockId, Verdict>,
     checkpoints: BTreeMap<u64, Hash>,
+    heads: BTreeMap<u64, Vec<BlockId>>,
+    /// The balances that have gone with each digest.
+    balances: BTreeMap<Hash, BTreeMap<Address, (u64, u64)>>,
     /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
     /// How many times a disk has lost what was durable.
@@ -43,6 +47,12 @@ pub struct Watch {
     checkpoints: u32,
     /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
     pub asked: BTreeMap<Peer, u32>,
+    /// How often it has pruned, the last checkpoint that counts, and the blocks of which it knows only the id.
+    era: u32,
+    counted: u64,
+    named: BTreeSet<BlockId>,
+    /// Its last flush ended a pruning, and with that all its links.
+    pub has_just_pruned: bool,
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
     /// Blocks whose whole past is known to be durable.
@@ -106,6 +116,7 @@ impl World {
         if host >= self.plan.honest() {
             return Ok(());
         }
+        self.check_pruning(host)?;
         self.check_new_blocks(host)?;
         self.check_checkpoints(host)?;
         self.check_verdicts(host)?;

@@ -105,12 +105,15 @@ impl Admission {
         let cursor = &hashed.lanes[lane];
         let step = cursor.next as usize;
         let locate = |target| match target {
-            Target::Step(step) => Some(refs[step as usize]),
+            Target::Step(step) => Some(refs[step as usize]).filter(|at| at.0 != NONE),
             Target::Outside(index) => {
                 hashed.graph.outside[index as usize].here.or_else(|| lattice.find(&hashed.id(target)))
             }
         };
-        let prev = locate(cursor.prev(hashed.graph.bases[lane])).expect("a base is held, or is an open just inserted");
+        let prev = locate(cursor.prev(hashed.graph.bases[lane]));
+        if lattice.floor() > 0 && lattice.is_pruned(&hashed.id(Target::Step(step as u32))) {
+            return hashed.lanes[lane].advance(&hashed.graph);
+        }
         let deed = match hashed.graph.bodies.steps[step] {
             Step::Mint { amount: cents } => Deed::Mint { amount: amount(cents) },
             Step::Send { to, amount: cents, minute } => {
@@ -123,11 +126,12 @@ impl Admission {
             }
         };
         let proof = (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[lane] as usize)).flatten();
-        refs[step] = if matches!(deed, Deed::Receive { source: None, .. }) {
-            let block = hashed.next_block(lane).expect("it was built before");
-            lattice.insert(&hashed.id(Target::Step(step as u32)), &block, proof)
-        } else {
-            lattice.insert_after(prev, hashed.hashes[step], deed, proof)
+        refs[step] = match prev.filter(|_| !matches!(deed, Deed::Receive { source: None, .. })) {
+            Some(prev) => lattice.insert_after(prev, hashed.hashes[step], deed, proof),
+            None => {
+                let block = hashed.next_block(lane).expect("it was built before");
+                lattice.insert(&hashed.id(Target::Step(step as u32)), &block, proof)
+            }
         };
         hashed.lanes[lane].advance(&hashed.graph);
     }

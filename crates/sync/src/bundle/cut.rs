@@ -44,6 +44,8 @@ impl Lack {
             forked: self.forked.clone(),
             strangers: self.strangers.clone(),
             checkpoint: self.checkpoint,
+            floor: self.floor,
+            strays: self.strays.clone(),
         }
     }
 }

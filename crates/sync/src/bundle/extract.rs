@@ -186,7 +186,7 @@ impl<S: Shelf> Packer<'_, S> {
                 continue;
             }
             self.contents.bodies.steps[step as usize] = match record.deed {
-                Deed::Open => unreachable!("an open follows nothing"),
+                Deed::Open | Deed::Pruned => unreachable!("these follow nothing"),
                 Deed::Mint { amount } => Step::Mint { amount: amount.cents() },
                 Deed::Send { to, amount, minute } => {
                     Step::Send { to: self.names.account(to), amount: amount.cents(), minute }

@@ -17,6 +17,8 @@ pub(super) struct Names<'a, S> {
     lattice: &'a Lattice<S>,
     lack: &'a Lack,
     strangers: Vec<u64>,
+    /// Each account's height at the floor of the lack.
+    heights: &'a [u32],
     /// For each of the lattice's accounts, its number plus 1, or 0. Zeroed memory costs little until it is touched.
     numbers: Vec<u32>,
     /// The same for addresses that the lattice has no number for.
@@ -38,7 +40,8 @@ impl<'a, S: Shelf> Names<'a, S> {
         let mut strangers = lack.strangers.clone();
         strangers.sort_unstable();
         let numbers = vec![0; lattice.shelf().addresses() as usize];
-        Self { lattice, lack, strangers, numbers, unheard_of: BTreeMap::new(), entries: Vec::new() }
+        let heights = lattice.heights_at(lack.floor).unwrap_or_default();
+        Self { lattice, lack, strangers, heights, numbers, unheard_of: BTreeMap::new(), entries: Vec::new() }
     }
 
     pub fn account(&mut self, account: Acct) -> u32 {
@@ -53,9 +56,13 @@ impl<'a, S: Shelf> Names<'a, S> {
         &self.entries[number as usize]
     }
 
-    /// Names a block that the peer holds, or an `open` in the roster.
+    /// Names a block that the peer does not lack, or an `open` in the roster.
     pub fn held(&mut self, at: Ref) -> Pointer {
         let Record { account, seq, hash, .. } = self.lattice.record(at);
+        let may_be_pruned = seq > 0 && self.heights.get(account.0 as usize).is_some_and(|height| seq + 1 < *height);
+        if may_be_pruned || self.lack.strays.contains(&at) {
+            return self.whole(&self.lattice.id(at));
+        }
         let place = Place { account: self.account(account), seq };
         let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.lack.mark);
         if seq > 0 && (self.lack.forked.contains(&account) || self.lattice.is_forked(account) && has_rival()) {
@@ -123,6 +130,6 @@ impl<'a, S: Shelf> Names<'a, S> {
     }
 
     fn open(&self, account: Acct) -> Option<Ref> {
-        self.lattice.winners(account).first().copied().filter(|open| open.0 < self.lack.mark)
+        self.lattice.winner(account, 0).filter(|open| open.0 < self.lack.mark)
     }
 }

@@ -103,6 +103,7 @@ impl Log {
                 }
             }
         }
+        snapshot.frame.keep_inside(&mut log.blocks);
         log
     }
 
@@ -132,7 +133,7 @@ impl Log {
         let (_, best, distance) = costs.into_iter().min().ok_or(Error::Malformed)?;
 
         let cut = rungs[best].0;
-        let width = rungs.get(best + 1).map_or(0, |(next, _)| mark.min(peer.mark).min(*next).saturating_sub(cut));
+        let width = rungs.get(best + 1).map_or(0, |(next, _)| mark.min(peer.blocks).min(*next).saturating_sub(cut));
         if width > CLOSE_ENOUGH && self.finer < MOST_FINER {
             self.finer += 1;
             let step = |rung| cut + (u64::from(width) * u64::from(rung) / u64::from(RUNGS)) as u32;

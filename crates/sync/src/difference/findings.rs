@@ -110,8 +110,10 @@ impl Shared {
             fork_points.extend(points);
         }
         fork_points.sort_unstable();
+        let rivalled = snapshot.frame.rivalled.iter().map(|account| lattice.address(*account).prefix());
+        forked.extend(rivalled.map(u64::to_be_bytes));
         let digest = snapshot.digest(lattice, |at| !findings.is_lacked(at));
-        Self { confirm: Confirm { blocks: snapshot.mark - findings.count(), digest, forked }, fork_points }
+        Self { confirm: Confirm { blocks: snapshot.frame.blocks - findings.count(), digest, forked }, fork_points }
     }
 
     /// Each end has a subset of its own blocks. If those are equal, both hold all that either believes them to share.
@@ -126,9 +128,13 @@ impl Shared {
         if (theirs.blocks, theirs.digest) != (self.confirm.blocks, self.confirm.digest) {
             return Err(Error::Disagreement);
         }
-        let wanted = peer.mark.checked_sub(theirs.blocks).ok_or(Error::Disagreement)?;
+        // A peer that counts the milestone has every root, and one that is pruned could not be packed.
+        if snapshot.frame.roots(lattice).any(|root| findings.is_lacked(root)) {
+            return Err(Error::Disagreement);
+        }
+        let wanted = peer.blocks.checked_sub(theirs.blocks).ok_or(Error::Disagreement)?;
         for prefix in &theirs.forked {
-            findings.forked.insert(snapshot.find(u64::from_be_bytes(*prefix)).ok_or(Error::Malformed)?);
+            findings.forked.extend(snapshot.find(u64::from_be_bytes(*prefix)));
         }
         let forked = findings.forked.iter().flat_map(|slot| snapshot.accounts(lattice, *slot)).collect();
 
@@ -138,7 +144,7 @@ impl Shared {
         }
         let mut strangers = findings.strangers;
         strangers.sort_unstable();
-        let lack = Lack { mark: snapshot.mark, blocks, forked, strangers, checkpoint: peer.checkpoint };
+        let lack = Lack { blocks, forked, strangers, ..snapshot.frame.no_lack(peer.checkpoint) };
         Ok(Outcome { lack, wanted, fork_points: self.fork_points })
     }
 }
@@ -168,7 +174,8 @@ mod tests {
         let mut findings = Findings::new(4, Vec::new());
         findings.lacks([Ref(1)]);
         let suspect = Suspect { slot: 0, cut: None, floor: 0, common: 3 };
-        let shared = Shared::new(&lattice, &Snapshot::new(&lattice, [0; 16], 4), &mut findings, &[suspect]);
+        let frame = super::super::frame::Frame::new(&lattice, 0, 4).unwrap();
+        let shared = Shared::new(&lattice, &Snapshot::new(&lattice, [0; 16], frame), &mut findings, &[suspect]);
         assert_eq!((shared.confirm.blocks, shared.fork_points), (1, vec![Ref(1)]));
     }
 }

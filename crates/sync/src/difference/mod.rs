@@ -12,9 +12,12 @@
 //! A cut at the end of the logs is plain rateless reconciliation of heads, and a cut at the start is plain packed
 //! heights. A bad cut costs bytes, never a wrong answer: last of all, both ends compare a keyed digest of what they
 //! believe that they share.
+//!
+//! If either end has pruned, both look only at what is above a milestone: see `frame`.
 
 mod cut;
 mod findings;
+mod frame;
 mod heights;
 mod note;
 mod rateless;
@@ -23,6 +26,7 @@ mod rows;
 mod snapshot;
 mod talk;
 
+use frame::Frame;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 pub use note::Message;
 use note::Post;
@@ -87,17 +91,18 @@ enum Stage {
 impl Round {
     /// Starts a round, and returns its first messages. One end leads and the other follows.
     pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_below(lattice, lattice.len(), key)
+        Self::lead_between(lattice, lattice.floor(), lattice.len(), key)
     }
 
-    /// [`Round::lead`], as if only the blocks below `mark` were held.
-    pub fn lead_below<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_among(lattice, mark, key, &cut::first_cuts(mark))
+    /// [`Round::lead`], as if only the blocks below `mark` were held, and above `floor`. That is 0 if neither end has
+    /// pruned, or else a milestone that counted here at the mark, counts there, and is pruned at neither end.
+    pub fn lead_between<S: Shelf>(lattice: &Lattice<S>, floor: u64, mark: u32, key: Key) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, (floor, mark), key, None)
     }
 
     /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
     pub fn lead_at<S: Shelf>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_among(lattice, lattice.len(), key, &[cut])
+        Self::lead_with(lattice, (lattice.floor(), lattice.len()), key, Some(cut))
     }
 
     /// Joins a round whose first message is about to be given to [`Round::receive`].
@@ -146,8 +151,14 @@ impl Round {
         }
     }
 
-    fn lead_among<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, cuts: &[u32]) -> (Self, Vec<Message>) {
-        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, mark, key, cuts));
+    fn lead_with<S: Shelf>(
+        lattice: &Lattice<S>,
+        (floor, mark): (u64, u32),
+        key: Key,
+        cut: Option<u32>,
+    ) -> (Self, Vec<Message>) {
+        let frame = Frame::new(lattice, floor, mark).expect("a leader chooses a milestone that it knows");
+        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, frame, key, cut));
         let messages = round.go_on(talk, awaited);
         (round, messages)
     }

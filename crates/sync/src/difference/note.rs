@@ -23,11 +23,12 @@ pub(super) type Prefix = [u8; 8];
 pub(super) enum Note {
     Open {
         key: Key,
+        floor: u64,
         digest: u64,
         hello: Hello,
         ladder: Ladder,
     },
-    /// With the digest, if the marks are equal.
+    /// With the digest, if the numbers of blocks are equal.
     Hello(Hello, Option<u64>),
     Ladder(Ladder),
     Cut(Cut),
@@ -44,7 +45,7 @@ pub(super) enum Note {
 /// The size of a snapshot.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Hello {
-    pub mark: u32,
+    pub blocks: u32,
     pub slots: u32,
     pub checkpoint: u64,
 }

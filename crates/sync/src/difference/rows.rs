@@ -169,9 +169,10 @@ fn branches<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, index: u32, sus
         let mut ends: BTreeMap<Ref, usize> = BTreeMap::new();
         for at in snapshot.others(lattice, account) {
             let record = lattice.record(at);
-            if in_doubt(record.seq, at) {
+            let seq = record.seq - snapshot.frame.root(account);
+            if in_doubt(seq, at) {
                 let run = lattice.prev(at, &record).and_then(|prev| ends.remove(&prev)).unwrap_or_else(|| {
-                    doubts.push(Doubt { suspect: index, first: record.seq, blocks: VecDeque::new() });
+                    doubts.push(Doubt { suspect: index, first: seq, blocks: VecDeque::new() });
                     doubts.len() - 1
                 });
                 doubts[run].blocks.push_back(at);

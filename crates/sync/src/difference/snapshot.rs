@@ -7,14 +7,18 @@ use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
 use siphasher::sip::SipHasher13;
 
 use super::Key;
+use super::frame::Frame;
 
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
 
 /// A round's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
 /// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
+///
+/// Sequence numbers are counted from each account's root in the frame, which plays the part of its `open`.
 pub(super) struct Snapshot {
     pub mark: u32,
+    pub frame: Frame,
     hasher: SipHasher13,
     slots: Vec<Slot>,
 }
@@ -43,8 +47,8 @@ pub(super) struct Part {
 }
 
 impl Snapshot {
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
-        let mut snapshot = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame) -> Self {
+        let mut snapshot = Self { mark: frame.mark, frame, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = snapshot.winners(lattice, Acct(account));
@@ -100,36 +104,39 @@ impl Snapshot {
     pub fn accounts<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = Acct> {
         let Slot { prefix, account: first, twins, .. } = self.slots[slot];
         let all = twins.then(|| lattice.accounts_in(prefix..=prefix)).into_iter().flatten().map(|(_, account)| account);
-        std::iter::once(first).chain(all.filter(move |twin| *twin != first && is_enrolled(lattice, *twin, self.mark)))
+        std::iter::once(first)
+            .chain(all.filter(move |twin| *twin != first && self.is_enrolled(lattice, *twin, self.mark)))
     }
 
     /// A slot's blocks by sequence number, in the usual case that they are all winners.
     pub fn chain<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
         let Slot { account, tip, .. } = self.slots[slot];
         // A fork that arrives during the round can make losers of them.
-        tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
+        tip.filter(|_| !lattice.is_forked(account))
+            .map(|tip| &self.frame.winners(lattice, account)[..tip.height.get() as usize])
     }
 
     pub fn winners<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
-        leading(lattice.winners(account), |at| at.0 < self.mark)
+        leading(self.frame.winners(lattice, account), |at| at.0 < self.mark)
     }
 
     pub fn others<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
-        lattice.others(account).filter(|at| at.0 < self.mark)
+        lattice.others(account).filter(|at| self.frame.shows(*at))
     }
 
     /// A slot's blocks and their sequence numbers, each after its prev.
     pub fn blocks<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
-        self.accounts(lattice, slot).flat_map(|account| {
-            let others = self.others(lattice, account).map(|at| (lattice.record(at).seq, at));
+        self.accounts(lattice, slot).flat_map(move |account| {
+            let root = self.frame.root(account);
+            let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq - root, at));
             (0..).zip(self.winners(lattice, account).iter().copied()).chain(others)
         })
     }
 
     /// The prints of a slot's blocks that have this sequence number.
     pub fn row<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
-        let blocks = self.accounts(lattice, slot).flat_map(move |account| lattice.at_seq(account, seq));
-        blocks.filter(|at| at.0 < self.mark).map(|at| self.print(lattice, at))
+        let row = move |account| lattice.at_seq(account, seq.saturating_add(self.frame.root(account)));
+        self.accounts(lattice, slot).flat_map(row).filter(|at| self.frame.shows(*at)).map(|at| self.print(lattice, at))
     }
 
     /// The sum of a row.
@@ -167,7 +174,7 @@ impl Snapshot {
                     let record = lattice.record(at);
                     heads.insert(at);
                     lattice.prev(at, &record).map(|prev| heads.remove(&prev));
-                    height = height.max(record.seq + 1);
+                    height = height.max(record.seq + 1 - self.frame.root(account));
                 } else {
                     is_whole = false;
                 }
@@ -179,7 +186,7 @@ impl Snapshot {
     /// Whether a slot's `open` is at or above `cut`. Of twins, either one's.
     pub fn is_newcomer<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> bool {
         let Slot { account, tip, .. } = self.slots[slot];
-        tip.is_none_or(|tip| tip.head.0 >= cut) && !is_enrolled(lattice, account, cut)
+        tip.is_none_or(|tip| tip.head.0 >= cut) && !self.is_enrolled(lattice, account, cut)
     }
 
     /// A slot's `open`, and its other blocks below `cut`.
@@ -188,13 +195,18 @@ impl Snapshot {
         if part.height > 0 && !self.slots[slot].twins {
             return part;
         }
-        let opens: Vec<Ref> = self.accounts(lattice, slot).map(|account| lattice.winners(account)[0]).collect();
+        let opens: Vec<Ref> =
+            self.accounts(lattice, slot).map(|account| self.frame.winners(lattice, account)[0]).collect();
         self.part(lattice, slot, |at| at.0 < cut || opens.contains(&at))
     }
 
     /// Covers the blocks that `keeps` keeps, since a head's hash covers all before it.
     pub fn digest<S: Shelf>(&self, lattice: &Lattice<S>, keeps: impl Fn(Ref) -> bool) -> u64 {
         (0..self.len()).map(|slot| self.part(lattice, slot, &keeps).print).fold(0, u64::wrapping_add)
+    }
+
+    fn is_enrolled<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
+        self.frame.winners(lattice, account).first().is_some_and(|open| open.0 < mark)
     }
 }
 
@@ -203,10 +215,6 @@ pub(super) fn mix(mut number: u64) -> u64 {
     number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     number ^ number >> 31
-}
-
-fn is_enrolled<S: Shelf>(lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
-    lattice.winners(account).first().is_some_and(|open| open.0 < mark)
 }
 
 /// The blocks at the start of a chain that `keeps` keeps: most often all.

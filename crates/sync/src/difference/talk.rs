@@ -2,15 +2,15 @@
 
 use kestrel_lattice::{Lattice, Shelf};
 
-use super::cut::{Choice, Cut, Ladder, Log};
+use super::cut::{Choice, Cut, Ladder, Log, first_cuts};
 use super::findings::Shared;
+use super::frame::Frame;
 use super::heights::{Changed, Heights};
 use super::note::{Confirm, Hello, Note};
 use super::rateless::Rateless;
 use super::rows::Search;
 use super::snapshot::Snapshot;
 use super::{Error, Key, Outcome, roster};
-use crate::Lack;
 
 /// What is kept from the first note to the last.
 pub(super) struct Talk {
@@ -40,17 +40,18 @@ pub(super) enum Awaited {
 }
 
 impl Talk {
-    pub fn lead<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, cuts: &[u32]) -> (Box<Self>, Awaited) {
-        let mut talk = Self::new(lattice, key, mark, true);
+    pub fn lead<S: Shelf>(lattice: &Lattice<S>, frame: Frame, key: Key, cut: Option<u32>) -> (Box<Self>, Awaited) {
+        let cuts = cut.map_or_else(|| first_cuts(frame.blocks), |cut| vec![cut]);
+        let (floor, mut talk) = (frame.floor, Self::new(lattice, key, frame, true));
         let (digest, log) = (talk.snapshot.digest(lattice, |_| true), Log::new(lattice, &talk.snapshot));
-        talk.out.push(Note::Open { key, digest, hello: talk.hello(lattice), ladder: log.ladder(cuts) });
+        talk.out.push(Note::Open { key, floor, digest, hello: talk.hello(lattice), ladder: log.ladder(&cuts) });
         (talk, Awaited::Hello(log, digest))
     }
 
     pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
-        let Note::Open { key, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
-        let mut talk = Self::new(lattice, key, mark, false);
-        let ours = (hello.mark == mark).then(|| talk.snapshot.digest(lattice, |_| true));
+        let Note::Open { key, floor, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
+        let mut talk = Self::new(lattice, key, Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?, false);
+        let ours = (hello.blocks == talk.snapshot.frame.blocks).then(|| talk.snapshot.digest(lattice, |_| true));
         talk.peer = hello;
         talk.out.push(Note::Hello(talk.hello(lattice), ours));
         let awaited = match talk.without_a_cut(ours == Some(digest)) {
@@ -134,9 +135,9 @@ impl Talk {
         })
     }
 
-    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32, leads: bool) -> Box<Self> {
+    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, leads: bool) -> Box<Self> {
         Box::new(Self {
-            snapshot: Snapshot::new(lattice, key, mark),
+            snapshot: Snapshot::new(lattice, key, frame),
             leads,
             peer: Hello::default(),
             confirmed: None,
@@ -145,14 +146,18 @@ impl Talk {
     }
 
     fn hello<S: Shelf>(&self, lattice: &Lattice<S>) -> Hello {
-        Hello { mark: self.snapshot.mark, slots: self.snapshot.len() as u32, checkpoint: lattice.last_checkpoint().0 }
+        Hello {
+            blocks: self.snapshot.frame.blocks,
+            slots: self.snapshot.len() as u32,
+            checkpoint: lattice.last_checkpoint().0,
+        }
     }
 
     /// The cases that both ends can tell from the first exchange.
     fn without_a_cut(&mut self, same: bool) -> Option<Awaited> {
         let (ours, theirs) = (self.snapshot.len(), self.peer.slots as usize);
         if same {
-            let lack = Lack { mark: self.snapshot.mark, checkpoint: self.peer.checkpoint, ..Lack::default() };
+            let lack = self.snapshot.frame.no_lack(self.peer.checkpoint);
             Some(Awaited::Nothing(Outcome { lack, wanted: 0, fork_points: Vec::new() }))
         } else if roster::is_far_smaller(ours, theirs) {
             self.out.push(Note::Roster(roster::list(&self.snapshot)));
@@ -178,6 +183,7 @@ impl Talk {
     fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut) -> Awaited {
         // It is a byte a block, and memory is about to peak.
         drop(log);
+        let cut = Cut { blocks: self.snapshot.frame.place(cut.blocks), ..cut };
         let (heights, base) = Heights::above(lattice, &self.snapshot, self.leads, cut);
         let mut rateless = Rateless::new(self.snapshot.salt(), base, cut.distance);
         self.out.extend([Note::Changed(heights.changed(&self.snapshot)), Note::Cells(rateless.more())]);

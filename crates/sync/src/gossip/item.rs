@@ -38,9 +38,18 @@ impl Item {
         Self::Checkpoint { number: checkpoint.number, hash: short(&checkpoint.hash(lattice.network())) }
     }
 
-    /// Whether something of this name is held.
+    /// Whether something of this name is held, or would have been pruned.
     pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
-        self.find_block(lattice).is_some() || self.find_checkpoint(lattice).is_some()
+        let is_pruned = || match *self {
+            Self::Head { account, seq, .. } => {
+                let prefix = u64::from_be_bytes(account);
+                lattice.accounts_in(prefix..=prefix).any(|(_, account)| seq < lattice.root(account))
+            }
+            Self::Checkpoint { number, .. } => number <= lattice.floor(),
+        };
+        self.find_block(lattice).is_some()
+            || self.find_checkpoint(lattice).is_some()
+            || lattice.floor() > 0 && is_pruned()
     }
 
     /// The held block of this name.

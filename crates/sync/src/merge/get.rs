@@ -67,6 +67,7 @@ impl<D: Depot> Merge<D> {
             Promise { blocks, caught_up },
             Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false },
         );
+        let strays = neighbour.talk.strays;
         match bundle {
             Delivery::Empty => self.conclude(errand, promise, Some(0)),
             Delivery::Inline(bytes)
@@ -76,6 +77,9 @@ impl<D: Depot> Merge<D> {
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(errand, promise), bytes))));
             }
             Delivery::Inline(_) | Delivery::Refused => self.conclude(errand, promise, None),
+            Delivery::Swarm(name) if blocks as usize <= strays && self.swarm.is_admitted(name) => {
+                self.conclude(errand, promise, Some(blocks as usize))
+            }
             Delivery::Swarm(name) => {
                 // It counts as a miss until it is admitted, so that a bundle that always fails is not asked for always.
                 (neighbour.hush, neighbour.misses) = (true, neighbour.misses.saturating_add(1));
@@ -97,7 +101,11 @@ impl<D: Depot> Merge<D> {
         if let Some((name, packer, bytes)) = ripe {
             self.is_labouring = true;
             self.budgets.bundles.spend(now, key(packer), 1);
-            self.jobs.push(Job(Box::new(Work::Decode(Origin::Swarm(name, key(packer)), bytes))));
+            self.jobs.push(Job(Box::new(if self.swarm.is_snapshot(name) {
+                Work::Read(name, self.packer.network.clone(), bytes)
+            } else {
+                Work::Decode(Origin::Swarm(name, key(packer)), bytes)
+            })));
         }
     }
 

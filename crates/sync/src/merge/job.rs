@@ -1,6 +1,6 @@
 //! The heavy work of a merge. A job owns its input, so it can run on any thread.
 
-use kestrel_lattice::{Address, Enrolment, Network, SecretKey};
+use kestrel_lattice::{Address, Enrolment, Network, SecretKey, Snapshot};
 
 use super::plead::Case;
 use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
@@ -63,6 +63,8 @@ pub(super) enum Work {
     Mend(Case, Peer, Mend),
     /// Nothing to do: the next slice just goes to the back of the queue.
     Pause(Name, usize, Admission),
+    Wrap(Peer, Snapshot, Box<Packer>),
+    Read(Name, Network, Vec<u8>),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
@@ -74,6 +76,8 @@ pub(super) enum Product {
     /// The peer's answer was false.
     Unmended(Case, Peer),
     Paused(Name, usize, Admission),
+    Wrapped(Peer, u64, Option<Parcel>),
+    Read(Name, Option<Snapshot>),
 }
 
 pub(super) enum Packed {
@@ -95,6 +99,19 @@ impl Job {
                 };
                 Product::Packed(errand, packed)
             }
+            Work::Wrap(peer, snapshot, packer) => {
+                let (Packer { network, key, enrolment, scale }, number) = (*packer, snapshot.stamp().number);
+                let parcel = Parcel::wrap(
+                    &network,
+                    &key,
+                    enrolment,
+                    Sample::of_snapshot(number),
+                    snapshot.into_bytes(),
+                    scale.piece,
+                );
+                Product::Wrapped(peer, number, parcel)
+            }
+            Work::Read(name, network, bytes) => Product::Read(name, Snapshot::read(&network, bytes)),
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
             Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
             Work::Pause(name, blocks, admission) => Product::Paused(name, blocks, admission),

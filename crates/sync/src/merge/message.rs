@@ -1,9 +1,12 @@
 //! What two devices say to each other in order to merge.
 
+use kestrel_lattice::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::give::FORKS_A_MESSAGE;
+use super::strays::STRAYS_A_MESSAGE;
 use crate::bounded::at_most;
+use crate::gossip::Item;
 use crate::swarm::{self, Name};
 use crate::{Run, bundle, difference};
 
@@ -31,12 +34,26 @@ pub enum Message {
     Plea(u32, bundle::Plea),
     /// The answer, unless those heads are not held here.
     Mend(u32, Option<bundle::Mend>),
+    /// Your pulse speaks of a stamp that I have not seen.
+    WantStamp,
+    /// My latest.
+    Stamp(Box<Stamp>),
+    /// I am too far behind for bundles.
+    WantSnapshot,
+    /// It comes by the swarm, under this name.
+    Snapshot(Name),
+    /// The heads of dead branches that our round left out.
+    Strays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<Item>),
+    /// Send me these, from that sequence number at the earliest.
+    WantStrays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
+    /// Blocks towards each.
+    StrayRuns(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, Run)>),
 }
 
 /// Sent when it changes, and now and then.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
-    /// Of the lattice's digest and checksum.
+    /// Of the lattice's digest, and in the second half of its checksum too.
     pub(super) digest: [u8; 8],
     pub(super) caught_up: bool,
     /// I am catching up with you in bulk, so hold your live news.
@@ -45,6 +62,17 @@ pub struct Pulse {
     pub(super) talk: u32,
     pub(super) said: u32,
     pub(super) heard: u32,
+    pub(super) reach: Reach,
+}
+
+/// How far back and how far on a device's history goes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Reach {
+    /// The milestone that it has pruned to.
+    pub floor: u64,
+    /// The last milestone that counts there, and the last of those that it has the stamp of.
+    pub milestone: u64,
+    pub stamped: u64,
 }
 
 /// A talk is a round, and then each end's request and the other's answer.

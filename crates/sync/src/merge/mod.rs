@@ -10,6 +10,8 @@
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
 //! | `plead` | what follows when a seal does not hold |
+//! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
+//! | `strays` | dead branches that rounds leave out |
 //! | `job` | what runs on other threads |
 
 mod get;
@@ -18,6 +20,8 @@ mod job;
 mod message;
 mod neighbour;
 mod plead;
+mod snapshots;
+mod strays;
 mod talk;
 
 use std::collections::BTreeMap;
@@ -29,6 +33,8 @@ use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
 pub use message::{Delivery, Message, Pulse, Word};
 use neighbour::{Neighbour, Us};
 use plead::{Case, Pleas};
+pub use snapshots::Retention;
+use snapshots::Snapshots;
 use talk::{Getting, Giving, Offer, Stage, Talk};
 
 use crate::bundle::Checked;
@@ -87,6 +93,7 @@ pub struct Merge<D> {
     turn: Option<get::Turn>,
     pleas: Pleas,
     budgets: Budgets,
+    snapshots: Snapshots,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
     /// Part of it is in the lattice, which is no state to begin a round in.
@@ -124,6 +131,7 @@ impl<D: Depot> Merge<D> {
             turn: None,
             pleas: Pleas::default(),
             budgets: Budgets::default(),
+            snapshots: Snapshots::new(lattice),
             is_labouring: false,
             is_admitting: false,
             to_charge: None,
@@ -199,6 +207,16 @@ impl<D: Depot> Merge<D> {
             Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
             Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
             Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
+            Message::WantStamp => self.tell_stamp(peer),
+            Message::Stamp(stamp) => neighbour.snapshots.hear(lattice, *stamp),
+            Message::WantSnapshot => self.give_snapshot(now, lattice, peer),
+            Message::Snapshot(name) => self.fetch_snapshot(now, lattice, peer, name),
+            Message::Strays(items) => self.out.extend(strays::want(lattice, &items).map(|want| (peer, want))),
+            Message::WantStrays(wants) => self.out.extend(strays::give(lattice, &wants).map(|runs| (peer, runs))),
+            Message::StrayRuns(runs) if self.has_room => {
+                self.out.extend(strays::take(lattice, gossip, peer, &runs)?.map(|want| (peer, want)))
+            }
+            Message::StrayRuns(_) => {}
         }
         Ok(())
     }
@@ -234,6 +252,8 @@ impl<D: Depot> Merge<D> {
             Product::Paused(name, blocks, admission) => self.admit_slice(now, lattice, name, blocks, admission),
             Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
             Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
+            Product::Wrapped(peer, number, parcel) => self.offer_snapshot(now, peer, number, parcel),
+            Product::Read(name, snapshot) => self.keep_snapshot(now, lattice, name, snapshot),
         }
     }
 
@@ -253,8 +273,11 @@ impl<D: Depot> Merge<D> {
         self.collect_swarm();
         self.unpack(now);
         self.plead(now, lattice);
-        let digest = lattice.digest().0.into_iter().zip(lattice.checksum().to_le_bytes()).map(|(a, b)| a ^ b);
-        let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up };
+        self.gather_stamps(now, lattice, health.caught_up);
+        let checksum = (lattice.checksum() << 32).to_le_bytes();
+        let digest = lattice.digest().0.into_iter().zip(checksum).map(|(a, b)| a ^ b);
+        let mut us =
+            Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up, reach: self.reach(lattice) };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
             self.tend(now, lattice, gossip, us, peer);
@@ -279,6 +302,20 @@ impl<D: Depot> Merge<D> {
     /// All that has been admitted is durable.
     pub fn synced(&mut self) {
         self.swarm.synced();
+    }
+
+    /// Whether a large bundle is being packed or unpacked, and so may be only partly in the lattice.
+    pub fn is_labouring(&self) -> bool {
+        self.is_labouring
+    }
+
+    /// The lattice has started over from a pruned shelf. Every link has ended, and no job is out.
+    pub fn start_over<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        assert!(self.neighbours.is_empty(), "talks speak of blocks by their old numbers");
+        (self.pleas, self.admitted_len, self.is_labouring) = (Pleas::default(), 0, false);
+        self.jobs.clear();
+        self.snapshots.start_over(lattice);
+        self.swarm.tick(now, lattice);
     }
 
     /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
@@ -308,6 +345,7 @@ impl<D: Depot> Merge<D> {
 
     /// Begins, joins or gives up a talk.
     fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
+        let floor = self.common_floor(now, lattice, peer);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let is_bringing = self.swarm.is_bringing(now, peer);
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
@@ -320,19 +358,19 @@ impl<D: Depot> Merge<D> {
         let straggles = self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
         let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
-        let leads = neighbour.is_due(now, us, blocked || is_changing);
+        let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none());
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
-        if !leads && (!follows || is_changing) {
-            return;
-        }
+        let Some(floor) = floor.filter(|_| leads || follows && !is_changing) else { return };
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
         // for makes it pack the very same one. Even a fork point that has come since would change every byte.
         let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);
+        // Pruning renumbers blocks, so that such a mark may mean nothing.
+        let earlier = earlier.filter(|_| floor == 0);
         let mark = earlier.unwrap_or(us.blocks);
         if leads {
             let mut key = difference::Key::default();
             self.keys.fill(&mut key);
-            let (round, messages) = Round::lead_below(lattice, mark, key);
+            let (round, messages) = Round::lead_between(lattice, floor, mark, key);
             neighbour.talk = Talk::new(now, neighbour.next_talk());
             neighbour.begin(now, us, mark, round, true);
             self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
@@ -378,11 +416,11 @@ impl<D: Depot> Merge<D> {
                 (_, Word::Answer { caught_up, bundle }) => self.take_answer(now, lattice, peer, caught_up, bundle),
                 _ => false,
             };
-            self.after_word(peer, made_sense);
+            self.after_word(lattice, peer, made_sense);
         }
     }
 
-    fn after_word(&mut self, peer: Peer, made_sense: bool) {
+    fn after_word<S: Shelf>(&mut self, lattice: &Lattice<S>, peer: Peer, made_sense: bool) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         if !made_sense {
             self.out.push((peer, neighbour.talk.say(Word::Stop)));
@@ -392,6 +430,9 @@ impl<D: Depot> Merge<D> {
             && let Some(difference::Outcome { lack, wanted, fork_points }) = round.take_outcome()
         {
             self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
+            neighbour.talk.strays = lack.strays.len();
+            let keeps_all = neighbour.reach().is_none_or(|reach| reach.floor == 0);
+            self.out.extend(strays::offer(lattice, &lack, keeps_all).into_iter().map(|offer| (peer, offer)));
             let offer = Box::new(Offer { lack, fork_points });
             neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer), Getting::Undecided(wanted));
         }

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 
-use super::message::Pulse;
+use super::message::{Pulse, Reach};
+use super::snapshots;
 use super::talk::{Stage, Talk};
 use crate::difference::Round;
 
@@ -40,6 +41,7 @@ pub(super) struct Neighbour {
     pub packed: (usize, Duration),
     /// A round on this link has spoken of an earlier moment. One is all that can help.
     pub has_rewound: bool,
+    pub snapshots: snapshots::Conversation,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
     talked_at: Option<Duration>,
@@ -59,6 +61,7 @@ pub(super) struct Us {
     pub digest: [u8; 8],
     pub blocks: u32,
     pub caught_up: bool,
+    pub reach: Reach,
 }
 
 impl Neighbour {
@@ -73,6 +76,7 @@ impl Neighbour {
             misses: 0,
             packed: (0, now),
             has_rewound: false,
+            snapshots: snapshots::Conversation::default(),
             theirs: None,
             ours: None,
             talked_at: None,
@@ -88,6 +92,10 @@ impl Neighbour {
         self.theirs = Some(pulse);
     }
 
+    pub fn reach(&self) -> Option<Reach> {
+        self.theirs.map(|pulse| pulse.reach)
+    }
+
     /// Until it has said otherwise, it may be far behind.
     pub fn has_hushed_us(&self) -> bool {
         self.theirs.is_none_or(|pulse| pulse.hush)
@@ -96,8 +104,15 @@ impl Neighbour {
     /// Our pulse, if one is due.
     pub fn pulse(&mut self, now: Duration, us: Us) -> Option<Pulse> {
         let (said, heard) = self.talk.counts();
-        let pulse =
-            Pulse { digest: us.digest, caught_up: us.caught_up, hush: self.hush, talk: self.talk.id, said, heard };
+        let pulse = Pulse {
+            digest: us.digest,
+            caught_up: us.caught_up,
+            hush: self.hush,
+            talk: self.talk.id,
+            said,
+            heard,
+            reach: us.reach,
+        };
         let is_due = self.ours.is_none_or(|(last, at)| {
             let gap = if last != pulse || self.talk.is_lively() { PULSE_GAP } else { HEARTBEAT };
             last.hush != pulse.hush || now >= at + gap
@@ -108,7 +123,11 @@ impl Neighbour {
     /// Whether to begin a talk now, unless something `blocks` it. Call it often.
     pub fn is_due(&mut self, now: Duration, us: Us, blocked: bool) -> bool {
         // Its first pulse comes after its word on the bundles that are under way, which may make a round needless.
-        let Some(theirs) = self.theirs else { return false };
+        let Some(mut theirs) = self.theirs else { return false };
+        if us.reach.floor > 0 || theirs.reach.floor > 0 {
+            // Then equal states need not have the same final blocks.
+            theirs.digest[4..].copy_from_slice(&us.digest[4..]);
+        }
         if self.digests != (us.digest, theirs.digest) {
             (self.digests, self.still_since) = ((us.digest, theirs.digest), Some(now));
         }

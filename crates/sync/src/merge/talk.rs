@@ -23,6 +23,8 @@ pub(super) struct Talk {
     pub mark: u32,
     pub round_mark: u32,
     pub caught_up: bool,
+    /// How many blocks the round left out. The peer may send any of them as if we lacked it.
+    pub strays: usize,
     began: Duration,
     heard_at: Duration,
     said: u32,

@@ -212,6 +212,12 @@ impl<D: Depot> Swarm<D> {
         true
     }
 
+    /// Offers a bundle to one more peer. Returns false unless all of it is here.
+    pub fn offer(&mut self, link: Peer, name: Name) -> bool {
+        let whole = self.transfers.get_mut(&name).filter(|transfer| transfer.stock.is_complete());
+        whole.map(|transfer| transfer.offer(link, &mut self.out)).is_some()
+    }
+
     /// Fetches this bundle whatever its sample suggests, until any is admitted: it answers our round at `mark`.
     pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
@@ -315,6 +321,16 @@ impl<D: Depot> Swarm<D> {
             .filter_map(|one| Some((one.progress(), one.stock.memo.asked_at?)))
             .max()
             .map(|(_, mark)| mark)
+    }
+
+    /// Whether all the blocks of this bundle are known to be held.
+    pub fn is_admitted(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
+    }
+
+    /// Whether these bytes are said to be a snapshot.
+    pub fn is_snapshot(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.milestone > 0)
     }
 
     /// Whether this peer is fetching a bundle of blocks that we hold.
@@ -472,6 +488,9 @@ impl<D: Depot> Swarm<D> {
 /// What a bundle is to this device, taken by itself.
 fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
     let manifest = &transfer.stock.manifest;
+    if (1..=lattice.last_checkpoint().0).contains(&manifest.sample.milestone) {
+        return Role::Serve;
+    }
     if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
         return if transfer.admitted { Role::Serve } else { Role::Fetch };
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, Hash, Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
 const NEWS: usize = 32;
@@ -16,6 +16,8 @@ const PAST: usize = 16;
 pub struct Sample {
     news: Vec<Token>,
     past: Vec<Token>,
+    /// If the bytes are no bundle but a snapshot, its milestone; or 0.
+    pub(super) milestone: u64,
 }
 
 /// Enough of a block's id to look it up.
@@ -40,17 +42,26 @@ impl Sample {
                 past.see(&lattice.record(prev).hash, prev);
             }
         }
-        Self { news: news.tokens(lattice), past: past.tokens(lattice) }
+        Self { news: news.tokens(lattice), past: past.tokens(lattice), milestone: 0 }
+    }
+
+    /// Describes the snapshot at a milestone. It is fetched only by a device that insists.
+    pub fn of_snapshot(milestone: u64) -> Self {
+        Self { milestone, ..Self::default() }
     }
 
     /// About what share of the bundle's blocks is not held, in hundredths.
     pub(super) fn lacking<S: Shelf>(&self, lattice: &Lattice<S>) -> u32 {
-        (100 * self.news.iter().filter(|token| !token.is_held(lattice)).count() / self.news.len().max(1)) as u32
+        if self.milestone > lattice.last_checkpoint().0 {
+            return 100;
+        }
+        let lacking = self.news.iter().filter(|token| !token.is_held(lattice) && !token.is_pruned(lattice));
+        (100 * lacking.count() / self.news.len().max(1)) as u32
     }
 
     /// Whether what the bundle builds on seems to be held.
     pub(super) fn is_usable<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        self.past.iter().all(|token| token.is_held(lattice))
+        self.milestone == 0 && self.past.iter().all(|token| token.is_held(lattice))
     }
 
     /// Whether about three quarters of the other bundle's blocks, or more, are in this one.
@@ -69,10 +80,17 @@ impl Sample {
 
 impl Token {
     fn is_held<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        let first = u64::from(u32::from_be_bytes(self.account)) << 32;
-        let accounts = lattice.accounts_in(first..=first | u64::from(u32::MAX));
-        let mut blocks = accounts.flat_map(|(_, account)| lattice.at_seq(account, self.seq));
+        let mut blocks = self.accounts(lattice).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
+    }
+
+    fn is_pruned<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+        self.accounts(lattice).any(|account| self.seq < lattice.root(account))
+    }
+
+    fn accounts<S: Shelf>(&self, lattice: &Lattice<S>) -> impl Iterator<Item = Acct> {
+        let first = u64::from(u32::from_be_bytes(self.account)) << 32;
+        lattice.accounts_in(first..=first | u64::from(u32::MAX)).map(|(_, account)| account)
     }
 }
 

@@ -81,7 +81,7 @@ pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
             let deeds = unknown.filter_map(|at| match lattice.record(*at).deed {
                 Deed::Send { to, amount, .. } => Some((Some(lattice.address(to)), amount)),
                 Deed::Mint { amount } => Some((None, amount)),
-                Deed::Open | Deed::Receive { .. } => None,
+                Deed::Open | Deed::Receive { .. } | Deed::Pruned => None,
             });
             Ok::<_, Refusal>((deeds.collect::<Vec<_>>(), chain.len() < SLICE))
         });

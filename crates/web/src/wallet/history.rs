@@ -41,6 +41,8 @@ pub struct Page {
     payments: Vec<Payment>,
     /// If there are older ones, the `before` that gets them.
     next: Option<String>,
+    /// As in `Wallet`.
+    pruned: u64,
 }
 
 /// The payments made by and to the owner, whether claimed, unclaimed or rejected
@@ -65,7 +67,11 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
         let mut numbers = view.history.before(end).filter(|number| wanted(&entries[*number]));
         let listed: Vec<usize> = numbers.by_ref().take(limit).collect();
         let next = numbers.next().and(listed.last()).map(|last| format!("{}-{last}", entries[*last].turn));
-        Page { payments: listed.into_iter().map(|number| view.payment(number)).collect(), next }
+        Page {
+            payments: listed.into_iter().map(|number| view.payment(number)).collect(),
+            next,
+            pruned: view.device.lattice().floor(),
+        }
     });
     page.await.map(Json)
 }

@@ -26,6 +26,8 @@ pub struct Summary {
     limit: u64,
     /// How many payments the history has.
     payments: usize,
+    /// The checkpoint that this phone has pruned to, or 0. When that changes, payments may get new numbers.
+    pruned: u64,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
     /// Whether the owner's own key has signed two blocks with one sequence number.
@@ -99,6 +101,7 @@ impl View<'_> {
             }),
             limit: self.limit,
             payments: self.history.entries().len(),
+            pruned: lattice.floor(),
             may_sign: self.device.may_sign(),
             forked: lattice.is_forked(self.history.account()),
             peers: self.device.peers().len(),

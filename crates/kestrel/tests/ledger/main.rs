@@ -3,6 +3,8 @@
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
 #![allow(clippy::unwrap_used)]
 
+mod pruning;
+
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -28,16 +30,20 @@ struct Running {
 
 impl Valley {
     fn forge() -> Self {
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-        let valley = Self { root: tempfile::tempdir().unwrap(), host };
         let mut trace = String::from("time,side,payer,payee,amount,received\n");
         trace.extend((1..=2 * SIDES).map(|account| format!("0,all,0,{account},1000,1\n")));
         trace.extend(
             (1..=SIDES).flat_map(|side| (1..5).map(move |n| format!("{n},s{side},{side},{},{n},1\n", side + SIDES))),
         );
-        fs::write(valley.path("trace.csv"), trace).unwrap();
         let keys: Vec<String> = (1..=SIDES).map(|side| side.to_string()).collect();
-        valley.output(&format!("forge trace.csv net --keys {}", keys.join(","))).unwrap();
+        Self::of(&trace, &keys.join(","))
+    }
+
+    fn of(trace: &str, keys: &str) -> Self {
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let valley = Self { root: tempfile::tempdir().unwrap(), host };
+        fs::write(valley.path("trace.csv"), trace).unwrap();
+        valley.output(&format!("forge trace.csv net --keys {keys}")).unwrap();
         valley
     }
 
@@ -89,9 +95,14 @@ impl Valley {
 
 impl Running {
     fn status(&self) -> Option<Value> {
+        self.call("GET /v1/status", "")
+    }
+
+    fn call(&self, request: &str, body: &str) -> Option<Value> {
         let token = fs::read_to_string(self.data.join("api-token")).ok()?;
         let (mut stream, mut answer) = (TcpStream::connect(&self.address).ok()?, String::new());
-        write!(stream, "GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim()).ok()?;
+        let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: once", token.trim());
+        write!(stream, "{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).ok()?;
         stream.read_to_string(&mut answer).ok()?;
         serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
     }

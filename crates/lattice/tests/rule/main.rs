@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod pruned;
+
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryShelf, Verdict, plain};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
@@ -24,7 +26,7 @@ fn insert(lattice: &mut Lattice<MemoryShelf>, item: &Item) {
 }
 
 /// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears some of them, late.
-fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
+fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
     let accounts = rng.random_range(1..5);
     let (forking, huge) = (rng.random_range(0.0..0.5), rng.random_bool(0.2));
     let mut blocks: Vec<Block> = (0..accounts).map(|n| fixture.open(n)).collect();
@@ -42,7 +44,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
         }
         blocks.push(agency);
     }
-    let settling = *[0.0, 0.03, 0.1].choose(rng).unwrap();
+    let settling = *settling.choose(rng).unwrap();
 
     for _ in 0..rng.random_range(5..70) {
         let account = *addresses.choose(rng).unwrap();
@@ -92,7 +94,7 @@ proptest! {
     #[test]
     fn any_order_gives_the_plain_rule_s_verdicts(seed: u64) {
         let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
-        let mut items = tangle(&fixture, &mut rng);
+        let mut items = tangle(&fixture, &mut rng, &[0.0, 0.03, 0.1]);
         let gaps = *[0.0, 0.0, 0.05].choose(&mut rng).unwrap();
         items.retain(|_| !rng.random_bool(gaps));
 

@@ -1,0 +1,84 @@
+//! Real phones prune, and new and stale ones start from a pruned neighbour.
+
+use serde_json::json;
+
+use super::*;
+
+/// Six people trade. On the side `away`, the fifth forks near the start of her chain and pays the fourth.
+fn forge() -> Valley {
+    let mut trace = String::from("time,side,payer,payee,amount,received\n");
+    trace.extend((1..=6).map(|account| format!("0,all,0,{account},10000,1\n")));
+    let traders = [1, 2, 3, 5, 6];
+    trace.extend(
+        (0..200).map(|n| format!("{n},town,{},{},{},1\n", traders[n % 5], traders[(n + 1 + n / 70) % 5], 1 + n)),
+    );
+    trace.push_str("200,town,6,3,777,0\n1,away,5,4,9000,1\n");
+    Valley::of(&trace, "1,2,3,4")
+}
+
+impl Running {
+    fn get(&self, path: &str) -> Value {
+        wait_for(|| self.call(&format!("GET {path}"), "").filter(|answer| answer.get("detail").is_none()))
+    }
+
+    fn once(&self, holds: impl Fn(&Value) -> bool) -> Value {
+        wait_for(|| self.status().filter(&holds))
+    }
+
+    fn history(&self) -> Vec<Value> {
+        let page = self.get("/v1/history?limit=200");
+        let facts = |one: &Value| json!([one["id"], one["amount"], one["verdict"], one["claimed"]]);
+        page["payments"].as_array().unwrap().iter().map(facts).collect()
+    }
+}
+
+#[test]
+fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway() {
+    let valley = forge();
+    let accounts = fs::read_to_string(valley.path("net/accounts.csv")).unwrap();
+    let addresses: Vec<&str> = accounts.lines().skip(1).map(|line| line.split_once(',').unwrap().1).collect();
+    let phone = |key: u16, data: &str, peer: u16| {
+        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
+        valley.start(&line, &key.to_string(), data, 9000 + key)
+    };
+    valley.copy("net/town", "first");
+    let first = phone(2, "first", 9001);
+    let history = first.history();
+    assert!(history.len() > 70);
+
+    let _ledger = valley.ledger("--stamp-every 1");
+    let gateway = valley.start(&format!("node --ledger {}:9000", valley.host), "1", "net/town", 9001);
+    let pruned = first.once(|status| status["pruned"] != 0);
+    assert!(2 * pruned["blocks"].as_u64().unwrap() < gateway.get("/v1/status")["blocks"].as_u64().unwrap());
+    drop(first);
+    let first = phone(2, "first", 9001);
+    assert_eq!(first.history(), history, "the owner's history outlives a pruning and a kill");
+    let ours = |payment: &Value| history.iter().any(|own| own[0] == payment[0]);
+    let old = gateway.history().into_iter().rev().find(|payment| !ours(payment)).unwrap();
+    let path = format!("/v1/payments/{}", old[0].as_str().unwrap());
+    assert_eq!([&first, &gateway].map(|node| node.get(&path)["verdict"].clone()), ["pruned", "applied"]);
+
+    // The third has lost her phone, and has a very old send to claim. The fourth has claimed one of a very old fork.
+    let (new, stale) = (phone(3, "empty", 9002), phone(4, "net/away", 9002));
+    new.once(|status| status["may_sign"] == true);
+    let order = json!({"to": addresses[4], "amount": 5}).to_string();
+    let paid = wait_for(|| new.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
+    wait_for(|| (new.get(&format!("/v1/payments/{}", paid["id"].as_str().unwrap()))["final"] == true).then_some(()));
+    wait_for(|| (gateway.get(&format!("/v1/accounts/{}", addresses[4]))["final_balance"] == 10_005).then_some(()));
+
+    let nodes = [&gateway, &first, &new, &stale];
+    wait_for(|| {
+        let statuses = nodes.map(|node| node.get("/v1/status"));
+        statuses
+            .iter()
+            .all(|status| status["provisional"] == 0 && status["digest"] == statuses[0]["digest"])
+            .then_some(())
+    });
+    assert_eq!(nodes.map(|node| node.get("/v1/status")["pruned"] != 0), [false, true, true, true]);
+    for address in addresses {
+        let balances = nodes.map(|node| node.get(&format!("/v1/accounts/{address}"))["balance"].clone());
+        assert!(balances.iter().all(|balance| balance.is_u64() && *balance == balances[0]), "{balances:?}");
+    }
+    assert!(new.history().iter().any(|payment| payment[1] == 777 && payment[3] == true));
+    assert!(stale.history().iter().any(|payment| payment[1] == 9000 && payment[2] == "lost"));
+}

@@ -1,0 +1,132 @@
+//! Milestones: the checkpoints at which a snapshot can be taken, and the state at one.
+//!
+//! Every device finds the same milestones, because they follow from what each checkpoint anchors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Lattice, Verdict};
+use crate::snapshot::{Holding, Unclaimed};
+use crate::{Acct, Deed, Hash, Record, Ref, Shelf, Stamp};
+
+/// A checkpoint is a milestone once this many blocks for each account have been anchored since the last. Its heights
+/// then cost two bytes a block to remember.
+const BLOCKS_AN_ACCOUNT: u64 = 2;
+
+/// About all anchored blocks, pruned or not.
+#[derive(Default)]
+pub(super) struct Settled {
+    pub blocks: u64,
+    pub accounts: u64,
+    /// The places of those that moved no money, and whether each is a receive.
+    pub rejected: BTreeMap<(Acct, u32), bool>,
+    /// Applied sends that no anchored receive has taken.
+    pub unclaimed: BTreeSet<Ref>,
+    milestones: BTreeMap<u64, Milestone>,
+}
+
+struct Milestone {
+    checkpoint: Hash,
+    blocks: u64,
+    heights: Vec<u32>,
+}
+
+impl<S: Shelf> Lattice<S> {
+    /// How many blocks are anchored, pruned or not.
+    pub fn settled(&self) -> u64 {
+        self.settled.blocks
+    }
+
+    /// The number of the last milestone that counts, and how many blocks were anchored by then; or zeros.
+    pub fn last_milestone(&self) -> (u64, u64) {
+        self.settled.milestones.last_key_value().map_or((0, 0), |(number, milestone)| (*number, milestone.blocks))
+    }
+
+    /// Whether the milestone of this stamp counts here, and is not pruned.
+    pub fn knows_milestone(&self, stamp: &Stamp) -> bool {
+        self.settled.milestones.get(&stamp.number).is_some_and(|milestone| milestone.checkpoint == stamp.checkpoint)
+    }
+
+    /// How many blocks of each account were anchored at a milestone that counts and is not pruned. Accounts past the
+    /// end had none.
+    pub fn heights_at(&self, milestone: u64) -> Option<&[u32]> {
+        Some(&self.settled.milestones.get(&milestone)?.heights)
+    }
+
+    /// The hash of a milestone's checkpoint, the blocks anchored by then, and what each account held, by address.
+    pub(crate) fn state_at(&self, number: u64) -> Option<(Hash, u64, impl Iterator<Item = Holding>)> {
+        let Milestone { checkpoint, blocks, heights } = self.settled.milestones.get(&number)?;
+        let height = |account: Acct| heights.get(account.0 as usize).copied().unwrap_or(0);
+        let mut accounts: Vec<_> = (0..heights.len() as u32).map(Acct).filter(|account| height(*account) > 0).collect();
+
+        // Take back what has been anchored since.
+        let mut balances = vec![0; heights.len()];
+        let mut sends: Vec<Ref> = self.settled.unclaimed.iter().copied().collect();
+        for account in (0..self.accounts.len() as u32).map(Acct) {
+            let (from, mut balance) = (height(account), i128::from(self.final_balance(account)));
+            for &at in &self.winners_from(account, from)[..(self.anchored(account) - from) as usize] {
+                let change = self.change(at);
+                balance -= i128::from(change);
+                sends.extend(self.source(at, &self.record(at)).filter(|_| change > 0));
+            }
+            if from > 0 {
+                balances[account.0 as usize] = u64::try_from(balance).expect("no balance was ever negative");
+            }
+        }
+        let place = |at: Ref| (self.record(at).account, self.record(at).seq);
+        let unclaimed: BTreeSet<_> =
+            sends.into_iter().map(place).filter(|(account, seq)| *seq < height(*account)).collect();
+
+        accounts.sort_by_cached_key(|account| self.address(*account));
+        let holding = move |account: Acct| {
+            let (seq, below) = (height(account) - 1, (account, 0)..(account, height(account)));
+            let winner = |seq| self.winner(account, seq).expect("heads and unclaimed sends are never pruned");
+            let send = |(_, seq): &(Acct, u32)| Unclaimed::of(&self.block(winner(*seq)));
+            Holding {
+                key: self.enrolment(account).expect("an anchored account is open").key,
+                head: (seq > 0).then(|| (seq, self.record(winner(seq)).hash)),
+                balance: balances[account.0 as usize],
+                rejected: self.settled.rejected.range(below.clone()).map(|((_, seq), kind)| (*seq, *kind)).collect(),
+                unclaimed: unclaimed.range(below).map(send).collect(),
+            }
+        };
+        Some((*checkpoint, *blocks, accounts.into_iter().map(holding)))
+    }
+
+    /// Among these is every anchored send that no anchored receive held here has taken.
+    pub(crate) fn loose_ends(&self) -> impl Iterator<Item = Ref> {
+        let roots = self.accounts.iter().filter(|account| account.root > 0).map(|account| &account.chain[0]);
+        self.settled.unclaimed.iter().chain(self.relics.values()).chain(roots).copied()
+    }
+
+    /// A block has just been anchored.
+    pub(super) fn note_settled(&mut self, at: Ref, record: &Record) {
+        self.settled.blocks += 1;
+        self.settled.accounts += u64::from(record.seq == 0);
+        let toggled = match (self.standing(at).verdict, record.deed) {
+            (Verdict::Applied, Deed::Send { .. }) => Some(at),
+            (Verdict::Applied, _) => self.source(at, record),
+            (verdict, _) => {
+                self.settled.rejected.insert((record.account, record.seq), verdict == Verdict::BadSource);
+                None
+            }
+        };
+        // Within a checkpoint, a receive may be noted before its send.
+        if let Some(send) = toggled.filter(|send| !self.settled.unclaimed.remove(send)) {
+            self.settled.unclaimed.insert(send);
+        }
+    }
+
+    /// A checkpoint has just started to count.
+    pub(super) fn note_milestone(&mut self) {
+        if self.settled.blocks - self.last_milestone().1 >= BLOCKS_AN_ACCOUNT * self.settled.accounts.max(1) {
+            self.mark_milestone();
+        }
+    }
+
+    pub(super) fn mark_milestone(&mut self) {
+        let (number, checkpoint) = self.last_checkpoint();
+        let known = self.accounts.iter().rposition(|account| account.anchored > 0).map_or(0, |last| last + 1);
+        let heights = self.accounts[..known].iter().map(|account| account.anchored).collect();
+        self.settled.milestones.insert(number, Milestone { checkpoint, blocks: self.settled.blocks, heights });
+    }
+}

@@ -1,0 +1,107 @@
+//! A lattice that prunes, or adopts a snapshot, against one that keeps everything.
+
+use kestrel_lattice::{Acct, Deed, Pruning, Ref, Shelf, Snapshot, Stamp};
+use proptest::test_runner::TestCaseError;
+
+use super::*;
+
+type Small = Lattice<MemoryShelf>;
+
+/// As a node does, which takes no block below a root.
+fn offer(lattice: &mut Small, item: &Item) {
+    if !matches!(item, Item::Block(block) if lattice.is_pruned(&lattice.network().id(block))) {
+        insert(lattice, item);
+    }
+}
+
+fn agree(pruned: &Small, full: &Small) -> Result<(), TestCaseError> {
+    prop_assert_eq!(pruned.last_checkpoint(), full.last_checkpoint());
+    prop_assert_eq!((pruned.digest(), pruned.provisional()), (full.digest(), full.provisional()));
+    prop_assert_eq!((pruned.minted(), pruned.last_milestone()), (full.minted(), full.last_milestone()));
+    for theirs in (0..full.shelf().addresses()).map(Acct) {
+        let state = |lattice: &Small, account| {
+            (lattice.balance(account), lattice.final_balance(account), lattice.height(account))
+        };
+        let ours = pruned.account(&full.address(theirs)).map(|ours| state(pruned, ours));
+        prop_assert_eq!(ours.unwrap_or_default(), state(full, theirs));
+    }
+    for theirs in (0..full.len()).map(Ref) {
+        let Some(ours) = pruned.find(&full.id(theirs)) else {
+            prop_assert!(pruned.is_pruned(&full.id(theirs)) && full.standing(theirs).is_final);
+            continue;
+        };
+        prop_assert_eq!(pruned.standing(ours), full.standing(theirs));
+        if pruned.is_whole(ours) {
+            prop_assert_eq!(pruned.block(ours), full.block(theirs));
+            // Only a stale lattice can keep a receive and never have seen its send.
+            let is_blind = pruned.record(ours).deed == Deed::Receive { source: None, offered: 0 };
+            prop_assert!(pruned.change(ours) == full.change(theirs) || is_blind && pruned.era() == 1);
+        }
+    }
+    Ok(())
+}
+
+fn prune(lattice: &mut Small, snapshot: Snapshot, owner: Option<Acct>, work: usize) {
+    let mut pruning = Pruning::begin(lattice, snapshot, owner, MemoryShelf::default());
+    while !pruning.step(lattice, work) {}
+    lattice.start_over(pruning.into_shelf());
+}
+
+/// The owner's blocks, the payments to her, and all that was rejected.
+fn keepsakes(lattice: &Small, owner: Option<Acct>) -> Vec<BlockId> {
+    let matters = |at: &Ref| {
+        let record = lattice.record(*at);
+        let is_paid = matches!(record.deed, Deed::Send { to, .. } if Some(to) == owner);
+        Some(record.account) == owner || is_paid || lattice.standing(*at).verdict != Verdict::Applied
+    };
+    (0..lattice.len()).map(Ref).filter(|at| lattice.is_whole(*at)).filter(matters).map(|at| lattice.id(at)).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1_000))]
+
+    #[test]
+    fn pruning_changes_no_verdict_balance_or_digest_whatever_turns_up_later(seed: u64) {
+        let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
+        let items = tangle(&fixture, &mut rng, &[0.2, 0.4]);
+        // Checkpoints come as soon as they can count, and many blocks long after.
+        let mut arrivals: Vec<&Item> = items.iter().collect();
+        arrivals.sort_by_cached_key(|item| (matches!(item, Item::Block(_)), rng.random_bool(0.15)));
+
+        let (mut full, mut pruned, mut stamps) = (empty(&fixture), empty(&fixture), Vec::new());
+        let (owner, mut stale) = (fixture.address(rng.random_range(0..3)), empty(&fixture));
+        let away_from = rng.random_range(0..arrivals.len());
+        for (turn, item) in arrivals.iter().enumerate() {
+            offer(&mut full, item);
+            offer(&mut pruned, item);
+            if turn < away_from {
+                offer(&mut stale, item);
+            }
+            [&mut full, &mut pruned, &mut stale].into_iter().for_each(Lattice::settle);
+            agree(&pruned, &full)?;
+
+            stamps.extend(Stamp::sign(&full, &fixture.ledger, full.last_milestone().0));
+            let stamp = stamps.choose(&mut rng).filter(|stamp| stamp.number > pruned.floor() && rng.random_bool(0.3));
+            if let Some(stamp) = stamp {
+                let (snapshot, owner) = (Snapshot::take(&pruned, stamp), pruned.account(&owner));
+                prop_assert!(snapshot.is_some(), "every device computes the state that was stamped");
+                let kept = keepsakes(&pruned, owner);
+                prune(&mut pruned, snapshot.unwrap(), owner, rng.random_range(1..50));
+                prop_assert!(kept.iter().all(|id| pruned.find(id).is_some_and(|at| pruned.is_whole(at))));
+                agree(&pruned, &full)?;
+            }
+        }
+
+        if let Some(stamp) = stamps.last().filter(|stamp| stamp.number > stale.last_checkpoint().0) {
+            let mut bytes = Snapshot::take(&pruned, stamp).unwrap().into_bytes();
+            let account = stale.account(&owner);
+            prune(&mut stale, Snapshot::read(&fixture.network, bytes.clone()).unwrap(), account, 9);
+            items.iter().for_each(|item| offer(&mut stale, item));
+            stale.settle();
+            agree(&stale, &full)?;
+
+            *bytes.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..8);
+            prop_assert!(Snapshot::read(&fixture.network, bytes).is_none());
+        }
+    }
+}

@@ -1,0 +1,67 @@
+# Snapshots and pruning
+
+**The problem.** A live block takes 192 bytes of log: a 64-byte record and 128 of signatures. Its place in a checkpoint
+adds 68, since at one checkpoint a second nearly every block is a head. That is a gigabyte a day at the target load.
+The unsettled three days alone are 2.3 GB, so dropping settled history is not enough.
+
+## What was chosen, and what was not
+Only the chosen design was built. The others were dropped on paper, for the reasons given.
+
+**A new log, not holes in the old.** Rounds, bundles, the wallet and the page all keep block numbers. Copying into a new
+log and starting over, as at a restart, leaves all that code alone, and a rename makes it crash-safe. The price is disk
+for two logs, a pause, and writing everything again. Segments that are deleted one by one would avoid the first and the
+last. But signatures must be dropped from the young segments too, and every record points into older ones.
+
+**The ledger signs a hash, apart from its checkpoints.** Putting the state's hash into checkpoints would make every node
+compute it, and would change their format. A separate stamp costs an unpruned node nothing, and a network with under
+200,000 settled blocks never sees one. A phone checks its own state against the stamp before it throws anything away.
+
+**Milestones follow from the checkpoints.** To compare with a pruned peer, a full node needs every account's height at
+that peer's floor. Replaying checkpoints for that would read the whole history. So every node notes the heights at the
+same checkpoints, for two bytes of heap a block.
+
+**A round runs in a frame.** Each account's head at the common milestone plays the part of its `open`. The search for
+forks did not change at all. The cut is counted in blocks of the frame, so that a pruned log and a full one line up.
+
+**Dead branches.** My first plan was to keep a forked account whole, so that every block would still have its past. That
+fails: an account can be pruned first and fork later. So a dead branch may lack its start, rounds leave such *strays*
+out, and they are listed and fetched afterwards. They cannot simply be ignored: a receive may name one and wait for it,
+and then digests differ.
+
+**Only heads keep signatures,** in stretches of four million blocks. With one stretch, a bundle (at most 8.4 million
+blocks) would have no moment to end at where every head has its proof, and a new phone could never get three days.
+
+**A phone prunes to the last stamp but one,** or earlier. All phones pass their budgets at about the same time. Had they
+pruned to the latest, a neighbour that was away for a minute would need a whole snapshot.
+
+## Figures
+`crates/node/examples/month.rs` runs one real device on a real folder, in one process, with filler for signatures. With
+400,000 accounts, four million blocks a day and settlement three days behind, from day 4 on the log is at most 1,412 MB and
+the heap at most 428 MB. While a pruning lasts both logs exist, and take 2,622 MB, which **misses** the 1.5 GB.
+
+## What the tests found
+The seeded simulation (seeds from 1,000,000,000) checks a pruned phone against the plain rule, checks that equal digests
+have equal balances, and checks what each pruning dropped. A property test compares a pruned lattice with a full one
+after every block. Between them they found:
+
+- An owner who adopted a snapshot saw her own `open` as lost. So did one whose chain had a gap.
+- A rejected head that the snapshot only names was called `unfunded` when it was `bad-source`.
+- A peer that claimed to lack a root made the packer panic.
+- A payment to the owner was dropped if history arrived while a snapshot was being adopted. Adoption now gives way.
+- A fetched snapshot and a pruning under way each waited for the other.
+- A wallet back from an old disk signed a number twice, because the neighbour that knew better had pruned its evidence
+  (2 of 2,000 seeds). That neighbour now sends its stamp, and the wallet waits until it has caught up with that.
+- A receipt left in the very flush that pruned its block.
+- A wiped gateway that got a stray before its past was sent the same bundle for ever, and never counted as caught up.
+
+The benchmark found that a phone whose settlement stalls had no new stamp to prune to, and reached 1,811 MB on day 3.
+It now prunes to the same floor again, just to drop signatures.
+
+## Known limits
+- A stamp proves only that a wallet is behind. So a liar with a newer stamp can stop a phone that has signed nothing since
+  its start, until it catches up or is started again elsewhere. A Merkle tree over the snapshot would give real proof.
+- A phone whose network has never had a stamp cannot prune at all.
+- A phone that is behind a neighbour's floor passes on its older unsettled payments only after it has the snapshot.
+- Between pruned phones, a stranger does not pack the very same bundle again after a cut, as full nodes do.
+- Unclaimed sends, rejected blocks and the owner's history are kept for good, so those do grow.
+- A pruned log is one commit group. One flipped bit in it loses all of it, and the phone starts from a snapshot.
