@@ -218,7 +218,9 @@ def main(args, forged):
         if case == "plain":
             plain = run.figures
         elif plain:
-            ratios = (run.figures[way] / plain[way] for way in ("bytes_to_a", "bytes_to_b"))
+            # A stranger has none of what a0 had received, so only the way to b can be expected to resume.
+            ways = ["bytes_to_b"] if case == "stranger" else ["bytes_to_a", "bytes_to_b"]
+            ratios = (run.figures[way] / plain[way] for way in ways)
             run.figures["bytes_over_plain"] = round(max(ratios), 3)
         print(json.dumps(run.figures), flush=True)
 

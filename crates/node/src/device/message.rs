@@ -98,6 +98,8 @@ impl Message {
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,
+            // On a full link these pile up, and the round that would put an end to that must not wait behind them.
+            Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Merge(_) => Lane::News,
         }
     }

@@ -97,6 +97,8 @@ struct Neighbour {
     offered: VecDeque<(Item, u8, Option<u32>)>,
     asked: BTreeSet<Item>,
     answered_at: Duration,
+    /// It has left much of a window unanswered, which on a link that is up means that the link is full.
+    is_choked: bool,
 }
 
 impl Gossip {
@@ -161,6 +163,19 @@ impl Gossip {
         self.peers.get(&peer).map_or(0, |neighbour| neighbour.offered.len() + neighbour.asked.len())
     }
 
+    /// Whether a peer has more news than can be fetched this way. If so, what it has offered is left to a merge.
+    pub fn give_up_if_swamped(&mut self, peer: Peer, most: usize) -> bool {
+        let is_long = self.backlog(peer) > most;
+        let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| is_long || neighbour.is_choked) else {
+            return false;
+        };
+        neighbour.is_choked = false;
+        for (item, ..) in std::mem::take(&mut neighbour.offered).into_iter().filter(|(.., from)| from.is_some()) {
+            self.ask_another(item);
+        }
+        true
+    }
+
     /// Handles a peer's message. Whatever is new and authentic in it is inserted.
     pub fn receive(
         &mut self,
@@ -205,7 +220,11 @@ impl Gossip {
     /// The messages that are due. `is_fed` says whether checkpoints are arriving.
     pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) -> Vec<(Peer, Message)> {
         let silent = self.peers.values_mut().filter(|neighbour| now > neighbour.answered_at + PATIENCE);
-        for item in silent.flat_map(|neighbour| std::mem::take(&mut neighbour.asked)).collect::<Vec<_>>() {
+        let unanswered = silent.flat_map(|neighbour| {
+            neighbour.is_choked |= neighbour.asked.len() > WINDOW / 2;
+            std::mem::take(&mut neighbour.asked)
+        });
+        for item in unanswered.collect::<Vec<_>>() {
             self.ask_another(item);
         }
         for (&peer, neighbour) in &mut self.peers {

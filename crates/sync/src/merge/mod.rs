@@ -349,7 +349,8 @@ impl<D: Depot> Merge<D> {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let is_bringing = self.swarm.is_bringing(now, peer);
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
-        neighbour.hush |= is_bringing || gossip.backlog(peer) > SWAMPED * if self.is_fed { 4 } else { 1 };
+        let most = SWAMPED * if self.is_fed { 4 } else { 1 };
+        neighbour.hush |= gossip.give_up_if_swamped(peer, most) || is_bringing;
         gossip.hold(peer, neighbour.has_hushed_us());
         if neighbour.talk.is_stuck(now) {
             neighbour.talk.stage = Stage::Over;
