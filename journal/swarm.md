@@ -1,0 +1,69 @@
+# Moving a large bundle
+
+## The problem
+A bundle of `halves` takes about seven minutes on one link, and the median contact lasts 40 s. So it must resume, on any
+link and from any phone. A valley with four links should be done in a quarter of the time.
+
+Figures marked *model* are from `crates/sync/tests/swarm.rs`: 200 pieces, 20,000 B/s, 300 ms round trip, no loss. Time
+is a share of what one link needs alone. The others are from real processes on a machine that was heavily loaded.
+
+## Keeping four links out of each other's way
+Each phone asks its own link for pieces, and gets the rest from its neighbours. The ideal is 0.25.
+
+| How a link chooses (model) | Four equal bundles | Four near-duplicates |
+|---|---|---|
+| It walks on until it meets a taken piece, then jumps into the widest gap. No talking. | 0.316 | 0.458 |
+| It tells its neighbours what is coming, and takes the next free piece after a random one. | 0.291 | 0.259 |
+| **It tells them, and takes any free piece with equal odds.** | **0.266** | **0.259** |
+
+The first is the commit "Move large bundles in verifiable pieces, each link walking its own gap". I expected it to
+collide only in the last window. But a link has five pieces asked for that nobody else can see, so every gap ends in
+duplicates. The second favours a piece that follows a long taken stretch, and two links then often choose it together.
+Telling costs about 20 bytes a piece. The slow links carry 1.05 bundles in all.
+
+Pieces are relayed as they come. Four slow links in a line take 1.03 (model). With five real sides (`unlike.py five`,
+scale 0.4) the busiest link was full from second 9 to second 66, of 67.5.
+
+## The window
+A link is asked for as many pieces as it delivered in the last 3 s, and two more. That needs no knowledge of its rate.
+On `ridge` the link carried 18 to 21 KB in each second that I looked at, once the pieces had begun. I tried no other size.
+
+## Which bundle
+With live payments, four packers make four bundles that differ in a few blocks, and so in all their bytes. The manifest
+has a sample of 32 blocks, the lowest by a part of their hash. From it a phone sees whether it needs a bundle, and
+whether two are nearly the same. Neighbours prefer the one that has got furthest, then the lowest name. The giving
+valley's other phones pass requests for it on to its packer, piece by piece.
+
+I did not build the alternatives. Copying every bundle to every phone of the giving valley is simpler, and costs each of
+them the whole bundle. Cutting a bundle at a moment that all packers agree on needs a signature at that moment for
+every account, which a phone that got its blocks in bulk does not have.
+
+The sample is inside the name. Otherwise a liar could give an honest bundle a sample that says "you have this".
+
+## Waiting without trusting
+One bundle holds back its near-duplicates, and a liar can copy a sample. So a bundle holds others back only while it
+arrives at 8 KB/s, and only until its packer has failed once. Against a hostile peer with a head start of 10 s and twice
+the rate (model), the honest bundle took 1.01 when pieces were forged, 1.23 when they stalled, and 1.45 when the rubbish
+came whole and had to be unpacked. A determined key can still cost its victim one bundle's time at 8 KB/s.
+
+## Taking over
+| `busy.py`, `halves` at scale 0.1, killed half way | Bytes over an undisturbed run (0.71 MB) |
+|---|---|
+| The dialling end is killed and restarted | 1.04 |
+| The other end is | 1.03 |
+| Its neighbour takes over: the way that it was giving | 1.00 |
+| The same: the way that it was getting | 1.13 |
+| A phone that never met it takes over: the way that it was giving | 1.06 |
+| The same: the way that it was getting | 1.65 |
+
+The 1.13 is 93 KB, about one window sent towards a dead phone. The 1.65 cannot be helped: the only phone that had those
+pieces is gone. `ridge` at full size, cut every 40 s, took 1.96 MB against 1.94 MB.
+
+**A wrong guess.** Bundles are canonical, so I took it that any phone with the same blocks would pack the same one. But
+the fork points cross first. After that the getter lacks 200 blocks fewer, and every byte changes. Now the getter keeps
+the mark of the round that asked for a bundle, and runs its round with a new giver as of that mark. It still fails if
+the new giver has other blocks, or has admitted the getter's side first.
+
+For a valley that goes on paying, the giver asks one neighbour to keep a spare copy. It gives up on a neighbour that does
+not copy twice as fast as the transfer goes, which costs a slow link about 4% of a bundle (model). The price is that this
+one neighbour receives two bundles: 1.35 MB, where a phone that came later received 0.66 MB.
