@@ -131,7 +131,8 @@ pub fn run(badge: Badge, flood: Flood, victims: &[String], payee: Address, stop:
             }
             if std::mem::take(&mut cheat.relinks) {
                 up.iter().for_each(|link| links.close(*link));
-                cheat.hoard_at = began.elapsed() + Duration::from_secs(3);
+                // Ever longer, so that however slow the machine is, a bundle gets across in the end.
+                cheat.hoard_at = 2 * began.elapsed() + Duration::from_secs(2);
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
