@@ -142,7 +142,8 @@ export async function until(ask) {
 /** Checks that nothing sticks out sideways, and leaves a screenshot if they are wanted. */
 export async function shot(page, name) {
   const spare = await page.evaluate(() => document.documentElement.clientWidth - document.documentElement.scrollWidth);
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+  const folder = process.env.SCREENSHOTS;
+  if (folder) await page.screenshot({ path: join(folder, `${name}.png`), animations: "disabled" });
   assert.ok(spare >= 0, `${name} is wider than the screen`);
 }
 

@@ -13,6 +13,7 @@ const words = (text) => new RegExp(text.replaceAll(" ", "[ \u2068\u2069]+"));
 const button = (page, name) => page.getByRole("button", { name, exact: true });
 const sees = (page, selector, text) => page.locator(selector, { hasText: words(text) }).first().waitFor();
 const counts = (page, selector, number) => until(async () => (await page.locator(selector).count()) === number);
+const look = (page) => page.evaluate(async () => (await import("/assets/common/api.js")).call("mesh"));
 
 /** Chooses a node, and opens its own page. */
 async function visit(page, name) {
@@ -66,7 +67,7 @@ test("the story leaves a mesh to play with", async (t) => {
     await button(page, "Asha").click();
     await shot(page, "sim-split");
 
-    const { nodes, links, spend } = await page.evaluate(async () => (await import("/assets/common/api.js")).call("mesh"));
+    const { nodes, links, spend } = await look(page);
     const lower = spend.payments[0].id < spend.payments[1].id ? 0 : 1;
     const onRidge = links.filter(({ ends: [a, b] }) => nodes[a].valley !== nodes[b].valley).flatMap(({ ends }) => ends);
     const loser = spend.payments[1 - lower].payee;
@@ -80,12 +81,14 @@ test("the story leaves a mesh to play with", async (t) => {
 
     const winners = `.node.side-${"ab"[lower]}`;
     await button(page, "Heal the ridge").click();
-    await page.locator(".node.has-proof").nth(3).waitFor();
+    await page.locator(".node.has-proof").nth(1).waitFor();
     await shot(page, "sim-spreading");
     await counts(page, `${winners}.has-proof`, 11);
     await counts(page, ".node.is-final", 0);
     await shot(page, "sim-agreed");
 
+    await page.getByRole("checkbox", { checked: true }).click();
+    await until(async () => !(await look(page)).slow);
     await button(page, "Restart").click();
     await button(page, "Heal the uplinks").click();
     await counts(page, `${winners}.is-final`, 13);

@@ -273,6 +273,11 @@ impl Mesh {
         self.switch(network);
     }
 
+    /// Makes every link take this much longer each way than its profile says.
+    pub fn slow_down(&self, milliseconds: u64) {
+        self.relays.wires.iter().for_each(|wire| wire.extra_delay_ms.store(milliseconds, SeqCst));
+    }
+
     /// Heals every cut, wakes every paused node, and starts every stopped one.
     pub fn heal_all(&self) -> Result<()> {
         let cuts: Vec<_> = locked(&self.network).cuts.keys().copied().collect();

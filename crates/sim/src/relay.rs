@@ -26,6 +26,8 @@ pub(crate) struct Wire {
     pub address: SocketAddr,
     pub open: [AtomicBool; 2],
     pub bytes: [AtomicU64; 2],
+    /// Added to the profile's delay, each way.
+    pub extra_delay_ms: AtomicU64,
     /// Whether a node ever sent more than the contract's MTU.
     pub saw_oversize: AtomicBool,
 }
@@ -41,7 +43,7 @@ impl Relays {
     pub fn start(host: IpAddr, links: &[Option<(SocketAddr, Profile)>], seed: u64) -> Result<Self> {
         let wire = |address| {
             let (open, bytes) = ([true, true].map(AtomicBool::new), Default::default());
-            Arc::new(Wire { address, open, bytes, saw_oversize: false.into() })
+            Arc::new(Wire { address, open, bytes, extra_delay_ms: 0.into(), saw_oversize: false.into() })
         };
         let (alive, mut wires) = (Arc::new(()), vec![wire((host, 0).into()); links.len()]);
         let links: Vec<_> = links.iter().enumerate().filter_map(|(link, dialled)| Some((link, (*dialled)?))).collect();
@@ -108,7 +110,7 @@ fn carry(mut poll: Poll, mut relays: Vec<Relay>, mut rng: ChaCha8Rng, alive: Wea
                 relay.wire.bytes[direction].fetch_add(fate.bytes as u64, SeqCst);
                 if let Some(arrives) = fate.arrives.map(Duration::from_secs_f64) {
                     in_flight.push(Reverse(InFlight {
-                        arrives,
+                        arrives: arrives + Duration::from_millis(relay.wire.extra_delay_ms.load(SeqCst)),
                         relay: number,
                         direction,
                         packet: buffer[..size].into(),

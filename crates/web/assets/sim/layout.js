@@ -1,17 +1,18 @@
 // Where everything stands. Valleys are side by side under the ledger, and a village is a ring, so that no link
 // inside it passes behind a third node.
 
-const NODE_ROOM = 135;
+const NODE_ROOM = 88;
+const SMALLEST_RING = 130;
 const VILLAGE_MARGIN = 72;
 const RIDGE = 110;
-const SKY = 130;
+const SKY = 150;
 const VILLAGES_IN_A_COLUMN = 3;
 
 /** The places of the nodes, the villages and the valleys, and the size of it all. */
 export function layOut({ nodes, links }) {
   const members = Map.groupBy([...nodes.keys()].slice(1), (node) => nodes[node].village);
   const byValley = Map.groupBy(members.keys(), (village) => nodes[members.get(village)[0]].valley);
-  const radius = (NODE_ROOM * Math.max(6, ...[...members.values()].map((all) => all.length))) / (2 * Math.PI);
+  const radius = Math.max(SMALLEST_RING, ...[...members.values()].map((all) => (NODE_ROOM * all.length) / (2 * Math.PI)));
   const cell = 2 * (radius + VILLAGE_MARGIN);
   const most = Math.max(...[...byValley.values()].map((all) => all.length));
   const rows = Math.min(most, Math.max(VILLAGES_IN_A_COLUMN, Math.ceil(Math.sqrt(members.size / 2))));

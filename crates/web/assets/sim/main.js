@@ -21,6 +21,7 @@ async function act(path, method, body) {
 
 const actions = {
   switchLinks: (links, cut) => act("links", "PUT", { links, cut }),
+  switchPace: (slow) => act("pace", "PUT", { slow }),
   switchNode: (node, running) => act(`nodes/${node}`, "PUT", { running }),
   stage: () => act("double-spend", "POST"),
   choose(node) {

@@ -56,7 +56,7 @@ function tally(nodes, payments, cheat) {
   ];
 }
 
-export function switches({ nodes, links }, { switchLinks }) {
+export function switches({ nodes, links, slow }, { switchLinks, switchPace }) {
   const kindOf = ({ ends }) => {
     const [a, b] = ends.map((node) => nodes[node].valley);
     return a === null || b === null ? "uplinks" : a === b ? "near" : "ridge";
@@ -67,7 +67,12 @@ export function switches({ nodes, links }, { switchLinks }) {
     const words = t(`${isCut ? "heal" : "cut"}-${kind}`);
     return own.length > 0 && h(`button.small.grow${isCut ? ".main" : ""}`, { onclick: () => switchLinks(own, !isCut) }, words);
   };
-  return [h("h2", {}, t("links-title")), h("div.row", {}, toggle("ridge"), toggle("uplinks")), h("p.soft", {}, t("links-hint"))];
+  const pace = h("input", { type: "checkbox", checked: slow, onchange: (event) => switchPace(event.target.checked) });
+  return [
+    h("div.row", {}, h("h2.grow", {}, t("links-title")), h("label.row.soft", {}, pace, t("links-slow"))),
+    h("div.row", {}, toggle("ridge"), toggle("uplinks")),
+    h("p.soft", {}, t("links-hint")),
+  ];
 }
 
 export function chosenNode({ nodes }, place, { switchNode }) {

@@ -17,10 +17,14 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+/// On real links agreement spreads in a blink. With this on each hop, one can watch it.
+const SLOW_MS: u64 = 700;
+
 struct Sim {
     mesh: Arc<Mesh>,
     /// The links that are cut. Each has a cut of its own, so that each can be healed alone.
     cuts: Mutex<BTreeMap<usize, Cut>>,
+    is_slow: Mutex<bool>,
     spend: Mutex<Spend>,
 }
 
@@ -35,10 +39,11 @@ enum Spend {
 
 /// The page and its calls, for a mesh that runs on this machine and has no cuts.
 pub fn site(mesh: Arc<Mesh>) -> Site {
-    let sim = Arc::new(Sim { mesh, cuts: Mutex::default(), spend: Mutex::new(Spend::None) });
+    let sim = Arc::new(Sim { mesh, cuts: Mutex::default(), is_slow: Mutex::default(), spend: Mutex::new(Spend::None) });
     let calls = OpenApiRouter::new()
         .routes(routes!(view::look))
         .routes(routes!(switch_links))
+        .routes(routes!(switch_pace))
         .routes(routes!(switch_node))
         .routes(routes!(double_spend));
     crate::page("sim").merge(Site { calls: calls.with_state(sim), ..Site::default() })
@@ -67,6 +72,18 @@ async fn switch_links(State(sim): State<Arc<Sim>>, Json(switch): Json<LinkSwitch
 }
 
 #[derive(Deserialize, ToSchema)]
+struct PaceSwitch {
+    slow: bool,
+}
+
+/// Add a delay to every link, or take it away
+#[utoipa::path(put, path = "/v1/pace", responses((status = 204, description = "Done")))]
+async fn switch_pace(State(sim): State<Arc<Sim>>, Json(switch): Json<PaceSwitch>) -> StatusCode {
+    sim.slow_down(switch.slow).await;
+    StatusCode::NO_CONTENT
+}
+
+#[derive(Deserialize, ToSchema)]
 struct NodeSwitch {
     running: bool,
 }
@@ -86,7 +103,7 @@ async fn switch_node(
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Heal everything, give a cheat money, cut the valleys off, and have him spend it in two of them
+/// Heal everything, give a cheat money, cut the valleys off, slow the links, and have him spend it in two of them
 #[utoipa::path(post, path = "/v1/double-spend", responses(
     (status = 202, description = "It has begun, and the mesh's `spend` tells how it goes"),
     (status = 409, description = "One is being staged, or this mesh has no cheat"),
@@ -120,13 +137,21 @@ impl Sim {
         }
     }
 
+    async fn slow_down(&self, slow: bool) {
+        let is_slow = &mut *self.is_slow.lock().await;
+        self.mesh.slow_down(if slow { SLOW_MS } else { 0 });
+        *is_slow = slow;
+    }
+
     async fn stage(&self, cheat: usize) -> anyhow::Result<[Branch; 2]> {
         let plan = &self.mesh.plan;
         self.switch(0..plan.links.len(), false).await;
+        self.slow_down(false).await;
         self.mesh.heal_all()?;
         self.mesh.fund(cheat).await?;
         let valleys = |link: usize| plan.links[link].ends.map(|node| plan.nodes[node].valley);
         self.switch((0..plan.links.len()).filter(|&link| valleys(link)[0] != valleys(link)[1]), true).await;
+        self.slow_down(true).await;
         self.mesh.double_spend(cheat).await
     }
 }

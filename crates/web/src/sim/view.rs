@@ -18,6 +18,8 @@ pub struct View {
     /// The ledger comes first.
     nodes: Vec<Node>,
     links: Vec<Link>,
+    /// Whether every link has an extra delay.
+    slow: bool,
     spend: SpendView,
 }
 
@@ -97,7 +99,8 @@ pub async fn look(State(sim): State<Arc<Sim>>) -> Json<View> {
         Spend::Staged(branches) => SpendView::Staged { payments: branches.map(payment).into() },
         Spend::Failed(why) => SpendView::Failed { why },
     };
-    Json(View { nodes: nodes.into_values().collect(), links: links.collect(), spend })
+    let slow = *sim.is_slow.lock().await;
+    Json(View { nodes: nodes.into_values().collect(), links: links.collect(), slow, spend })
 }
 
 async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {

@@ -32,6 +32,7 @@ lesson-final = ثبّت السجل إحدى الدفعتين. لا شيء يزي
 ## Links and nodes
 
 links-title = الوصلات
+links-slow = بطيئة للمشاهدة
 links-hint = انقر أي وصلة لقطعها أو إعادتها. النقاط تبيّن حركة البيانات.
 cut-ridge = اقطع وصلة الجبل
 heal-ridge = أعد وصلة الجبل

@@ -35,6 +35,7 @@ lesson-final = The ledger has anchored one payment. Nothing can displace it now.
 ## Links and nodes
 
 links-title = Links
+links-slow = Slow, to watch
 links-hint = Click any link to cut or heal it. Dots show traffic.
 cut-ridge = Cut the ridge
 heal-ridge = Heal the ridge
