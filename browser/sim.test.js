@@ -14,6 +14,11 @@ const button = (page, name) => page.getByRole("button", { name, exact: true });
 const sees = (page, selector, text) => page.locator(selector, { hasText: words(text) }).first().waitFor();
 const counts = (page, selector, number) => until(async () => (await page.locator(selector).count()) === number);
 const look = (page) => page.evaluate(async () => (await import("/assets/common/api.js")).call("mesh"));
+/** Eleven accounts were granted 50.00 each. */
+const showsTheConsole = async (page) => {
+  await sees(page, "body", "550.00");
+  assert.equal(await page.title(), "Kestrel console");
+};
 
 /** Chooses a node, and opens its own page. */
 async function visit(page, name) {
@@ -46,8 +51,7 @@ test("the story leaves a mesh to play with", async (t) => {
   await t.test("the printed links open two wallets and the console", async () => {
     assert.equal(others.length, 3);
     for (const link of others.slice(0, 2)) await (await rig.open(link)).getByRole("link", { name: "Get paid" }).waitFor();
-    const headers = { Authorization: `Bearer ${others[2].split("token=")[1]}` };
-    assert.ok((await (await fetch(new URL("/v1/status", others[2]), { headers })).json()).settlement);
+    await showsTheConsole(await rig.open(others[2], DESK));
   });
 
   await t.test("a link is cut and healed, by mouse or by keyboard", async () => {
@@ -102,7 +106,7 @@ test("the story leaves a mesh to play with", async (t) => {
 
   await t.test("the ledger's console opens from the map", async () => {
     const console = await visit(page, "Ledger");
-    assert.equal(new URL(console.url()).host, new URL(others[2]).host);
+    await showsTheConsole(console);
     await console.close();
   });
 

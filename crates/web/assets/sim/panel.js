@@ -36,10 +36,10 @@ function tally(nodes, payments, cheat) {
   const row = (kind, sign, words, number) =>
     h(`li.row.${kind}`, {}, h("span.sign", {}, sign), h("span.grow", {}, words), h("b", {}, t("some-of", { number, all: nodes.length })));
   const sides = payments.map((_, side) => those(({ winner }) => winner === side));
-  const finals = those((holds) => holds.is_final);
+  const [proofs, finals] = [those((holds) => holds.has_proof), those((holds) => holds.is_final)];
   const order = ["side-a", "neither", "silent", "down", "side-b"];
   const cells = nodes.map(sideOf).sort((a, b) => order.indexOf(a) - order.indexOf(b));
-  const lesson = finals > 0 ? "lesson-final" : sides.includes(0) && those((holds) => holds.has_proof) ? "lesson-agreed" : "lesson-split";
+  const lesson = finals > 0 ? "lesson-final" : proofs > 0 ? "lesson-agreed" : "lesson-split";
   return [
     h("div.cells", { "aria-hidden": "true" }, cells.map((side) => h(`i.${side}`))),
     h(
@@ -49,7 +49,7 @@ function tally(nodes, payments, cheat) {
         const words = t("was-paid", { payee: nameOf(nodes[payee]), amount: money(amount) });
         return row(["side-a", "side-b"][side], LETTERS[side], words, sides[side]);
       }),
-      row("proof", icon("warning"), t("holds-proof"), those((holds) => holds.has_proof)),
+      row("proof", icon("warning"), t("holds-proof"), proofs),
       row("final", icon("final"), t("stage-final"), finals),
     ),
     h("p.soft", {}, t(lesson, { cheat: cheat.person })),
