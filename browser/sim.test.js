@@ -30,13 +30,14 @@ async function visit(page, name) {
 
 test("the story leaves a mesh to play with", async (t) => {
   const rig = new Rig(t);
-  const sim = rig.spawn("sim --stay --out run", ["ignore", "pipe", "inherit"]);
-  let printed = "";
+  const sim = rig.spawn("sim --stay --out run", ["ignore", "pipe", "pipe"]);
+  let [printed, complaints] = ["", ""];
+  sim.stderr.on("data", (text) => (complaints += text));
   for await (const line of createInterface(sim.stdout)) {
     printed += `${line}\n`;
     if (line.startsWith("Ctrl-C")) break;
   }
-  assert.match(printed, /12 of 12 devices hold proof[^]*The check[^]*The map/);
+  assert.match(printed, /12 of 12 devices hold proof[^]*The check[^]*The map/, printed + complaints);
   const [map, ...others] = printed.match(/http:\S+/g);
   const page = await rig.open(map, DESK);
 
@@ -123,6 +124,7 @@ test("the story leaves a mesh to play with", async (t) => {
     assert.deepEqual(await once(sim, "exit"), [0, null]);
     for (const link of others) await assert.rejects(fetch(link));
     await sees(page, "#notices", "not answering");
+    assert.equal(complaints, "");
     rig.run("sim --check run");
   });
 });

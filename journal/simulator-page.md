@@ -15,7 +15,7 @@ so the map cannot show what a node does not say. We looked at 13 and at 53 nodes
 showed all eleven. Hops take 25 ms. Replaying a recording slowly would have shown a past, while the buttons act on the
 present. So staging adds 0.7 s to every real link, and a box says so.
 
-**Smaller things that the screenshots showed.**
+**Smaller things.**
 - Blue against magenta is a poor pair for red-blind eyes. The payments are now blue and orange, and carry a letter.
 - Idle links flickered with "traffic" at a threshold of 700 B/s. Of 810 looks at an idle link, 0.15 s apart, 28 showed
   100 bytes or more, and 2 showed 200 or more. The threshold is now a burst of 200 bytes plus a rate.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 
 use crate::client::sleep;
 use crate::history::Event;
@@ -95,7 +95,15 @@ impl Mesh {
                 (node, answer.await)
             }
         });
-        let asked: JoinSet<_> = in_turn.collect();
-        asked.join_all().await.into_iter().collect()
+        let (mut asked, mut answers) = (in_turn.collect::<JoinSet<_>>(), BTreeMap::new());
+        while let Some(outcome) = asked.join_next().await {
+            match outcome.map_err(JoinError::try_into_panic) {
+                Ok((node, answer)) => drop(answers.insert(node, answer)),
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                // The runtime is ending, and is about to drop this task too. `join_all` would panic here.
+                Err(Err(_)) => std::future::pending().await,
+            }
+        }
+        answers
     }
 }
