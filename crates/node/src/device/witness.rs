@@ -11,6 +11,8 @@ use kestrel_wallet::{Note, Receipt};
 use super::{Action, Device, Message, Offence};
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// While a request is unanswered, the next waits this long, so that a busy stall's payments share one.
+const GATHER: Duration = Duration::from_millis(100);
 /// A neighbour that lacks much of our chain is sent it only if no other has answered in this long.
 const LAST_RESORT: Duration = Duration::from_millis(400);
 /// Gossip has usually given a neighbour our earlier blocks. Sending a few anyway often saves a round trip.
@@ -54,11 +56,16 @@ impl<D: Disk> Device<D> {
             let talk = &mut neighbour.witness;
             talk.oldest = talk.oldest.filter(|(id, _)| Some(id) == oldest).or(oldest.map(|id| (*id, now)));
             // Long runs go one at a time, or each new payment would add another to a link that is already full.
-            let due = talk.asked.is_none_or(|(asked, at)| asked != newest && !talk.is_behind || now >= at + ASK_AGAIN);
+            let flying = talk.asked.map(|(asked, at)| (self.lattice.record(asked).seq, at));
+            let flying = flying.filter(|(sent, at)| (talk.height..seq).contains(sent) && now < *at + ASK_AGAIN);
+            let has_room = !talk.is_behind && flying.is_none_or(|(_, at)| now >= at + GATHER);
+            let due = talk.asked.is_none_or(|(asked, at)| asked != newest && has_room || now >= at + ASK_AGAIN);
             let is_needed = !talk.is_behind || all_behind || talk.oldest.is_some_and(|(_, at)| now >= at + LAST_RESORT);
             if due && is_needed && neighbour.key.address() != me {
                 talk.asked = Some((newest, now));
-                let from = if talk.is_behind { talk.height } else { talk.height.max(spare) };
+                // Sending again what is on its way would make each request longer the fuller the link is.
+                let next = flying.map_or(talk.height.max(spare), |(sent, _)| sent + 1);
+                let from = if talk.is_behind { talk.height } else { next };
                 match Run::own(&self.lattice, newest, from, &self.identity.key) {
                     Some(run) => self.actions.push(Action::Send(peer, Message::Keep(run))),
                     // It lacks blocks that are pruned here, and will get a snapshot.
