@@ -59,7 +59,7 @@ class Payer(threading.Thread):
     def __init__(self, name, node, payees, rate):
         super().__init__(name=name, daemon=True)
         self.node, self.payees, self.rate, self.rng = node, payees, rate, random.Random(name)
-        self.stopped, self.calls, self.saved, self.first_s = threading.Event(), [], [], None
+        self.stopped, self.calls, self.saved, self.slow_at, self.first_s = threading.Event(), [], [], [], None
 
     def run(self):
         began = time.monotonic()
@@ -76,6 +76,7 @@ class Payer(threading.Thread):
         while self.node.process.poll() is None:
             answer = self.node.call("payments", {"to": payee, "amount": 1}, key)
             if answer and answer["saved"]:
+                self.slow_at += [began] * (time.monotonic() - began > 1)
                 return self.saved.append((answer["id"], time.monotonic() - began))
             time.sleep(0.05)
 
@@ -182,6 +183,7 @@ class Run:
             self.near["b2"].up = True
             self.wait_for(lambda: rig.agreed([*self.live, self.nodes["b2"]]), "agreement of the third phone")
             self.figures |= {f"bytes_to_{name}": self.near[name].bytes[self.near[name].near] for name in ("b1", "b2")}
+        print(json.dumps(self.figures), "(not checked yet)", file=sys.stderr, flush=True)
         self.check()
 
     def catch_up_while_paying(self):
@@ -192,6 +194,8 @@ class Run:
         for payer in self.payers:
             payer.finish()
         self.figures["pay_to_saved"] = {payer.name: payer.figures() for payer in self.payers}
+        slow = Counter(int(began - self.began) for payer in self.payers for began in payer.slow_at)
+        self.figures["over_1_s_by_second"] = dict(sorted(slow.items()))
 
     def check(self):
         for node in self.live:
@@ -199,8 +203,10 @@ class Run:
         blocks = rule.read(self.nodes["b0"].export("dump"))
         rule.check(blocks)
         rule.require(all(block.verdict != "waiting" for block in blocks.values()), "a block's past is missing")
-        rule.require(rule.read(self.nodes["a1" if "a1" in self.nodes else "a0"].export("dump")) == blocks, "the dumps differ")
-        rule.require(all(block in blocks for payer in self.payers for block, _ in payer.saved), "a saved payment is lost")
+        other = self.nodes["a1" if "a1" in self.nodes else "a0"]
+        rule.require(rule.read(other.export("dump")) == blocks, "the dumps differ")
+        saved = (block for payer in self.payers for block, _ in payer.saved)
+        rule.require(all(block in blocks for block in saved), "a saved payment is lost")
 
 
 def main(args, forged):
