@@ -142,7 +142,7 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
-        self.note_milestone();
+        self.note_counted();
         let (recent, size) = &mut self.checkpoints.recent;
         recent.push_back(paths.into_values().flatten().collect());
         *size += recent.back().map_or(0, Vec::len);

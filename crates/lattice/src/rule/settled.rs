@@ -21,6 +21,8 @@ pub(super) struct Settled {
     pub rejected: BTreeMap<(Acct, u32), bool>,
     /// Applied sends that no anchored receive has taken.
     pub unclaimed: BTreeSet<Ref>,
+    /// The sends that the checkpoint at hand anchors, and those that it claims. Most are listed twice, and cancel.
+    touched: Vec<Ref>,
     milestones: BTreeMap<u64, Milestone>,
 }
 
@@ -110,14 +112,18 @@ impl<S: Shelf> Lattice<S> {
                 None
             }
         };
-        // Within a checkpoint, a receive may be noted before its send.
-        if let Some(send) = toggled.filter(|send| !self.settled.unclaimed.remove(send)) {
-            self.settled.unclaimed.insert(send);
-        }
+        self.settled.touched.extend(toggled);
     }
 
     /// A checkpoint has just started to count.
-    pub(super) fn note_milestone(&mut self) {
+    pub(super) fn note_counted(&mut self) {
+        let mut touched = std::mem::take(&mut self.settled.touched);
+        touched.sort_unstable();
+        for once in touched.chunk_by(|a, b| a == b).filter(|same| same.len() == 1) {
+            if !self.settled.unclaimed.remove(&once[0]) {
+                self.settled.unclaimed.insert(once[0]);
+            }
+        }
         if self.settled.blocks - self.last_milestone().1 >= BLOCKS_AN_ACCOUNT * self.settled.accounts.max(1) {
             self.mark_milestone();
         }
