@@ -35,9 +35,41 @@ blocks) would have no moment to end at where every head has its proof, and a new
 pruned to the latest, a neighbour that was away for a minute would need a whole snapshot.
 
 ## Figures
-`crates/node/examples/month.rs` runs one real device on a real folder, in one process, with filler for signatures. With
-400,000 accounts, four million blocks a day and settlement three days behind, from day 4 on the log is at most 1,412 MB and
-the heap at most 428 MB. While a pruning lasts both logs exist, and take 2,622 MB, which **misses** the 1.5 GB.
+`crates/node/examples/month.rs` runs one real device on a real folder, in one process, with filler for keys and
+signatures. Every block arrives live, and there is a checkpoint each second. These runs had their folder in memory, on a
+machine loaded to four times its cores, with a build from shortly before the feature landed.
+
+**Full size:** 400,000 accounts, four million blocks a day, settlement three days behind, the default budget. There was
+no time for all 30 days, so **120 million blocks have not been run**. Sizes are the day's largest, in MB.
+
+| Day | Blocks so far | Log | Both logs, while pruning | Heap | Prunings | Longest pause |
+|---|---|---|---|---|---|---|
+| 1 | 5.2 M | 1,128 | 1,128 | 140 | 0 | 86.6 ms |
+| 2 | 9.2 M | 1,408 | 2,064 | 248 | 1 | 3.7 s |
+| 3 | 13.2 M | 1,410 | 2,521 | 345 | 2 | 11.3 s |
+| 4 | 17.2 M | 1,412 | 2,616 | 414 | 4 | 12.3 s |
+| 5 | 21.2 M | 1,412 | 2,620 | 414 | 5 | 55.6 s |
+| 6 | 25.2 M | 1,412 | 2,622 | 428 | 5 | 39.5 s |
+| 7 | 29.2 M | 1,412 | 2,623 | 428 | 5 | 54.0 s |
+| 8 | 33.2 M | 1,412 | 2,624 | 428 | 5 | 31.3 s |
+| 9 | 37.2 M | 1,412 | 2,621 | 427 | 5 | 60.0 s |
+| 10 | 41.2 M | 1,412 | 2,622 | 425 | 5 | 17.9 s |
+
+**A tenth of that,** with a tenth of the budget, ran all 30 days (12.1 million blocks). From day 5 to day 30 the log
+peaked at 149 to 158 MB a day, both logs at 262 to 295, and the heap went from 49 to 55. The owner kept all her 10,319 blocks.
+
+- The log and the heap meet their targets of 1.5 GB and 500 MB. **The disk misses its target while a pruning lasts,** at
+  2.6 GB. A phone with less room gives up each time, and goes on until its disk is full.
+- **The device pauses** while it reads the new log: 3.7 to 60 s here, five times a day. Nothing is witnessed meanwhile.
+  Building the new lattice alongside the old would end that, but both would not fit in 500 MB.
+- Five prunings a day write about 6 GB to flash.
+- **A snapshot misses its target of 32 MB.** It took 171 bytes an account (6.84 MB for 40,000), which makes 68 MB for 400,000.
+  The key is 128 of those and the head's hash 32. Vouchers are left out, and addresses follow from keys. With addresses
+  in place of keys it would be 75 bytes, or 30 MB. But the unsettled days are signed by nearly every account, so a new
+  phone would fetch those keys at once, and be ready no sooner.
+- An unpruned node does a little more for each anchored block. Anchoring 1.3 million took 1.6 to 2.1 s of CPU before.
+  With a set of unclaimed sends that was updated for each block it took 2.3 to 2.4. Cancelling sends and their receives
+  within a checkpoint first made that 1.7 to 2.2.
 
 ## What the tests found
 The seeded simulation (seeds from 1,000,000,000) checks a pruned phone against the plain rule, checks that equal digests
@@ -53,6 +85,9 @@ after every block. Between them they found:
   (2 of 2,000 seeds). That neighbour now sends its stamp, and the wallet waits until it has caught up with that.
 - A receipt left in the very flush that pruned its block.
 - A wiped gateway that got a stray before its past was sent the same bundle for ever, and never counted as caught up.
+
+Of 4,000 further seeds one failed. A power cut had left part of a bundle without its proof, and every other copy was
+destroyed. The check already allows that, but took pruned blocks for missing ones. It was corrected.
 
 The benchmark found that a phone whose settlement stalls had no new stamp to prune to, and reached 1,811 MB on day 3.
 It now prunes to the same floor again, just to drop signatures.

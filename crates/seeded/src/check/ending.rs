@@ -48,8 +48,10 @@ impl World {
     fn differs_only_by_remnants(&self) -> bool {
         let lattices =
             || self.hosts[..self.plan.honest()].iter().flat_map(|host| &host.life).map(|it| it.device.lattice());
-        let is_patchy =
-            |id: &&BlockId| (1..self.plan.honest()).contains(&lattices().flat_map(|it| it.find(id)).count());
+        let is_patchy = |id: &&BlockId| {
+            lattices().any(|it| it.find(id).is_some())
+                && lattices().any(|it| it.find(id).is_none() && !it.is_pruned(id))
+        };
         let patchy: Vec<&BlockId> = self.truth.blocks.keys().filter(is_patchy).collect();
         self.losses() > 0
             && !patchy.is_empty()
