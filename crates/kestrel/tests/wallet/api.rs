@@ -145,6 +145,42 @@ fn the_description_is_true() {
     );
 }
 
+#[test]
+fn the_description_of_the_console_is_true() {
+    let mut town = Town::new();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,a,1,2,9,1\n0,b,1,3,9,1\n");
+    town.run("forge trace.csv net --keys 0,1,2");
+    let agency = town.start("agency", "key = 'net/keys/0.key'\ndata = 'net/a'");
+    let phone = town.start("phone", &format!("key = 'net/keys/2.key'\ndata = 'net/b'\npeer = ['{agency}']"));
+    let mut api = Examiner::new(agency, town.read("net/a/api-token"));
+    api.untried = &api.untried - &Examiner::new(phone, String::new()).untried;
+    for operation in api.untried.clone() {
+        api.check(api.bare(&operation.replace(['{', '}'], "")), 401);
+    }
+    crate::eventually(|| town.json("status --config agency.toml")["may_sign"] == true);
+    crate::eventually(|| api.get("double-spends", 200)["count"] == 1);
+
+    let cheat = town.run("key address --key net/keys/1.key");
+    api.get(&format!("double-spends/{cheat}/2"), 200);
+    api.get(&format!("double-spends/{cheat}/1"), 404);
+    api.get("console", 200);
+    api.post("enrolments", json!({ "key": town.run("key public --key net/keys/1.key") }), 200);
+    api.post("enrolments", json!({ "key": cheat }), 422);
+    api.post("mints", json!({ "name": "one", "amount": 70 }), 200);
+    api.post("mints", json!({ "name": " ", "amount": 70 }), 422);
+    let file = format!("address,cents\n{cheat},5\n{cheat},5\n");
+    let grants = |api: &Examiner, rest: &str| api.request(&format!("post /v1/grants{rest}")).body(file.clone());
+    api.check(grants(&api, "/check?programme=May"), 200);
+    api.check(grants(&api, "?programme=May"), 422);
+    let (progress, schema) = api.send(grants(&api, "?programme=May&skip_faults=true"), 200);
+    progress.text().unwrap().lines().for_each(|line| api.validate(&schema, &serde_json::from_str(line).unwrap()));
+    for name in ["postings.csv", "losses.csv", "evidence.bin"] {
+        api.send(api.request(&format!("get /v1/export/{name}")), 200);
+    }
+    assert_eq!(api.untried, BTreeSet::new());
+}
+
 fn examine_requests(api: &mut Examiner) {
     const ZOOM: usize = 4;
     let code = api.get("request?amount=250", 200);

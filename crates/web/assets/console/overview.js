@@ -24,7 +24,7 @@ export function overview([skip], watch) {
   ];
 }
 
-function moneyParts({ money: cents, checkpoint }) {
+function moneyParts({ money: cents, checkpoint, checkpoint_hash }) {
   let x = 0;
   const slice = (part) => {
     const width = (100 * cents[part]) / (cents.issued || 1);
@@ -33,7 +33,7 @@ function moneyParts({ money: cents, checkpoint }) {
   const tile = ([part, picture]) =>
     h(`div.tile.${part}`, {}, h("b.row", {}, icon(picture), t(part)), h("output", {}, money(cents[part])), h("span.soft", {}, t(`${part}-means`)));
   return [
-    h("div.row", {}, h("output.issued.grow", {}, money(cents.issued)), h("span.soft", {}, t("checkpoint", { number: checkpoint }))),
+    h("div.row", {}, h("output.issued.grow", {}, money(cents.issued)), h("span.soft", {}, t("checkpoint", { number: checkpoint }), h("div.code", { title: checkpoint_hash }, checkpoint_hash.slice(0, 12)))),
     svg("svg.shares", { "aria-hidden": "true" }, Object.keys(PARTS).map(slice)),
     h("div.tiles", {}, Object.entries(PARTS).map(tile)),
   ];
