@@ -84,7 +84,9 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
             "Warning: {unexplained} rejected claims name a payment that the evidence lacks. Losses may be missing."
         );
     }
-    println!("It ends at checkpoint {number}, {hash}.\nNo key can show that there is no later one: compare it with a console or a phone.");
+    println!(
+        "It ends at checkpoint {number}, {hash}.\nNo key can show that there is no later one: compare it with a console or a phone."
+    );
     Ok(())
 }
 

@@ -24,7 +24,7 @@ const PART: usize = 256 << 10;
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    let start = console.handle.with(|device| super::caught_up(device).map(|()| Postings::start(device.lattice())));
+    let start = console.handle.with(|device| super::has_history(device).map(|()| Postings::start(device.lattice())));
     let parts = parts(console.handle.clone(), start.await??, |postings, device| postings.step(device.lattice()));
     let print = |rows: Vec<Posting>| {
         rows.iter().fold(String::new(), |mut text, row| {
@@ -56,7 +56,7 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
         if device.is_admitting() {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
         }
-        super::caught_up(device).map(|()| Evidence::start(device.lattice()))
+        super::has_history(device).map(|()| Evidence::start(device.lattice()))
     });
     let parts = parts(console.handle.clone(), start.await??, |evidence, device| evidence.step(device.lattice(), PART));
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)))

@@ -119,7 +119,13 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             role,
             address: device.identity().address().to_string(),
             agency,
-            money: caught_up(device).ok().map(|()| Totals { issued, reserve, settled, provisional, unclaimed }),
+            money: lattice.shelf().is_caught_up().then_some(Totals {
+                issued,
+                reserve,
+                settled,
+                provisional,
+                unclaimed,
+            }),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             schism: lattice.schism().is_some(),
@@ -138,8 +144,12 @@ impl Console {
     }
 }
 
-/// A node that knows nothing yet must not report that nothing has happened.
-fn caught_up(device: &Device<Folder>) -> Result<(), Problem> {
+/// A node that knows only part of history must not report that the rest never happened.
+fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
+    if device.lattice().floor() > 0 {
+        let advice = "this data folder was pruned when it was a phone's: start the node on an empty one";
+        return Err(Problem::new(StatusCode::CONFLICT, advice).code("pruned"));
+    }
     let refusal = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready");
     device.lattice().shelf().is_caught_up().then_some(()).ok_or_else(refusal)
 }

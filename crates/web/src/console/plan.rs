@@ -74,6 +74,7 @@ pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
     let (agency, mut forgotten) = (console.agency, Forgotten::new());
     for from in (0..u32::MAX).step_by(SLICE) {
         let turn = console.handle.with(move |device| {
+            super::has_history(device)?;
             let lattice = device.lattice();
             let account = lattice.account(&agency).filter(|_| device.may_sign()).ok_or(Refusal::NotReady)?;
             let chain: Vec<_> = (from..).take(SLICE).map_while(|seq| lattice.at_seq(account, seq).next()).collect();
@@ -83,7 +84,7 @@ pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
                 Deed::Mint { amount } => Some((None, amount)),
                 Deed::Open | Deed::Receive { .. } | Deed::Pruned => None,
             });
-            Ok::<_, Refusal>((deeds.collect::<Vec<_>>(), chain.len() < SLICE))
+            Ok::<_, Problem>((deeds.collect::<Vec<_>>(), chain.len() < SLICE))
         });
         let (deeds, is_last) = turn.await??;
         forgotten.extend(deeds);

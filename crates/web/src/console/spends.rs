@@ -35,7 +35,7 @@ impl Console {
         if let Some(kept) = kept.as_ref().filter(|kept| !afresh && began < kept.until) {
             return Ok(kept.spends.clone());
         }
-        let start = self.handle.with(|device| super::caught_up(device).map(|()| Trail::start(device.lattice())));
+        let start = self.handle.with(|device| super::has_history(device).map(|()| Trail::start(device.lattice())));
         let (mut trail, mut is_whole) = (start.await??, false);
         while !is_whole {
             (is_whole, trail) = self.handle.with(move |device| (trail.step(device.lattice(), SLICE), trail)).await?;
