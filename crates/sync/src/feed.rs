@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const CLEAR_LEAD: u64 = 3;
 /// A follower is pushed no more while it is this many checkpoints behind what it was sent.
 const WINDOW: u64 = 8;
+/// A larger delivery would hold up the link for seconds, with blocks that the follower may well have.
+const LARGEST: usize = 32 << 10;
 /// A live block that has been here this long has been offered to every neighbour, and most likely fetched.
 const HEARD: Duration = Duration::from_secs(1);
 /// When that guess fails, so many deliveries come with all their blocks before it is tried again.
@@ -174,14 +176,14 @@ impl Feed {
             return;
         };
         let (ours, after, form) = (lattice.last_checkpoint().0, *theirs.max(sent), *form);
-        if after >= ours || after - *theirs >= WINDOW {
+        if after >= ours || after - *theirs >= WINDOW || *left_at == Some(after) {
             return;
         }
         // A follower that is further behind than this is better served by a merge.
         let Some(anchored) = lattice.anchored_since(after) else {
-            return self.left_behind.extend((left_at.replace(after) != Some(after)).then_some(peer));
+            *left_at = Some(after);
+            return self.left_behind.push(peer);
         };
-        *sent = ours;
         self.packed.retain(|(reach, _)| *reach == ours);
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));
         let delivery = known.map(|(_, delivery)| delivery.clone()).unwrap_or_else(|| {
@@ -194,6 +196,11 @@ impl Feed {
             self.packed.push((ours, delivery.clone()));
             delivery
         });
+        if delivery.bundle.len() > LARGEST {
+            *left_at = Some(after);
+            return self.left_behind.push(peer);
+        }
+        *sent = ours;
         self.outbox.push((peer, Message::Settled(delivery)));
     }
 
