@@ -67,6 +67,11 @@ pub trait Gate: Send + Sync + 'static {
 
     /// Judges the proof of a peer that has shown that it holds `link_key`. Must not call into [`Links`].
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<Self::Peer>;
+
+    /// Whether the other ends pay for each byte. They are then asked to acknowledge less often.
+    fn is_metered(&self) -> bool {
+        false
+    }
 }
 
 /// What happens on the links. Each link gives one `Up`, then its messages, then one `Down`.

@@ -15,6 +15,8 @@ use crate::{DATAGRAM, Error, Gate, tls};
 
 /// The longest that an acknowledgement waits for company.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(150);
+/// At 10 KB/s the usual delay acknowledges every datagram. QUIC cuts this one to the round trip.
+const METERED_ACK_DELAY: Duration = Duration::from_millis(700);
 
 /// Long, so that QUIC leaves a lost handshake to `Flight`. The first measurement replaces it.
 const FIRST_ROUND_TRIP: Duration = Duration::from_secs(2);
@@ -25,10 +27,11 @@ const LANE_WINDOW: u32 = 1 << 20;
 /// A listening endpoint, and the settings with which it dials.
 pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Error> {
     let (client, server) = tls::configure(gate)?;
+    let ack_delay = if gate.is_metered() { METERED_ACK_DELAY } else { ACK_DELAY };
     let mut server = ServerConfig::with_crypto(Arc::new(server));
-    server.transport_config(transport());
+    server.transport_config(transport(ack_delay));
     let mut client = ClientConfig::new(Arc::new(client));
-    client.transport_config(transport());
+    client.transport_config(transport(ack_delay));
 
     // The same key after a restart lets us answer a stale packet with a reset that its sender believes.
     let secret = digest::digest(&digest::SHA256, &gate.prove(&[0; 32]));
@@ -42,9 +45,9 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     Ok((endpoint, client))
 }
 
-fn transport() -> Arc<TransportConfig> {
+fn transport(ack_delay: Duration) -> Arc<TransportConfig> {
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(15u32.into()).reordering_threshold(1u32.into()).max_ack_delay(Some(ACK_DELAY));
+    acks.ack_eliciting_threshold(15u32.into()).reordering_threshold(1u32.into()).max_ack_delay(Some(ack_delay));
 
     let mut config = TransportConfig::default();
     config

@@ -70,7 +70,8 @@ impl Reporter {
     /// The report to put in the next datagram, if one is due.
     pub(crate) fn take(&mut self, now: Instant, round_trip: Duration) -> Option<Report> {
         let fresh = self.latest.bytes.wrapping_sub(self.reported_bytes);
-        let waited = now - self.reported_at >= LONGEST_GAP.min(round_trip / 2);
+        // Over a satellite, a few reports a round trip are as good as many, and each is paid for.
+        let waited = now - self.reported_at >= LONGEST_GAP.min(round_trip / 2).max(round_trip * 2 / 5);
         if fresh < LEAST_BYTES || !(waited || fresh >= MOST_BYTES || self.reports < PROMPT_REPORTS) {
             return None;
         }

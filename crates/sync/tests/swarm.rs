@@ -49,7 +49,11 @@ impl Mesh {
         let fixture = Fixture::new(1);
         let phone = |seed| {
             let lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
-            Phone { swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed), lattice, unpacked: Vec::new() }
+            Phone {
+                swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, false),
+                lattice,
+                unpacked: Vec::new(),
+            }
         };
         let phones = (0..phones as u64).map(phone).collect();
         let (flying, contents, meddler) = (BTreeMap::new(), BTreeMap::new(), Box::new(|_, _: &mut Message| true));
@@ -101,7 +105,8 @@ impl Mesh {
         let Phone { lattice, swarm, unpacked } = self.phones.remove(index);
         let mut depot = swarm.close();
         depot.values_mut().for_each(damage);
-        self.phones.insert(index, Phone { swarm: Swarm::open(self.now, &lattice, depot, 99), lattice, unpacked });
+        self.phones
+            .insert(index, Phone { swarm: Swarm::open(self.now, &lattice, depot, 99, false), lattice, unpacked });
     }
 
     /// Runs until every phone has the news, or for `seconds`. Returns how long it ran.
@@ -296,4 +301,22 @@ fn a_flood_of_manifests_is_bounded_and_displaces_nobody_elses() {
     }
     at_most((took + mesh.run(999.0)) / ALONE, 1.1);
     assert!(mesh.phones.remove(2).swarm.close().len() <= 32);
+}
+
+#[test]
+fn a_thrifty_swarm_takes_each_piece_once_over_sixty_links() {
+    let mut mesh = Mesh::new(61);
+    mesh.phones[0].swarm = Swarm::open(Duration::ZERO, &mesh.phones[0].lattice, BTreeMap::new(), 0, true);
+    for gateway in 1..=60 {
+        let link = mesh.join(gateway, 0, (10_000.0, 0.7));
+        mesh.pack(gateway, link, 1010, 0);
+    }
+    let pieces = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = pieces.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Piece(..))));
+        true
+    });
+    assert!(mesh.run(ALONE) < 30.0);
+    assert_eq!(pieces.get(), PIECES + 1);
 }

@@ -23,4 +23,8 @@ impl kestrel_link::Gate for Enrolled {
         let returning = || credential.check_returning(&self.network, link_key).filter(|key| self.returning.admits(key));
         credential.check(&self.network, link_key).or_else(returning)
     }
+
+    fn is_metered(&self) -> bool {
+        self.identity.key.public() == *self.network.ledger()
+    }
 }

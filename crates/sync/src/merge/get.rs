@@ -18,10 +18,9 @@ const TURN: Duration = Duration::from_secs(15);
 /// How long the other neighbours take to hear of a large bundle, and to say that they have its blocks.
 const HEARSAY: Duration = Duration::from_millis(1500);
 
-/// The neighbour that was last asked, for how many blocks, and until when that is worth waiting for.
+/// How many blocks a neighbour was asked for, and until when that is worth waiting for.
 #[derive(Clone, Copy)]
 pub(super) struct Turn {
-    pub peer: Peer,
     blocks: u32,
     until: Duration,
 }
@@ -34,19 +33,21 @@ impl<D: Depot> Merge<D> {
         let Stage::Trading(_, getting @ Getting::Undecided(_)) = &mut neighbour.talk.stage else { return };
         let Getting::Undecided(blocks) = *getting else { return };
         let is_much = blocks > self.packer.scale.few / 4;
-        let is_alike = |turn: &Turn| now < turn.until && turn.peer != peer && turn.blocks.abs_diff(blocks) < blocks / 4;
-        if is_much && self.turn.as_ref().is_some_and(is_alike) {
+        let is_alike = |turn: &Turn| now < turn.until && turn.blocks.abs_diff(blocks) < blocks / 4;
+        // So many will come by the swarm, which fetches alike bundles once, and the same one over all links together.
+        let asks_all = self.is_ledger && blocks as usize > self.packer.scale.heavy;
+        if is_much && !asks_all && self.turns.iter().any(|(other, turn)| *other != peer && is_alike(turn)) {
             return;
         }
         // Only a bundle can have brought so much since the round began, and a new round will show what is left.
         let is_stale =
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
-        let wants = self.has_room && has_budget && !is_stale && !self.swarm.is_bringing(now, peer);
+        let wants = self.has_room && has_budget && (asks_all || !is_stale && !self.swarm.is_bringing(now, peer));
         *getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
         if wants && is_much {
-            self.turn = Some(Turn { peer, blocks, until: now + TURN });
+            self.turns.insert(peer, Turn { blocks, until: now + TURN });
         }
         self.out.push((peer, neighbour.talk.say(Word::Want(wants))));
     }
@@ -87,7 +88,7 @@ impl<D: Depot> Merge<D> {
                     self.swarm.insist(now, lattice, peer, name, neighbour.talk.round_mark);
                 }
                 self.promised.insert(peer, (name, promise));
-                self.turn.iter_mut().filter(|turn| turn.peer == peer).for_each(|turn| turn.until = now + HEARSAY);
+                self.turns.entry(peer).and_modify(|turn| turn.until = now + HEARSAY);
             }
         }
         true
@@ -202,7 +203,7 @@ impl<D: Depot> Merge<D> {
     fn conclude(&mut self, errand: Errand, promise: Promise, blocks: Option<usize>) {
         let is_whole = blocks.is_some_and(|blocks| blocks >= promise.blocks as usize);
         self.events.extend((is_whole && promise.caught_up).then_some(Event::CaughtUp));
-        self.turn.take_if(|turn| turn.peer == errand.peer);
+        self.turns.remove(&errand.peer);
         let Some(neighbour) = self.neighbours.get_mut(&errand.peer) else { return };
         if is_whole {
             (neighbour.hush, neighbour.misses) = (false, 0);

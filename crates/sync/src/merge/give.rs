@@ -46,8 +46,12 @@ impl<D: Depot> Merge<D> {
             return self.answer(errand, Delivery::Empty);
         }
         self.is_labouring |= is_heavy;
-        let sample = Sample::of(lattice, &lack.blocks);
-        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, self.packer.clone().into()))));
+        let (sample, mut packer) = (Sample::of(lattice, &lack.blocks), Box::new(self.packer.clone()));
+        if is_heavy && errand.key == lattice.network().ledger().address() {
+            // Other gateways may have the same blocks, and the ledger can tell that from a manifest.
+            packer.scale.inline = 0;
+        }
+        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));
     }
 
     pub(super) fn deliver(&mut self, now: Duration, errand: Errand, packed: Packed) {

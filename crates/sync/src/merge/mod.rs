@@ -90,7 +90,9 @@ pub struct Merge<D> {
     swarm: Swarm<D>,
     /// The large bundle that each peer last answered with.
     promised: BTreeMap<Peer, (Name, Promise)>,
-    turn: Option<get::Turn>,
+    turns: BTreeMap<Peer, get::Turn>,
+    /// Its links are many, and paid for by the byte.
+    is_ledger: bool,
     pleas: Pleas,
     budgets: Budgets,
     snapshots: Snapshots,
@@ -122,13 +124,15 @@ impl<D: Depot> Merge<D> {
     ) -> Self {
         let (mut keys, mut dice) = (blake3::Hasher::new_keyed(seed).update(b"merge").finalize_xof(), [0; 8]);
         keys.fill(&mut dice);
+        let is_ledger = key.public() == *lattice.network().ledger();
         Self {
             packer: Packer { network: lattice.network().clone(), key, enrolment, scale: Scale::REAL },
             keys,
             neighbours: BTreeMap::new(),
-            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice)),
+            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice), is_ledger),
             promised: BTreeMap::new(),
-            turn: None,
+            turns: BTreeMap::new(),
+            is_ledger,
             pleas: Pleas::default(),
             budgets: Budgets::default(),
             snapshots: Snapshots::new(lattice),
@@ -166,7 +170,7 @@ impl<D: Depot> Merge<D> {
     pub fn part(&mut self, now: Duration, peer: Peer) {
         self.neighbours.remove(&peer);
         self.promised.remove(&peer);
-        self.turn.take_if(|turn| turn.peer == peer);
+        self.turns.remove(&peer);
         self.swarm.link_down(now, peer);
     }
 
@@ -356,7 +360,10 @@ impl<D: Depot> Merge<D> {
             neighbour.talk.stage = Stage::Over;
             neighbour.miss();
         }
-        let straggles = self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
+        // What a gateway has to settle does not wait for what it has to fetch.
+        let is_awaited = self.is_ledger && neighbour.hush;
+        let straggles =
+            !is_awaited && self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
         let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
         let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none());

@@ -56,6 +56,8 @@ const RECENT: Duration = Duration::from_secs(20);
 pub struct Swarm<D> {
     depot: D,
     seed: u64,
+    /// Bytes cost more than time does, so nothing is fetched twice for the sake of speed.
+    is_thrifty: bool,
     transfers: BTreeMap<Name, Transfer>,
     peers: BTreeMap<Peer, Contact>,
     /// Bundles that did not unpack (unless a round has asked for one since), who packed them, and when that was found.
@@ -89,10 +91,11 @@ pub struct Progress {
 /// Events.
 impl<D: Depot> Swarm<D> {
     /// Takes up whatever an earlier run left in `depot`. Neighbours should have different seeds.
-    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64) -> Self {
+    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, is_thrifty: bool) -> Self {
         let mut swarm = Self {
             depot,
             seed,
+            is_thrifty,
             transfers: BTreeMap::new(),
             peers: BTreeMap::new(),
             failures: VecDeque::new(),
@@ -407,7 +410,7 @@ impl<D: Depot> Swarm<D> {
         let is_declined = packer.is_some_and(|packer| self.declined.left(now, &packer) == 0);
         let is_new = !self.transfers.contains_key(&name) && !is_declined && !self.is_refused(now, name);
         // Or else, with more bundles about than can be known, each would push out another for ever.
-        let is_worth_a_place = self.transfers.len() < MOST_BUNDLES || manifest.sample.lacking(lattice) > 0;
+        let is_worth_a_place = self.transfers.len() < self.most_bundles() || manifest.sample.lacking(lattice) > 0;
         if is_new && (insisted || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {
             self.know(now, Stock::empty(manifest.clone()));
         }
@@ -415,15 +418,20 @@ impl<D: Depot> Swarm<D> {
         name
     }
 
+    /// The ledger has bundles going both ways on every link at once.
+    fn most_bundles(&self) -> usize {
+        MOST_BUNDLES * if self.is_thrifty { 4 } else { 1 }
+    }
+
     fn is_refused(&self, now: Duration, name: Name) -> bool {
         self.failures.iter().any(|(failed, _, at)| *failed == Some(name) && now < *at + REMEMBERED)
     }
 
     fn know(&mut self, now: Duration, stock: Stock) {
-        if self.transfers.len() == MOST_BUNDLES {
+        if self.transfers.len() == self.most_bundles() {
             self.evict(now, |_| 1);
         }
-        let mut transfer = Transfer::new(now, stock, self.seed);
+        let mut transfer = Transfer::new(now, stock, self.seed, self.is_thrifty);
         transfer.neighbours.extend(self.peers.keys().map(|link| (*link, Default::default())));
         self.transfers.insert(transfer.stock.name, transfer);
     }
@@ -479,7 +487,7 @@ impl<D: Depot> Swarm<D> {
         let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
         // On a link too slow ever to be brisk, the two would only take turns.
         let same_links = holders.clone().next().is_some() && holders.all(|link| is_whole_at(better, link));
-        ours.sample.covers(&theirs.sample)
+        (ours.sample.covers(&theirs.sample) || self.is_thrifty && ours.sample.overlaps(&theirs.sample))
             && ours.size / 4 <= theirs.size
             && (self.is_relied_on(now, better) || same_links)
     }

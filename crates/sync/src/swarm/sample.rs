@@ -73,6 +73,11 @@ impl Sample {
             && 4 * telling().filter(|token| self.news.contains(token)).count() >= 3 * telling().count()
     }
 
+    /// Whether more than about a tenth of the two bundles' blocks are in both.
+    pub(super) fn overlaps(&self, other: &Self) -> bool {
+        other.news.iter().filter(|token| self.news.contains(token)).count() > NEWS / 10
+    }
+
     pub(super) fn is_bounded(&self) -> bool {
         self.news.len() <= NEWS && self.past.len() <= PAST
     }

@@ -12,6 +12,8 @@ use crate::Peer;
 /// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
 /// repair of a lost packet, so it never idles, and yet little is tied to a link that stops.
 const LOOKAHEAD: Duration = Duration::from_secs(3);
+/// The least time after which a request is given up.
+const PATIENCE: Duration = Duration::from_secs(15);
 const WIDEST_WINDOW: usize = 64;
 /// The farthest copy that pieces are passed on from.
 const FARTHEST: u8 = 6;
@@ -38,6 +40,7 @@ pub(super) struct Transfer {
     /// When we were last fetching it.
     fetched_at: Option<Duration>,
     spare: Option<Spare>,
+    is_thrifty: bool,
     dice: u64,
 }
 
@@ -73,7 +76,7 @@ struct Spare {
 }
 
 impl Transfer {
-    pub fn new(now: Duration, stock: Stock, seed: u64) -> Self {
+    pub fn new(now: Duration, stock: Stock, seed: u64, is_thrifty: bool) -> Self {
         Self {
             stock,
             role: Role::Ignore,
@@ -85,6 +88,7 @@ impl Transfer {
             coming: BTreeMap::new(),
             fetched_at: None,
             spare: None,
+            is_thrifty,
             dice: seed,
         }
     }
@@ -202,7 +206,7 @@ impl Transfer {
     /// Gives up on old requests, and looks after the spare copy.
     pub fn tick(&mut self, now: Duration) {
         for them in self.neighbours.values_mut() {
-            let (patience, before) = (Duration::from_secs(15).max(4 * them.latency), them.asked.len());
+            let (patience, before) = (PATIENCE.max(4 * them.latency), them.asked.len());
             them.asked.retain(|_, asked_at| now - *asked_at < patience);
             if them.asked.len() < before {
                 them.latency = (patience / 2).min(Duration::from_secs(30));
@@ -290,7 +294,8 @@ impl Transfer {
     fn ask(&mut self, now: Duration, link: Peer, out: &mut Outbox) {
         let Some(mut free) = self.wanted_from(link) else { return };
         // A piece is asked of a second link only when the first is taking far longer than this one would.
-        let overdue = Duration::from_secs(2).max(4 * self.neighbours[&link].latency);
+        let soonest = if self.is_thrifty { PATIENCE } else { Duration::from_secs(2) };
+        let overdue = soonest.max(4 * self.neighbours[&link].latency);
         for (other, them) in &self.neighbours {
             let pending = them.asked.iter().filter(|(_, asked_at)| *other == link || now - **asked_at < overdue);
             pending.for_each(|(piece, _)| free.remove(*piece));
