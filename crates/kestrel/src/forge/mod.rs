@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
-use kestrel_lattice::{Amount, Block, BlockId, Body, Lattice, Network, Proof, SecretKey};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, Proof, SecretKey};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_wallet::Identity;
@@ -30,6 +30,9 @@ pub struct Args {
     /// The accounts to write key files for
     #[arg(long, value_delimiter = ',', value_name = "N,N,...")]
     keys: Vec<u64>,
+    /// Anchor each second of the trace with a checkpoint. With more than one side beside `all`, that is a schism
+    #[arg(long)]
+    settled: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -56,6 +59,7 @@ pub fn run(args: &Args) -> Result<()> {
         network: &fixture.network,
         places: numbers.into_iter().zip(0..).collect(),
         keys,
+        ledger: args.settled.then_some(&fixture.ledger),
         progress: ProgressBar::new(trace.rows().count() as u64).with_style(style),
     };
     let mut shared = forge.open(&dir.join("all"), Vec::new())?;
@@ -80,6 +84,8 @@ struct Forge<'a> {
     /// Each account number's place in `keys` and `heads`.
     places: HashMap<u64, usize>,
     keys: Vec<SecretKey>,
+    /// The ledger's key, if the history is to be settled.
+    ledger: Option<&'a SecretKey>,
     progress: ProgressBar,
 }
 
@@ -101,7 +107,8 @@ impl Forge<'_> {
 
     fn play(&self, mut side: Side, rows: &[Row]) -> Result<Vec<BlockId>> {
         self.sign(&mut side)?;
-        for chunk in rows.chunks(CHUNK) {
+        let spells = rows.chunk_by(|a, b| self.ledger.is_none() || a.second == b.second);
+        for chunk in spells.flat_map(|spell| spell.chunks(CHUNK)) {
             for row in chunk {
                 let to = side.heads[self.places[&row.payee]].account;
                 let source =
@@ -131,7 +138,20 @@ impl Forge<'_> {
         for ((_, id, block), signature) in side.unsigned.drain(..).zip(signatures) {
             side.lattice.insert(&id, &block, Some(&signature));
         }
+        self.ledger.into_iter().for_each(|key| anchor(&mut side.lattice, key));
         Ok(side.lattice.shelf_mut().commit()?)
+    }
+}
+
+/// Signs checkpoints, of the size that a ledger would, until all is anchored.
+fn anchor(lattice: &mut Lattice<Log<MappedFile>>, key: &SecretKey) {
+    lattice.settle();
+    while let heads = lattice.propose(kestrel_ledger::Pace::ALONE.most).heads
+        && !heads.is_empty()
+    {
+        let (number, hash) = lattice.last_checkpoint();
+        lattice.insert_checkpoint(&Checkpoint::sign(lattice.network(), key, number + 1, hash, heads));
+        lattice.settle();
     }
 }
 

@@ -9,6 +9,7 @@ use kestrel_lattice::Amount;
 const COLUMNS: [&str; 6] = ["time", "side", "payer", "payee", "amount", "received"];
 
 pub struct Row {
+    pub second: u64,
     pub minute: u32,
     pub payer: u64,
     pub payee: u64,
@@ -55,6 +56,7 @@ impl Trace {
                 .with_context(|| format!("{} `{}` is not a whole number", COLUMNS[column], &record[column]))
         };
         let row = Row {
+            second: number(0)?,
             minute: u32::try_from(number(0)? / 60).ok().context("the time is too far off")?,
             payer: number(2)?,
             payee: number(3)?,
