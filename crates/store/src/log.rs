@@ -57,7 +57,8 @@ impl<F: File> Log<F> {
         // A write torn by a crash is the end of the file. With a commit after the fault, the disk may have lost
         // what it had promised to keep.
         let rest = &log.file.bytes()[log.written..];
-        if rest.as_chunks::<UNIT>().0.iter().any(|unit| unit.ends_with(&COMMIT_MARK)) {
+        let is_corrupt = rest.as_chunks::<UNIT>().0.iter().any(|unit| unit.ends_with(&COMMIT_MARK));
+        if is_corrupt {
             tracing::error!(
                 at = log.written,
                 dropped = log.dropped,
@@ -67,6 +68,11 @@ impl<F: File> Log<F> {
         }
         if log.dropped > 0 {
             log.file.truncate(log.written)?;
+        }
+        // The cut has removed the evidence. If this waited for the first flush, a crash while the lattice is replayed
+        // would leave a short log that passes for a whole one.
+        if is_corrupt && log.commit().is_ok() {
+            log.sync()?;
         }
         Ok(log)
     }

@@ -70,6 +70,17 @@ fn any_flipped_bit_is_noticed() {
 }
 
 #[test]
+fn a_crash_right_after_recovery_does_not_hide_that_the_log_was_corrupt() {
+    let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
+    fill(&mut disk, &fixture);
+    let middle = size(&disk) / 2;
+    disk.tamper(|_, bytes, _| bytes[middle] ^= 1);
+    assert!(!open(&mut disk, &fixture).shelf().is_caught_up());
+    disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+    assert!(!open(&mut disk, &fixture).shelf().is_caught_up());
+}
+
+#[test]
 fn a_full_disk_keeps_blocks_in_memory_until_there_is_room() {
     let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
     let mut lattice = open(&mut disk, &fixture);
