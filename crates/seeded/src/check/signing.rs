@@ -33,7 +33,7 @@ impl World {
     /// If this message answers such a question: what its sender knew when it was asked.
     pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
         let known = self.hosts[from].life().watch.asked.get(&peer).copied();
-        matches!(message, Message::Recalled { .. }).then(|| known.unwrap_or(0))
+        matches!(message, Message::Recalled { .. }).then(|| known.expect("an answer follows a question"))
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
