@@ -44,7 +44,7 @@ The number of visits does not depend on the unrelated history. The time does, th
 - **A checkpoint that waits must be cheap to retry.** It remembers how many heads were found, and the one id that blocked it.
 
 ## How we know it is right
-`lattice/tests/rule.rs` draws fork graphs with no structure (forks anywhere, receives of anything, amounts near 2^63, a
+`lattice/tests/rule/` draws fork graphs with no structure (forks anywhere, receives of anything, amounts near 2^63, a
 ledger that hears only part), delivers them shuffled, with gaps and repeats, and compares with `plain.rs` after every batch.
 
 **It was not enough at first.** It passed 3,000 cases while a real bug gave wrong balances: when a branch of two or more
