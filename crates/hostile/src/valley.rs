@@ -18,7 +18,7 @@ const PEOPLE: usize = 140;
 /// Accounts up to this one have key files.
 const KEYS: usize = 20;
 /// In cents.
-pub const GRANT: u64 = 2500;
+pub const GRANT: u64 = 5000;
 
 /// A network in which everybody has had a grant. Node `n` has account `n`, and node 0 is the ledger.
 pub struct Valley {

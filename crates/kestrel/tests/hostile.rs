@@ -11,28 +11,14 @@ use kestrel_hostile::valley::{GRANT, Process, Valley, agree, eventually};
 const BINARY: &str = env!("CARGO_BIN_EXE_kestrel");
 
 /// The siege itself insists that every honest payment is saved and final while the flood lasts.
-fn withstand(floods: &[Flood]) {
+#[test]
+fn no_flood_stops_honest_payments_or_exhausts_memory() {
     let mut siege = Siege::new(BINARY.as_ref());
-    for flood in floods {
-        let outcome = siege.withstand(*flood, Duration::from_secs(2));
+    for flood in Flood::ALL {
+        let outcome = siege.withstand(flood, Duration::from_secs(2));
         assert!(outcome.heap < 250_000_000, "{flood:?} took a heap to {} bytes", outcome.heap);
     }
     siege.agree();
-}
-
-#[test]
-fn no_flood_of_messages_stops_honest_payments_or_exhausts_memory() {
-    withstand(&Flood::ALL[..6]);
-}
-
-#[test]
-fn no_flood_of_bundles_does() {
-    withstand(&Flood::ALL[6..9]);
-}
-
-#[test]
-fn no_flood_of_witness_requests_does() {
-    withstand(&Flood::ALL[9..]);
 }
 
 fn balance(node: &Process, valley: &Valley, account: usize) -> u64 {
