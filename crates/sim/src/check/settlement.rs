@@ -86,12 +86,15 @@ fn last_dumps_agree(record: &Record, findings: &mut Findings) {
             files.insert(&entry.node, file);
         }
     }
+    // Thousands of nodes may share one file, so each file is compared once.
+    let mut differences = BTreeMap::new();
     for node in record.nodes.keys() {
         let file = files.get(node);
         findings.require(file.is_some(), Promise::Agreement, || format!("{node} left no last dump"));
-        if let Some(dump) = file.filter(|file| **file != DUMP).map(|file| &record.dumps[*file]) {
-            let differs = dump.keys().chain(record.ledger.keys()).find(|id| dump.get(*id) != record.ledger.get(*id));
-            if let Some(id) = differs {
+        if let Some(file) = file.filter(|file| **file != DUMP) {
+            let dump = &record.dumps[*file];
+            let differs = || dump.keys().chain(record.ledger.keys()).find(|id| dump.get(*id) != record.ledger.get(*id));
+            if let Some(id) = *differences.entry(file).or_insert_with(differs) {
                 let (own, ledger) = (dump.get(id), record.ledger.get(id));
                 findings.breaches.push((Promise::Agreement, format!("{node} has {own:?}, the ledger {ledger:?}")));
             }
