@@ -1,0 +1,117 @@
+# The seeded simulation
+
+## The problem
+The promises must hold while things fail. Runs with real processes are slow, cannot be replayed, and almost never put a
+power cut between two particular writes. Every crate's own tests passed when this work began. The first 400 seeds had
+55 failures.
+
+## What it is
+`crates/seeded` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
+virtual time. A seed draws 2 to 8 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
+and the faults. A storm of 6 to 30 s is checked after every flush. Then the calm has 300 s to agree and settle.
+
+    cargo run -p kestrel-seeded -- sweep --seeds 10000     # prints what happened, and the seeds that failed
+    cargo run -p kestrel-seeded -- replay 123              # the whole story of one
+    crates/seeded/planted/run                              # shows that the checks can fail
+
+The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a kind of event never happens.
+
+## Choices
+- **Durable means recoverable.** At each receipt, each "saved" and each new block, the check copies the disk, drops what
+  is not synced, and runs the real recovery on it. So it needs no luck with the timing of a crash.
+- **A fuse, for crashes inside a flush.** The disk takes so many more operations and then fails. Nothing leaves a device
+  but through `flush`, so discarding that flush is the same as dying there. The product has no hooks.
+- **The forger is a real device that was fed forgeries.** It packs, seals and signs them by every path, also by paths
+  written later. Its bundles and pieces are spoiled on their way out too.
+- **Small sizes, not large histories.** `sync::Scale` lets a seed send 60 blocks through the swarm, under seals, in slices.
+- **Real cryptography.** It is about half of the 60 to 90 ms that a seed takes. A release build was no faster than the
+  test profile (60 seeds: 3.95 s against 3.82 s), and printed the same counts.
+
+## The count
+100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
+receipt for a block that cannot be passed on...", and 70,000 on "Judge what a peer knew when it was asked...". Four
+failed. Three were faults of the simulation, and one is a flaw that is still open. All are below.
+
+| In those seeds | |
+|---|---|
+| payments saved | 1,465,277 |
+| ... that settled after the payer's disk had lost them | 303,556 |
+| messages, and those lost | 168,559,756; 5,577,803 |
+| power losses; crashes between two disk operations; crashes during recovery | 1,119,934; 253,967; 33,319 |
+| flipped bits; wiped disks; old disks | 99,599; 120,538; 279,926 |
+| ledger crashes before a commit; between commit and release | 93,344; 18,202 |
+| old or empty copies of the books; commits overtaken by the other ledger | 58,294; 65,870 |
+| forks by cheats; forks anchored against the hash; verdicts that flipped | 451,027; 48,212; 1,033,012 |
+| pieces sent; blocks taken under a seal; seals mended | 3,535,737; 220,799; 1,978 |
+| honest forks, by wallets that had forgotten and met nobody who knew | 35,535 |
+
+On "Journal merging", which has pruning, 10,000 more seeds (from 200,000) and 5,000 that prune (from 1,000,000,000) all
+passed.
+
+## Bugs found, and fixed
+A seed means something else after any change to the protocol, so it is a poor regression test. The worst of these are
+kept as planted patches or as small tests instead.
+
+| | What went wrong | How often |
+|---|---|---|
+| 1 | **Money from nothing.** While a branch was losing it could not be looked up, so a payee whose receives had arrived first kept the money. Two devices gave one block different final verdicts. 3,000 cases of the rule's property test had missed it. | 20 of 400 |
+| 2 | **One key paid twice.** A power cut kept a payment in the log and dropped its key from the diary. | about 3 in 100 |
+| 3 | A power cut kept a receive in the diary and dropped its past from the log. | about 1 in 200 |
+| 4 | A power cut dropped one note and kept the next, and the wallet never signed again. | about 1 in 400 |
+| 5 | A torn second copy of a note was never replaced, so one flipped bit later lost a key, which paid twice. | 1 of 15,000 |
+| 6 | A wallet with an old disk forked although a peer had told it better: that peer held no signature to show. A checkpoint, or a seal with its keys, is now evidence too. | about 1 in 150 |
+| 7 | A payment that came back from peers without its signature could never be saved. | about 1 in 400 |
+| 8 | A peer proved a block to a wallet and then lost it in a power cut. The wallet waited for ever. | 1 of 25,000 |
+| 9 | With over 32 large bundles about, each pushed out another, without end. | 5,827 offers in one seed |
+| 10 | A bundle that had failed once was refused for ten minutes, even as the answer to a round. | 1 of 1,000 |
+| 11 | An overtaken message left a neighbour "fetching" for good, which held up rounds for two minutes at a time. | 1 of 1,500; the cause was inferred |
+| 12 | A misread bundle whose seal nobody could mend held up merging for three minutes. | 2 of 2,000 |
+| 13 | Two devices with equally many, different final losers looked alike, and did not compare for ten minutes. | 4 of 25,000 |
+
+One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
+it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
+`node/tests/witness.rs` tests it directly.
+
+## Planted bugs
+Each is a patch in `crates/seeded/planted`, applied to a scratch copy. The seeds are for "Journal merging".
+
+| Bug | First seed | Caught as |
+|---|---|---|
+| a receipt before fsync | 0 | a receipt for a block that is not durable |
+| a hash outranks an anchor | 0 | the rule's own assertion (in an earlier run, a final verdict that changed) |
+| signing before comparing with a peer | 0 | just that |
+| a checkpoint released though its commit failed | 1 | held before it is safe in the books |
+| a checkpoint released before the mirror has it | 4 | the same |
+| recovery ignores the CRC | 0 | the log's parity check stops the node |
+| a bundle's signatures are not checked | 23 | a block that its owner never signed |
+| bug 1 | 51 | a balance that is not the sum of its blocks |
+| bug 2 | 1 | two payments for one key |
+| bug 3 | 282 | a block out before its past is durable |
+| bug 4 | 947 | a wallet that may never sign |
+| bug 6 | 173 | an honest fork |
+
+## Still open
+- **A wallet can wait until its next start** (seed 36014; 1 of 100,000). Its disk is old. A peer with a full disk proves
+  a later block to it, and then loses power, and with that the last copy. The wallet cannot know that no copy is left,
+  and signing might fork. No answer is wrong. The check still fails on this.
+- **Remnants** (10 of 100,000). A crash or a flipped bit leaves part of a sliced bundle in one log, and all other copies
+  are destroyed. Those blocks are authentic but cannot be passed on, so one device holds more than the rest. The check
+  excuses exactly this, and counts it. The cure is a log that can add a proof to a block that it holds.
+- **Stranded wallets** (2,948). A wallet's receive names a send that no disk holds any more, so all its later blocks
+  wait, and it signs no more. That takes two destroyed disks, or one if a cheat made the send. The rule has no way out.
+- A ledger that is still reading its books tells a wallet that it is caught up.
+- Not simulated: QUIC, HTTP, PostgreSQL, a crash inside SQLite, a bit that flips under a running process, floods, and
+  the length of a wallet's wait after its start, which four starts in five skip.
+
+## Wrong guesses
+- I expected the rule to be the safest part. It had the worst bug.
+- My first fix for bug 2 stopped syncing the log after signing, since the diary had the block. Nothing was lost, so no
+  seed objected. A true power cut then showed that `kestrel dump`, which reads only the log, left out a saved payment.
+- Random retries did not find bug 2 in 400 seeds. Clients that retry just the orders that a crash left unanswered did.
+- When bundles made catching up fast, planted bug 6 got away for 4,949 seeds. It needed a new fault: links on which only
+  urgent messages get through. A check that could fail once may not be able to any more, so plant again.
+- The checks and faults were wrong several times, and each time were made to say what was meant. A dead block is not
+  part of a block's past. A saved payment is due only if its chain outlived the storm too. A wallet may wait for a block
+  of its own that two faults have destroyed. A peer knows better only if it could prove that when it was asked (seeds
+  14158 and 29141). A disk that fails as the storm ends still crashes its host (seed 19671). A dead ledger's commit does
+  not land in books that were swapped since.
