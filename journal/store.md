@@ -25,7 +25,8 @@ hashing and no signature checks.
 - **Groups, not records, are atomic.** Most blocks in a run or a bundle have no signature of their own. Half a group
   would be blocks that the node could not prove to anybody.
 - **A large group is admitted in one go.** Slices would keep the node responsive, but then a payment's sync would make
-  half a bundle durable, and every part of sync would have to cope with unprovable heads. We accept one pause for each merge.
+  half a bundle durable, and every part of sync would have to cope with unprovable heads. We accepted one pause for each merge.
+  That was wrong: the pause was up to 3 s, and bundles now go in slices ([merge.md](merge.md)).
 - **Corruption cuts the log there.** Records name each other by position, so nothing after a hole can be trusted.
   Peers refill it. What peers cannot refill (idempotency keys, receipts, own blocks that have not left yet) is in the
   diary, where each note is written twice and reading skips over damage.

@@ -1,0 +1,34 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, what failed, and our wrong guesses.
+Figures are those of the day. [Time to agree](time-to-agree.md) has the latest for the main job.
+
+| | Entry | The decision |
+|---|---|---|
+| **The core** | [rule](rule.md) | Rewind accounts and play them forward in causal order. |
+| | [store](store.md) | One memory-mapped log, and a diary written twice. |
+| | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
+| | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
+| | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |
+| **Agreeing** | [baseline](baseline.md) | The first version, and its figures. |
+| | [difference](difference.md) | Guess where the logs part; rateless and packed heights are its two extremes. |
+| | [coder](coder.md) | Learn habits, communities and prices. |
+| | [bundles](bundles.md) | Name by short guesses, and let the hashes confirm them. |
+| | [signatures](signatures.md) | BLS seals beside Ed25519. |
+| | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
+| | [merge](merge.md) | When to compare, and what goes on meanwhile. |
+| | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |
+| **Links** | [pacing](pacing.md) | The rate follows when datagrams arrive, not their loss. |
+| | [link-start](link-start.md) | Proofs inside the handshake; noticing that a link has gone. |
+| | [live-path](live-path.md) | Checkpoints carry their blocks, so gossip need only reach a gateway. |
+| | [discovery](discovery.md) | mDNS, with one link for a pair. |
+| **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
+| | [seeded-simulation](seeded-simulation.md) | Real code on virtual time, and planted bugs. |
+| | [spam](spam.md) | Budgets at the door, never on relays. |
+| | [contacts](contacts.md) | Contact traces, and a phone that walks. |
+| **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak. |
+| | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |
+| | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
+| **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |
+| | [agency](agency.md) | Grants that are never paid twice, losses, and the audit. |
+| | [simulator-page](simulator-page.md) | A live map above the independent check. |
