@@ -9,7 +9,8 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Checkpoint, Hash, Ref};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref};
 use kestrel_node::Message;
 use kestrel_sync::merge::{self, Delivery, Word};
 use kestrel_sync::swarm;
@@ -159,6 +160,54 @@ fn an_empty_phone_is_caught_up_only_when_it_has_all_of_a_peer_that_is() {
         }
         mesh.phones.iter().all(|phone| phone.may_sign())
     });
+}
+
+#[test]
+fn wiped_phones_in_a_paying_mesh_catch_up_as_fast_as_one_link_allows() {
+    // The first five are wiped, and come back at these seconds.
+    const BACK: [u64; 5] = [10, 13, 13, 20, 30];
+    const GRID: [[usize; 7]; 3] = [[5, 6, 7, 8, 9, 10, 4], [11, 0, 1, 12, 2, 3, 13], [14, 15, 16, 17, 18, 19, 20]];
+    let history = SHARED.trade(0..PEOPLE, 100_000);
+    let mut mesh = Mesh::new(&[vec![None; 5], vec![Some(&history); 16]].concat());
+    let heads = vec![SHARED.blocks.last().unwrap().1];
+    let checkpoint = Checkpoint::sign(&mesh.fixture.network, &mesh.fixture.ledger, 1, Hash::default(), heads);
+    mesh.phones[5..].iter_mut().for_each(|phone| _ = phone.admit(|lattice| lattice.insert_checkpoint(&checkpoint)));
+    let across = GRID.iter().flat_map(|row| row.windows(2).map(|pair| [pair[0], pair[1]]));
+    let down = GRID.windows(2).flat_map(|rows| (0..7).map(|column| [rows[0][column], rows[1][column]]));
+    let wires: Vec<_> = across.chain(down).collect();
+    let (mut took, mut size) = ([None; 5], 0);
+    mesh.until(|mesh| {
+        let now = mesh.now;
+        let back = |phone: usize| Duration::from_secs(BACK.get(phone).copied().unwrap_or(0));
+        wires.iter().filter(|[a, b]| now == back(*a).max(back(*b))).for_each(|[a, b]| mesh.join(*a, *b, SLOW));
+        if now.as_millis() % 250 == 0 {
+            _ = mesh.pay(5 + now.as_millis() as usize / 250 % 16);
+        }
+        if size == 0 {
+            size = mesh.phones[0].merge_progress().unwrap_or_default().total;
+        }
+        for phone in (0..5).filter(|phone| mesh.phones[*phone].may_sign()) {
+            assert!(mesh.phones[phone].lattice().len() as usize >= history.blocks.len());
+            took[phone].get_or_insert((now - back(phone)).as_secs());
+        }
+        took.iter().all(Option::is_some)
+    });
+    let (took, one_link) = (took.map(Option::unwrap), size / SLOW as u64);
+    println!("{took:?} s, where the bytes alone take one link {one_link} s");
+    assert!(took.iter().all(|took| *took <= one_link + 7));
+}
+
+#[test]
+fn blocks_that_an_empty_phone_is_sent_again_do_not_make_up_for_one_that_was_left_out() {
+    let mut mesh = Mesh::new(&[None, Some(&VALLEYS[0])]);
+    let last = VALLEYS[0].blocks.last().unwrap().1;
+    let unproved = Block::after(&last, send(mesh.fixture.address(0), 1));
+    let id = mesh.fixture.network.id(&unproved);
+    mesh.phones[1].admit(|lattice| _ = lattice.insert(&id, &unproved, None));
+    mesh.join(0, 1, FAST);
+    mesh.until(|mesh| mesh.now.as_secs() > 60);
+    let lattice = mesh.phones[0].lattice();
+    assert!(lattice.find(&last).is_some() && lattice.find(&id).is_none() && !lattice.shelf().is_caught_up());
 }
 
 #[test]

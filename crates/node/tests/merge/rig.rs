@@ -107,13 +107,15 @@ impl Mesh {
         let fixture = Fixture::new(1);
         let keys: Vec<_> = (0..PEOPLE).map(|who| fixture.key(who)).collect();
         let disks: Vec<_> = histories.iter().map(|_| MemoryDisk::default()).collect();
+        let mut signatures = BTreeMap::new();
         let phone = |(history, who): (&Option<&History>, u64)| {
             let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
             let mut device =
                 Device::open(disks[who as usize - 1].clone(), &fixture.network, identity, [who as u8; 32]).unwrap();
             device.admit(|lattice| {
                 for (who, id, block) in history.iter().flat_map(|history| &history.blocks) {
-                    let signature = keys[*who as usize].sign(Domain::Block, &id.hash);
+                    let signature =
+                        *signatures.entry(id.hash).or_insert_with(|| keys[*who as usize].sign(Domain::Block, &id.hash));
                     lattice.insert(
                         id,
                         block,

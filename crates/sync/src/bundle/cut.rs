@@ -2,11 +2,31 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use crate::Lack;
 
+/// A bundle may grow by one part in so many, to be of use to every device.
+const TRIFLE: usize = 32;
+/// An `open` takes about as many bytes as this many other blocks.
+const BLOCKS_AN_OPEN: usize = 24;
+
 impl Lack {
+    /// All that was held at the mark, if the peer holds only a trifle of it.
+    ///
+    /// A wiped phone has its own chain back, and some live news, before its first round ends. A bundle that built on
+    /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
+    pub fn widen<S: Shelf>(&self, lattice: &Lattice<S>) -> Option<Self> {
+        let held = (self.mark as usize).saturating_sub(self.blocks.len());
+        if held > self.blocks.len() / TRIFLE || self.floor > 0 || !self.strays.is_empty() {
+            return None;
+        }
+        let weight = |at: &Ref| if lattice.record(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
+        let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
+        let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
+        (all - lacked <= lacked / TRIFLE).then(|| Self { blocks, checkpoint: 0, ..self.clone() })
+    }
+
     /// The older part of this lack, of at most `most` blocks. A later round finds the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than

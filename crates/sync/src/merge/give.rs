@@ -32,9 +32,13 @@ impl<D: Depot> Merge<D> {
         let Giving::Asked(offer) = std::mem::replace(giving, Giving::Packing) else { return };
         let Offer { mut lack, .. } = *offer;
         let errand = Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy };
+        let mut widened = None;
         if is_heavy {
             if now < neighbour.packed.1 && 2 * lack.blocks.len() > neighbour.packed.0 {
                 return self.answer(errand, Delivery::Refused);
+            }
+            if let Some(all) = lack.widen(lattice) {
+                (widened, lack) = (Some(all.blocks.len()), all);
             }
             if lack.blocks.len() > MOST_BLOCKS {
                 lack = lack.cut(lattice, MOST_BLOCKS);
@@ -42,6 +46,8 @@ impl<D: Depot> Merge<D> {
             neighbour.packed = (lack.blocks.len(), now + REPACK * lack.blocks.len() as u32);
         }
         let draft = Draft::extract(lattice, &lack);
+        // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
+        neighbour.talk.caught_up &= widened.is_none_or(|all| draft.blocks() == all);
         if draft.is_empty() {
             return self.answer(errand, Delivery::Empty);
         }

@@ -506,7 +506,7 @@ fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
     let (lacking, missing) = (manifest.sample.lacking(lattice), manifest.pieces() - transfer.stock.held.count());
     if lacking == 0 || lacking * manifest.pieces() < 75 * missing {
         Role::Serve
-    } else if manifest.sample.is_usable(lattice) {
+    } else if transfer.is_within_reach() && manifest.sample.is_usable(lattice) {
         Role::Fetch
     } else {
         Role::Ignore

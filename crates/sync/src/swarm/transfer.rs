@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const WIDEST_WINDOW: usize = 64;
 /// The farthest copy that pieces are passed on from.
 const FARTHEST: u8 = 6;
+/// Through more relays than this, on slow links, a piece takes about `LOOKAHEAD` or longer, and the window stays shut.
+const NEAR: u8 = 1;
 /// A transfer is *brisk* while a piece comes this often on average (8 KB/s), with `SLACK` to spare.
 const BRISK_PIECE: Duration = Duration::from_secs(2);
 const SLACK: Duration = Duration::from_secs(10);
@@ -102,6 +104,12 @@ impl Transfer {
     /// Whether pieces are arriving fast enough for other things to wait for them.
     pub fn is_brisk(&self, now: Duration) -> bool {
         self.role == Role::Fetch && (now < self.brisk_until || self.stock.is_complete())
+    }
+
+    /// Whether it has been begun, here or next door, or a copy is near. If not, a neighbour had better pack another.
+    pub fn is_within_reach(&self) -> bool {
+        let helps = |stance: Stance| stance.role == Role::Fetch || stance.distance.is_some_and(|far| far <= NEAR);
+        self.progress() > 0 || self.neighbours.keys().filter_map(|link| self.stance_of(*link)).any(helps)
     }
 
     pub fn stance_of(&self, link: Peer) -> Option<Stance> {
