@@ -67,3 +67,39 @@ the new giver has other blocks, or has admitted the getter's side first.
 For a valley that goes on paying, the giver asks one neighbour to keep a spare copy. It gives up on a neighbour that does
 not copy twice as fast as the transfer goes, which costs a slow link about 4% of a bundle (model). The price is that this
 one neighbour receives two bundles: 1.35 MB, where a phone that came later received 0.66 MB.
+
+## Wiped phones in a busy mesh
+In a run of 10,065 processes, 126 phones came back empty to 87,000 blocks. One link needs 100 s for that. Eleven took over
+130 s. Eight dropped a whole bundle because it "builds on blocks that are not held here", and one heard under half of one
+link's rate with four neighbours. I found two causes on virtual time (`crates/node/tests/merge`).
+
+**A wiped phone is not empty.** It holds its own `open`, its chain and some live news before its first round ends. Its
+bundle names those and does not bring them. The sample of the past has only blocks that a lane *follows*, and not payees or
+sources, so it is often empty. Another wiped phone then fetches it all, and cannot unpack it. Now a peer that holds under
+a 32nd of what it lacks, with an `open` counted as 24 blocks, is packed everything. A fuller sample would also have stopped
+the waste, but then two wiped neighbours could share nothing. I did not build that.
+
+The getter counts blocks to see that none was left out, and the extra ones could make up the number. So the giver says
+that it is caught up only if such a bundle has every block.
+
+**A far bundle held back a near one.** A bundle is spoken of up to six links from its copy. Through several slow relays a
+piece takes longer than the 3 s that the window looks back, so it came at 6 to 16 KB/s. That is mostly brisk, so no
+neighbour was asked to pack. The first fix made this worse, because more bundles were usable. Now a phone begins a bundle
+on hearsay only if a neighbour is fetching it or a copy is at most two links away.
+
+Seconds until the slowest wiped phone may sign. 201,000 blocks, 866 KB, 20 KB/s links. One link alone takes 46 s.
+
+| | Before | Packed whole | and a piece more in the window for each relay | **Packed whole, and near only** |
+|---|---|---|---|---|
+| Five in a grid of 21, back over 20 s, 4 payments/s | 87 | 61 | 60 | **42** |
+| The same at 44 payments/s | 87 | 57 | 110 | **64** |
+| The same five, back at once, 4 payments/s | 57 | 46 | 51 | **44** |
+| The later of two, with four links, far from the first | 30 | 72 | 55 | **30** |
+| Two side by side | 42 | 42 | 34 | **42** |
+
+Each is one run. "Near only" by itself changed nothing in these. Asking for a copy one link away, not two, gave 39, 57, 44,
+30 and 42 s. I kept two, so that a packer's neighbour can still pass its bundle on and need not pack again.
+
+**Still wrong.** Four links give only about 1.5 times one, since a relay is slower than a copy. The last few pieces can take
+10 s. At 44 payments/s one phone heard 2.5 bundles' worth, and I did not find why. A phone that holds more than the 32nd is
+still packed a bundle that can mislead an emptier one. I did not repeat the large run.
