@@ -19,7 +19,7 @@ impl World {
     /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
     pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
         let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return };
-        if bytes.len() < 16 && matches!(Message::decode(bytes), Some(Message::Recall(_))) {
+        if matches!(Message::decode(bytes), Some(Message::Recall(_))) {
             let [a, b] = self.edges[edge].ends;
             let owner = self.hosts[a + b - host].address;
             let life = self.hosts[host].life();
