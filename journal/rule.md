@@ -30,7 +30,9 @@ One double spend with 10,000 dependents. Times are to reject, then to restore by
 | fan-out | 40,006 | 1.7 ms, 1.3 ms | 7.0 ms, 5.2 ms |
 | merchant with 100,000 blocks | 220,006 | 7.6 ms, 7.2 ms | 22.0 ms, 18.8 ms |
 
-The number of visits does not depend on the unrelated history. The time does, through cache and page misses.
+The number of visits does not depend on the unrelated history. The time does, through cache and page misses. The
+22 ms misses our limit of 20. On a quiet machine, the worst of three runs among five million was 3.3 ms for the chain,
+1.7 ms for the fan-out and 9.7 ms for the merchant.
 
 ## What was harder than it looked
 - **A checkpoint can be what connects its own blocks.** It may anchor a receive whose source is not held, and is dead
