@@ -46,8 +46,11 @@ enum Command {
         #[arg(long)]
         discover: bool,
         /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
-        #[arg(long, value_name = "BYTES", default_value_t = 1_250_000_000)]
-        storage_budget: u64,
+        ///
+        /// Off unless given, because a phone that has fallen far behind may then drop losing payments that the ledger
+        /// has never seen. No balance changes, but the agency does not learn of that double spend.
+        #[arg(long, value_name = "BYTES")]
+        storage_budget: Option<u64>,
     },
     #[command(flatten)]
     Client(client::Command),
@@ -151,7 +154,7 @@ fn run(command: Command) -> Result<()> {
             let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
             // The console reads all of history.
             let has_console = is_gateway || config.identity.is_registrar(&config.network);
-            config.retention.budget = (!has_console).then_some(storage_budget);
+            config.retention.budget = storage_budget.filter(|_| !has_console);
             run_node(&config, has_console)
         }
         Command::Agency(command) => agency::run(command),
