@@ -19,7 +19,7 @@ We drive `quinn-proto` ourselves, with its window wide open, and decide when eac
 - If datagrams that should have queued did not, the rate is raised, up to doubling each round trip.
 
 ## Against quinn's own controllers
-`cargo run --release --example pacing 2`, in simulated time, with the queue of `bench/rig.py`. Bulk is 16 KB messages,
+`cargo run --release -p kestrel-link --example pacing 2`, in simulated time, with the queue of `bench/rig.py`. Bulk is 16 KB messages,
 four outstanding on slow links. Each cell is goodput in KB/s in the worse direction, start-up included, then the p95 of
 a 100-byte urgent message in seconds. Means of ten seeds that were not used for tuning. The other two columns come from
 the commit "Let quinn's Cubic and BBR stand in for the pacer, to compare them", with quinn's usual acknowledgements.

@@ -1,4 +1,4 @@
-//! Goodput and urgent latency over shaped links, in simulated time: `cargo run --release --example pacing [SEED]`.
+//! Goodput and urgent latency over shaped links, in simulated time: `cargo run --release -p kestrel-link --example pacing [SEED]`.
 
 #[path = "../tests/rig/mod.rs"]
 mod rig;

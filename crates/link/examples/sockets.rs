@@ -1,4 +1,4 @@
-//! The same on real sockets and in real time: `cargo run --release --example sockets [SECONDS]`.
+//! The same on real sockets and in real time: `cargo run --release -p kestrel-link --example sockets [SECONDS]`.
 //!
 //! Each end and each relay has a thread of its own. All the links run at once.
 
