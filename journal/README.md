@@ -6,7 +6,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | Entry | The decision |
 |---|---|---|
 | **The core** | [rule](rule.md) | Rewind accounts and play them forward in causal order. |
-| | [store](store.md) | One memory-mapped log, and a diary written twice. |
+| | [store](store.md) | One memory-mapped log, and a diary in triplicate. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
 | | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |

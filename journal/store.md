@@ -29,7 +29,8 @@ hashing and no signature checks.
   That was wrong: the pause was up to 3 s, and bundles now go in slices ([merge.md](merge.md)).
 - **Corruption cuts the log there.** Records name each other by position, so nothing after a hole can be trusted.
   Peers refill it. What peers cannot refill (idempotency keys, receipts, own blocks that have not left yet) is in the
-  diary, where each note is written twice and reading skips over damage.
+  diary, where each note is written three times and reading skips over damage. Twice was not enough: in seed 581210 two
+  flipped bits hit both copies of one note, and its key paid again.
 - **Each entry has a parity byte, checked on every read.** The CRC is checked only at start, and a mapped page can be
   read again from a rotting disk days later. The node then stops, and repairs itself on its next start.
 - **Each CRC goes on from the last,** so that a stale group beyond a cut cannot pass for a new one.

@@ -1,6 +1,6 @@
 //! What only one wallet knows: what it signed, for which request, and who witnessed it.
 //!
-//! No peer can give that back, so each note is written twice, and reading skips over damage instead of stopping.
+//! No peer can give that back, so each note is written three times, and reading skips over damage instead of stopping.
 //! But a power cut can drop one note and keep the next, which may depend on it. So notes are numbered, each says how
 //! many were synced when it was written, and a gap among those that nothing says were synced ends the diary.
 
@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Disk, File};
 
 const MARK: [u8; 2] = [0xd1, 0xa7];
+/// Two bits can flip between one start and the next, and a lost note would let its key pay again.
+const COPIES: usize = 3;
 
 /// A file of notes, each framed by a mark, its length and its CRC.
 pub struct Diary<F> {
@@ -52,13 +54,11 @@ impl<F: File> Diary<F> {
                 file.truncate(len)?;
                 break;
             }
-            if let [only] = &copies[..] {
-                spares.extend_from_slice(&file.bytes()[only.clone()]);
-            }
+            spares.extend(file.bytes()[copies[0].clone()].repeat(COPIES.saturating_sub(copies.len())));
             (written, len) = (page.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
             notes.push(page.note);
         }
-        // A note that is down to one copy gets another, if there is room.
+        // A note that has lost a copy gets another, if there is room.
         if !spares.is_empty() {
             _ = file.append(&spares);
         }
@@ -74,7 +74,7 @@ impl<F: File> Diary<F> {
         let note = postcard::to_stdvec(&page).map_err(io::Error::other)?;
         let len = u16::try_from(note.len()).map_err(io::Error::other)?;
         let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&note).to_le_bytes(), &note].concat();
-        self.file.append(&frame.repeat(2))?;
+        self.file.append(&frame.repeat(COPIES))?;
         self.written += 1;
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! What is durable, and recovery.
 //!
 //! A data folder has two append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
-//! replace any of it. The [`Diary`] holds what only this wallet knows, twice over. Large bundles that are on
+//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
 //! their way lie in a [`BundleFolder`] beside them.
 
 mod depot;

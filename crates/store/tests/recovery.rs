@@ -138,6 +138,19 @@ fn a_diary_ends_at_a_hole_unless_it_had_been_synced() {
 }
 
 #[test]
+fn a_diary_loses_nothing_to_any_two_spoiled_bytes() {
+    let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
+    let (mut diary, _) = Diary::open::<u64>(&mut disk, &owner).unwrap();
+    [1u64, 300].iter().for_each(|note| diary.write(note).unwrap());
+    diary.sync().unwrap();
+    for (first, second) in (0..size(&disk)).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let mut rotten = disk.copy();
+        rotten.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
+        assert_eq!(Diary::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300]);
+    }
+}
+
+#[test]
 fn a_real_folder_serves_one_process_and_one_network() {
     let (fixture, scratch) = (Fixture::new(1), tempfile::tempdir().unwrap());
     let mut folder = Folder::create(&scratch.path().join("data")).unwrap();
