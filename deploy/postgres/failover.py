@@ -110,6 +110,9 @@ def main(args, work, servers, nodes):
     load, outages = Load(gateways, addresses, args.rate), []
     for fault in args.faults.split(","):
         load.settle_one()
+        if fault == "freeze":
+            # The worst case: an etcd leader that wakes can revoke the new primary's lease.
+            local("elect", local("primary"))
         time.sleep(random.uniform(3, 5))
         primary, began = local("primary"), time.monotonic()
         local(fault, primary)
