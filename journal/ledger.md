@@ -140,7 +140,9 @@ leaves almost no margin under 30 s.
 **The 69 s.** The next kill came while the woken server was still being rewound, so two servers were out at once.
 (`local ready` had let the test go on, most likely on the woken primary's stale answer.) The rewound server could not
 finish starting without the dead primary, and Patroni waited 60 s for it before pointing it at the new one. Nothing
-was lost. The fence does not cure this.
+was lost. The fence does not cure this, but `pg_ctl_timeout: 10` does. I killed the primary on purpose just as a rewind
+ended, under steady writes. Commits resumed after 61, 61 and 61 s without the setting, and 21, 21 and 21 s with it.
+Three more runs of the unchanged test then passed: 21.0-25.1 s after a kill, 27.0-27.4 s after a freeze.
 
 A primary that fails in the seconds before Patroni has recorded its standby in `sync` is not replaced at all.
 Settlement then waits for it to come back.

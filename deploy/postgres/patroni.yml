@@ -40,6 +40,9 @@ postgresql:
   data_dir: ${FOLDER}/data
   bin_dir: ${POSTGRES_BIN}
   pgpass: ${FOLDER}/pgpass
+  # A standby that was rewound just as its primary died cannot finish starting. Patroni points it at the next primary
+  # only once this wait is over, and until then nothing settles.
+  pg_ctl_timeout: 10
   parameters:
     unix_socket_directories: ${FOLDER}
   authentication:
