@@ -14,6 +14,8 @@ use crate::Peer;
 const LOOKAHEAD: Duration = Duration::from_secs(3);
 /// The least time after which a request is given up.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// An answer that took longer met a sleeping device, and says nothing of the link.
+const SLOWEST: Duration = Duration::from_secs(30);
 const WIDEST_WINDOW: usize = 64;
 /// The farthest copy that pieces are passed on from.
 const FARTHEST: u8 = 6;
@@ -186,7 +188,7 @@ impl Transfer {
         }
         if let Some(asked_at) = asked_at {
             them.asked.remove(&piece);
-            them.latency = (3 * them.latency + (now - asked_at)) / 4;
+            them.latency = (3 * them.latency + (now - asked_at).min(SLOWEST)) / 4;
             them.arrivals.push_back(now);
         }
         them.held.insert(piece);
@@ -217,7 +219,7 @@ impl Transfer {
             let (patience, before) = (PATIENCE.max(4 * them.latency), them.asked.len());
             them.asked.retain(|_, asked_at| now - *asked_at < patience);
             if them.asked.len() < before {
-                them.latency = (patience / 2).min(Duration::from_secs(30));
+                them.latency = (patience / 2).min(SLOWEST);
             }
         }
         self.choose_spare(now);
