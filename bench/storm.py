@@ -6,7 +6,9 @@
 merge   two valleys meet; phones are killed, paused or cut off while a large bundle arrives and is admitted
 wipe    the same, and one end of the slow link loses its disk in the middle
 prune   phones with a tiny budget are killed while they prune and adopt snapshots; then a cut-off valley returns
-strays  the same, and that valley holds the losing side of double spends
+strays  the same, and that valley holds the losing side of double spends. KNOWN TO FAIL: see ../docs/promises.md
+mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end. KNOWN TO FAIL too
+whole   as strays, but no phone has a budget, which is the default. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
 
 Only one phone of a run ever loses its disk, with its neighbours in reach, so every promise binds. Half the time it
@@ -263,6 +265,10 @@ def downloading(node):
     return time.sleep(0.05) or merge and 0.2 < merge["bytes_held"] / merge["bytes_total"] < 0.9
 
 
+def paying(node):
+    return time.sleep(3) or (node.status() or {}).get("may_sign")
+
+
 def pruning(node):
     return (node.data / "blocks.new").exists()
 
@@ -316,16 +322,25 @@ def merge(args, folder):
 def prune(args, folder):
     storm = Storm(args, folder, 100, {"a": 3000, "b": 500})
     storm.ledger.flags += ["--stamp-every", "200"]
-    tiny = ("--storage-budget", "300000")
+    tiny = () if args.case == "whole" else ("--storage-budget", "300000")
     gateway, full = storm.add("gateway", "a", 5), storm.add("full", "a", 6)
     p0, p1, p2 = storm.add("p0", "a", 1, *tiny), storm.add("p1", "a", 2, *tiny), storm.add("p2", None, 7, *tiny)
-    b0, b1 = storm.add("b0", "b", 3, *tiny), storm.add("b1", "b", 4)
+    budgets = ((), ()) if args.case in ("mixed", "whole") else (tiny, ("--storage-budget", "1250000000"))
+    b0, b1 = storm.add("b0", "b", 3, *budgets[0]), storm.add("b1", "b", 4, *budgets[1])
+    if args.case == "mixed":
+        storm.link(b1, gateway, up=False)
     for node, to in ((gateway, storm.ledger), (p0, gateway), (p1, p0), (p2, full), (p2, p1), (b0, b1)):
         storm.link(node, to)
     storm.link(full, p0)
     ridge = storm.link(b0, p1, False, 20_000, 0.15, 0.02)
     storm.start(*storm.nodes.values())
     storm.load([gateway, full, p0, p1, p2, b0, b1])
+    if args.case == "whole":
+        time.sleep(25)
+        ridge.up = True
+        storm.aim(p2, [(paying, "restore"), (paying, "kill")]).join(PATIENCE_S)
+        storm.settle()
+        return storm, []
     for node in (p0, p1, b0, b1):
         storm.aim(node, [(pruning, storm.rng.choice(("kill", "kill", "pause", "cut"))) for _ in range(3)])
     lost = storm.aim(p2, [(pruned, "wipe"), (pruning, "kill"), (pruned, "restore"), (pruning, "kill")])
@@ -380,13 +395,15 @@ def grants(args, folder):
     return storm, ["kill node"]
 
 
-CASES = {"merge": merge, "wipe": merge, "prune": prune, "strays": prune, "grants": grants}
+CASES = {"merge": merge, "wipe": merge, "prune": prune, "strays": prune, "mixed": prune, "whole": prune, "grants": grants}
 
 
 def judge_disks(storm, blocks, cheats):
     """Promises 2 to 4 on what stopped nodes hold. A pruned phone may lack blocks, but not differ on one."""
     for name, node in storm.nodes.items():
         held = rule.read(node.export("dump"))
+        if storm.views[name]["pruned"] and "--storage-budget" not in node.flags:
+            yield f"{name} pruned, though it has no budget"
         if not storm.views[name]["pruned"] and held != blocks:
             yield f"2: the dump of {name} is not the ledger's"
         for block in (block for block in held.values() if block.id in blocks):
