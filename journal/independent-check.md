@@ -44,3 +44,14 @@ and its twin with an old disk on 10 of 10. The fix is a wait, so a neighbour tha
   late, and it had the same priority as the nodes. The times were still honest, as they start when a payment is due,
   but they measured the driver. Both are changed, and the report now gives the driver's own lateness. In that run
   `sim` used 180 s of CPU and 148 MB, and the nodes at least 1,146 s.
+
+## A second check, aimed at moments
+Random faults seldom land in the second in which a bundle is admitted or a log is pruned. So `bench/storm.py` watches for
+those moments from outside, by the count of blocks or by `blocks.new`, and strikes then. Every payment has its own amount,
+so the ledger's dump shows which key each send came from. [The results](../docs/promises.md) are with the promises.
+
+None of the aimed faults broke a promise. What broke was a valley's return through a pruned neighbour, which needs no
+fault at all, and the database's fail-over.
+
+One rule of mine was wrong. It objected when a new ledger, with no gateway yet, answered 404 for an enrolled account. The
+contract promises only `status` and `dump` of a ledger. Its 404 is now judged only once the mesh has settled.
