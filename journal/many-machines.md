@@ -60,7 +60,8 @@ needed over 130 s, and the last about 380 s. So the mesh settled after 359 s, of
   100 s to fetch. The slowest phone heard over 6.6 MB for a bundle of 2.1 MB.
 - One phone with four neighbours was fetching 6.1 MB, and had heard 1.9 MB in 220 s: less than half of one link's rate.
 
-This is not fixed. The run was made once, so I do not know how often it would miss the 420 s.
+The run was made once, so I do not know how often it would miss the 420 s. Two causes were later found and fixed on
+virtual time ([swarm.md](swarm.md)), but this run was not repeated.
 
 ## What else went wrong
 - I assumed that `forge` makes the same keys each time. It does not, so its folder is copied.

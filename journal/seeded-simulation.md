@@ -48,6 +48,10 @@ failed. Three were faults of the simulation, and one is a flaw that is still ope
 On "Journal merging", which has pruning, 10,000 more seeds (from 200,000) and 5,000 that prune (from 1,000,000,000) all
 passed.
 
+**On the last code,** 102,000 fresh seeds (from 500,000) were run three times. The first two runs each found a bug (14 and
+15 below). In the third, on b52f0fd, one seed fails: 555641, which is the open flaw of seed 36014 again. Eight runs ended
+with a remnant, and 2,973 wallets were stranded.
+
 ## Bugs found, and fixed
 A seed means something else after any change to the protocol, so it is a poor regression test. The worst of these are
 kept as planted patches or as small tests instead.
@@ -67,6 +71,8 @@ kept as planted patches or as small tests instead.
 | 11 | An overtaken message left a neighbour "fetching" for good, which held up rounds for two minutes at a time. | 1 of 1,500; the cause was inferred |
 | 12 | A misread bundle whose seal nobody could mend held up merging for three minutes. | 2 of 2,000 |
 | 13 | Two devices with equally many, different final losers looked alike, and did not compare for ten minutes. | 4 of 25,000 |
+| 14 | **One key paid twice.** Two flipped bits, with no finished start between them, hit both copies of one note. There are now three. | 1 of 102,000 |
+| 15 | A ledger slept for 30 days between asking for a piece and getting it. It took that for the link's delay, and never asked again for a lost one. | 1 of 102,000 |
 
 One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
