@@ -9,6 +9,7 @@ use kestrel_lattice::{BlockId, PublicKey};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_store::Folder;
 use kestrel_sync::Peer;
+use kestrel_sync::merge::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 use super::turns::Turns;
@@ -144,7 +145,7 @@ impl Driver {
             replies.into_iter().for_each(|reply| reply());
             for job in self.device.take_jobs() {
                 let finish = finish.clone();
-                std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(job.run()))?;
+                std::thread::Builder::new().name("job".into()).spawn(move || _ = finish.send(work(job)))?;
             }
         }
     }
@@ -183,5 +184,15 @@ impl Driver {
             Action::Close(peer) => self.links.close(LinkId(peer.0)),
             Action::Saved(id) => _ = self.saved.send(id),
         }
+    }
+}
+
+/// Runs a job on threads of its own. A shared pool would keep one for each core for good, and a thousand nodes on one
+/// machine would then run out of them.
+fn work(job: Job) -> Finished {
+    let threads = job.useful_threads().min(std::thread::available_parallelism().map_or(1, usize::from));
+    match rayon::ThreadPoolBuilder::new().num_threads(threads).build() {
+        Ok(pool) => pool.install(|| job.run()),
+        Err(_) => job.run(),
     }
 }

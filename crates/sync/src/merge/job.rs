@@ -87,6 +87,17 @@ pub(super) enum Packed {
 }
 
 impl Job {
+    /// About how many threads it could keep busy for long enough to be worth starting them.
+    pub fn useful_threads(&self) -> usize {
+        match &*self.0 {
+            Work::Pack(_, draft, ..) => 1 + draft.blocks() / 4096,
+            Work::Decode(_, bytes) => 1 + bytes.len() / 8192,
+            Work::Verify(_, blocks, _) => 1 + blocks / 256,
+            Work::Inquire(..) | Work::Mend(..) => usize::MAX,
+            Work::Pause(..) | Work::Wrap(..) | Work::Read(..) => 1,
+        }
+    }
+
     /// Does the work, which can take many seconds.
     pub fn run(self) -> Finished {
         Finished(Box::new(match *self.0 {
