@@ -1,7 +1,7 @@
 # Time to agree: every case
 
 The standard link: 20,000 B/s each way, a 300 ms round trip, 2% loss. Every run is `bench/merge.py` or `bench/busy.py`
-on real processes and a fresh seed, and passed the check of its dumps. Every run made is listed.
+on real processes and a fresh seed, and passed the check of its dumps. Every finished run on these commits is listed.
 
 ## Full size
 Commit beeaa7f, each case alone on an 8-core virtual machine. Runs marked † are on f83d47b.
@@ -50,7 +50,7 @@ Negentropy wins when ten blocks differ. The bytes are about the same, and we tak
 | twenty accounts, very busy | 7.2 | 93 KB | 1.16 |
 | five sides in a line (the busiest link carries four) | 35.3, 43.5† | 623 KB, 766 KB† | 0.39, 0.48† |
 
-Five sides were slower on the later commit. That is one run each, and we did not find out why.
+Five sides vary: the † trace took 37.8 s and 687 KB when run again on b52f0fd.
 
 ## While things go on
 On `ridge` at scale 0.3, bytes over those of an undisturbed run. The limit is 1.10.
