@@ -1,6 +1,7 @@
 # A thousand phones on one machine
 
-**The aim is missed: phones died in two runs of three.** The third run kept every promise, and saved within a second.
+**The aim is not met yet.** Phones died in two runs of three. After a fix, the worst seed kept every promise, but its
+p99 to saved was 1.17 s in the worst minute, against 1 s.
 
 We ran `peak` three times at `f83d47b`, on a quiet machine with 32 cores. Each run had **1,065 live processes** (1,000
 phones and 60 gateways among them), **1,063 accounts** and 3,394 shaped links. For lack of time we paid for 215 s, not 300.
@@ -35,8 +36,11 @@ death, an abort.
 The likely cause is that the machine ran out of threads. Nodes that we looked at on a like machine had either 2 or 3
 threads, or 34 or 35: rayon starts one for each core when it is first used. A thousand phones with 34 each pass that
 machine's `kernel.pid_max` of 32,768. A node that cannot start a job's thread ends with just that error. We did not count
-threads during the runs, so this is an inference. **It is not fixed.** The next thing to try is a small
-`RAYON_NUM_THREADS` for the nodes of a crowd, on these seeds.
+threads during the runs, so this is an inference.
+
+Since `165a7ae` each job starts as many threads as it can use, and ends them. Seed 2552037192 was then run once more. The
+machine never had over 2,913 threads, every promise held, and the mesh settled in 29 s. It saved 29,768 of 29,798
+payments, with no miss in range, and a phone heard 1.25 copies of a block. The other failed seed was not run again.
 
 **Idle memory is under 15 MB only as anonymous memory,** which is 3 MB. With mapped files it is 18 MB. We expect most of
 the rest to be the binary, which the phones share, but did not measure that.
