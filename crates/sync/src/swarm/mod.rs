@@ -5,19 +5,23 @@
 //!
 //! | File | Idea |
 //! |---|---|
-//! | `mod` | which bundles are known, and which of them are worth fetching |
+//! | `mod`, `questions` | what happens to the swarm, and what is asked of it |
+//! | `known` | which bundles are kept in mind |
+//! | `roles` | which of them are worth fetching |
 //! | `transfer` | which piece to ask of whom |
 //! | `manifest`, `sample` | naming a bundle, and judging it unseen |
 //! | `stock` | pieces on disk |
 
+mod known;
 mod manifest;
 mod message;
 mod pieces;
+mod questions;
+mod roles;
 mod sample;
 mod stock;
 mod transfer;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +30,7 @@ pub use manifest::{LARGEST, Manifest, Name, PIECE, Parcel};
 use message::Role;
 pub use message::{Message, Stance};
 pub use pieces::Pieces;
+pub use questions::Progress;
 pub use sample::Sample;
 pub use stock::Depot;
 use stock::{Memo, Stock};
@@ -35,9 +40,6 @@ use crate::{Meter, Peer};
 
 type Outbox = Vec<(Peer, Message)>;
 
-const MOST_BUNDLES: usize = 32;
-/// How many bundles of one packer are taken on hearsay.
-const MOST_A_PACKER: usize = 4;
 const MOST_PIECES: u32 = (2 * LARGEST / PIECE) as u32;
 /// How long pieces are kept after any last moved, and how long a bundle of which we hold none is remembered.
 const KEPT: Duration = Duration::from_secs(24 * 3600);
@@ -77,18 +79,6 @@ struct Contact {
     answer: Option<Name>,
 }
 
-/// How the bundles that are being fetched are coming along.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// The bytes that are here.
-    pub held: u64,
-    /// The bytes that there are.
-    pub total: u64,
-    /// How long the rest will take at the recent rate, if pieces are arriving.
-    pub left: Option<Duration>,
-}
-
-/// Events.
 impl<D: Depot> Swarm<D> {
     /// Takes up whatever an earlier run left in `depot`. Neighbours should have different seeds.
     pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, is_thrifty: bool) -> Self {
@@ -295,220 +285,9 @@ impl<D: Depot> Swarm<D> {
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
         std::mem::take(&mut self.out)
     }
-}
-
-/// Questions.
-impl<D: Depot> Swarm<D> {
-    /// Whether much of what this peer has and we lack is already on its way, so that a round would be wasted.
-    ///
-    /// A peer can make this true of its own link at will. Of another link, only by delivering briskly.
-    pub fn is_bringing(&self, now: Duration, link: Peer) -> bool {
-        let brings = |transfer: &Transfer| {
-            let serves = transfer.stance_of(link).filter(|stance| stance.role == Role::Serve && transfer.role.needs());
-            serves.is_some_and(|stance| stance.distance == Some(0) || self.is_relied_on(now, transfer))
-        };
-        self.transfers.values().any(brings)
-    }
-
-    /// Whether it is too soon to tell what this peer can bring.
-    pub fn is_unexplained(&self, now: Duration, link: Peer) -> bool {
-        self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until)
-    }
-
-    /// The mark of the round that asked for a bundle which has stalled, if this peer has its blocks.
-    pub fn asked_at(&self, now: Duration, link: Peer) -> Option<u32> {
-        let has_blocks = |one: &&Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Serve);
-        let stalled = self.transfers.values().filter(|one| one.role == Role::Fetch && !one.is_brisk(now));
-        stalled
-            .filter(has_blocks)
-            .filter_map(|one| Some((one.progress(), one.stock.memo.asked_at?)))
-            .max()
-            .map(|(_, mark)| mark)
-    }
-
-    /// Whether all the blocks of this bundle are known to be held.
-    pub fn is_admitted(&self, name: Name) -> bool {
-        self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
-    }
-
-    /// Whether these bytes are said to be a snapshot.
-    pub fn is_snapshot(&self, name: Name) -> bool {
-        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.milestone > 0)
-    }
-
-    /// Whether this peer is fetching a bundle of blocks that we hold.
-    pub fn is_behind(&self, link: Peer) -> bool {
-        let fetches = |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
-        self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
-    }
-
-    /// The peers who say that they have this bundle's blocks.
-    pub fn servers(&self, name: Name) -> impl Iterator<Item = Peer> {
-        let serves = move |link: &Peer| Some(self.transfers.get(&name)?.stance_of(*link)?.role == Role::Serve);
-        self.peers.keys().copied().filter(move |link| serves(link) == Some(true))
-    }
-
-    /// How many bundles are needed and all here.
-    pub fn whole(&self) -> usize {
-        self.transfers.values().filter(|one| one.role.needs() && one.stock.is_complete()).count()
-    }
-
-    /// How the fetching is going, if there is any.
-    pub fn progress(&self, now: Duration) -> Option<Progress> {
-        let mut progress = Progress::default();
-        for stock in self.transfers.values().filter(|one| one.role == Role::Fetch).map(|one| &one.stock) {
-            let size = u64::from(stock.manifest.size);
-            progress.total += size;
-            progress.held += size * u64::from(stock.held.count()) / u64::from(stock.manifest.pieces());
-        }
-        let pieces_left = (progress.total - progress.held).div_ceil(PIECE as u64) as u32;
-        let since = self.arrivals.front().filter(|_| self.arrivals.len() > 1);
-        progress.left = since.map(|since| (now - *since) * pieces_left / (self.arrivals.len() as u32 - 1));
-        (progress.total > 0).then_some(progress)
-    }
 
     /// Gives the depot back.
     pub fn close(self) -> D {
         self.depot
-    }
-
-    fn is_relied_on(&self, now: Duration, transfer: &Transfer) -> bool {
-        let packer = transfer.stock.manifest.packer();
-        transfer.is_brisk(now) && !self.failures.iter().any(|(_, failed, _)| *failed == packer)
-    }
-}
-
-/// Which bundles are known, and what is done about each.
-impl<D: Depot> Swarm<D> {
-    fn hear_of_unknown(&mut self, now: Duration, link: Peer, message: &Message) {
-        match *message {
-            Message::Stance(name, stance, _) if stance.role != Role::Ignore => self.enquire(now, link, name),
-            Message::Which(name) | Message::Ask(name, _) => self.out.push((link, Message::Gone(name))),
-            _ => {}
-        }
-    }
-
-    fn enquire(&mut self, now: Duration, link: Peer, name: Name) {
-        if !self.is_refused(now, name) {
-            self.out.push((link, Message::Which(name)));
-            self.peers.entry(link).and_modify(|peer| peer.unexplained_until = now + EXPLANATION);
-        }
-    }
-
-    fn learn<S: Shelf>(
-        &mut self,
-        now: Duration,
-        lattice: &Lattice<S>,
-        sender: Address,
-        manifest: &Manifest,
-        insisted: bool,
-    ) -> Name {
-        let (name, packer) = (manifest.name(), manifest.packer());
-        let is_theirs = |one: &&Transfer| one.stock.manifest.packer() == packer && one.role != Role::Serve;
-        let has_room = packer.is_none_or(|packer| packer == sender)
-            || self.transfers.values().filter(is_theirs).count() < MOST_A_PACKER;
-        let is_declined = packer.is_some_and(|packer| self.declined.left(now, &packer) == 0);
-        let is_new = !self.transfers.contains_key(&name) && !is_declined && !self.is_refused(now, name);
-        // Or else, with more bundles about than can be known, each would push out another for ever.
-        let is_worth_a_place = self.transfers.len() < self.most_bundles() || manifest.sample.lacking(lattice) > 0;
-        if is_new && (insisted || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {
-            self.know(now, Stock::empty(manifest.clone()));
-        }
-        self.transfers.entry(name).and_modify(|transfer| transfer.insisted |= insisted);
-        name
-    }
-
-    /// The ledger has bundles going both ways on every link at once.
-    fn most_bundles(&self) -> usize {
-        MOST_BUNDLES * if self.is_thrifty { 4 } else { 1 }
-    }
-
-    fn is_refused(&self, now: Duration, name: Name) -> bool {
-        self.failures.iter().any(|(failed, _, at)| *failed == Some(name) && now < *at + REMEMBERED)
-    }
-
-    fn know(&mut self, now: Duration, stock: Stock) {
-        if self.transfers.len() == self.most_bundles() {
-            self.evict(now, |_| 1);
-        }
-        let mut transfer = Transfer::new(now, stock, self.seed, self.is_thrifty);
-        transfer.neighbours.extend(self.peers.keys().map(|link| (*link, Default::default())));
-        self.transfers.insert(transfer.stock.name, transfer);
-    }
-
-    /// Drops one bundle of the packer who takes up most, so that nobody can crowd out another's.
-    fn evict(&mut self, now: Duration, weight: impl Fn(&Transfer) -> u32) {
-        let mut shares = BTreeMap::<Option<Address>, u32>::new();
-        self.transfers.values().for_each(|one| *shares.entry(one.stock.manifest.packer()).or_default() += weight(one));
-        let victim = self.transfers.values().filter(|one| weight(one) > 0).min_by_key(|one| {
-            let is_wanted = one.role.needs() || one.neighbours.values().any(|them| them.is_fellow());
-            let is_moving = is_wanted && one.stock.held.count() > 1 && now < one.moved_at + REMEMBERED;
-            (is_moving, Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
-        });
-        if let Some(name) = victim.map(|one| one.stock.name) {
-            self.forget(name);
-        }
-    }
-
-    fn forget(&mut self, name: Name) {
-        if let Some(transfer) = self.transfers.remove(&name) {
-            transfer.withdraw(&mut self.out);
-            self.depot.remove(name);
-        }
-    }
-
-    /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
-    fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
-        let mut ranked: Vec<_> =
-            self.transfers.iter().map(|(name, one)| (Reverse(one.progress() / 4), *name)).collect();
-        ranked.sort();
-        let mut fetched: Vec<Name> = Vec::new();
-        for (_, name) in ranked {
-            let transfer = &self.transfers[&name];
-            let role = match judge(transfer, lattice) {
-                Role::Fetch if fetched.iter().any(|better| self.stands_in(now, &self.transfers[better], transfer)) => {
-                    Role::Wait
-                }
-                role => role,
-            };
-            fetched.extend((role == Role::Fetch).then_some(name));
-            let transfer = self.transfers.get_mut(&name).expect("it was just ranked");
-            let is_due = role.needs() || transfer.stock.memo.is_due && transfer.stock.is_complete();
-            transfer.stock.remember(&mut self.depot, Memo { is_due, ..transfer.stock.memo });
-            transfer.role = role;
-        }
-        self.transfers.values_mut().for_each(|transfer| transfer.advance(now, &self.depot, &mut self.out));
-    }
-
-    /// Whether `other` need not be fetched while `better` is.
-    fn stands_in(&self, now: Duration, better: &Transfer, other: &Transfer) -> bool {
-        let is_whole_at = |one: &Transfer, link| one.stance_of(link).is_some_and(|stance| stance.distance == Some(0));
-        let mut holders = other.neighbours.keys().copied().filter(|link| is_whole_at(other, *link));
-        let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
-        // On a link too slow ever to be brisk, the two would only take turns.
-        let same_links = holders.clone().next().is_some() && holders.all(|link| is_whole_at(better, link));
-        (ours.sample.covers(&theirs.sample) || self.is_thrifty && ours.sample.overlaps(&theirs.sample))
-            && ours.size / 4 <= theirs.size
-            && (self.is_relied_on(now, better) || same_links)
-    }
-}
-
-/// What a bundle is to this device, taken by itself.
-fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
-    let manifest = &transfer.stock.manifest;
-    if (1..=lattice.last_checkpoint().0).contains(&manifest.sample.milestone) {
-        return Role::Serve;
-    }
-    if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
-        return if transfer.admitted { Role::Serve } else { Role::Fetch };
-    }
-    // A fresh bundle of just what is lacking would be about `lacking` hundredths of this one.
-    let (lacking, missing) = (manifest.sample.lacking(lattice), manifest.pieces() - transfer.stock.held.count());
-    if lacking == 0 || lacking * manifest.pieces() < 75 * missing {
-        Role::Serve
-    } else if transfer.is_within_reach() && manifest.sample.is_usable(lattice) {
-        Role::Fetch
-    } else {
-        Role::Ignore
     }
 }

@@ -1,0 +1,89 @@
+//! What the rest of the device asks about the bundles that are on the move.
+
+use std::time::Duration;
+
+use super::message::Role;
+use super::transfer::Transfer;
+use super::{Depot, Name, PIECE, Swarm};
+use crate::Peer;
+
+/// How the bundles that are being fetched are coming along.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that are here.
+    pub held: u64,
+    /// The bytes that there are.
+    pub total: u64,
+    /// How long the rest will take at the recent rate, if pieces are arriving.
+    pub left: Option<Duration>,
+}
+
+impl<D: Depot> Swarm<D> {
+    /// Whether much of what this peer has and we lack is already on its way, so that a round would be wasted.
+    ///
+    /// A peer can make this true of its own link at will. Of another link, only by delivering briskly.
+    pub fn is_bringing(&self, now: Duration, link: Peer) -> bool {
+        let brings = |transfer: &Transfer| {
+            let serves = transfer.stance_of(link).filter(|stance| stance.role == Role::Serve && transfer.role.needs());
+            serves.is_some_and(|stance| stance.distance == Some(0) || self.is_relied_on(now, transfer))
+        };
+        self.transfers.values().any(brings)
+    }
+
+    /// Whether it is too soon to tell what this peer can bring.
+    pub fn is_unexplained(&self, now: Duration, link: Peer) -> bool {
+        self.peers.get(&link).is_some_and(|peer| now < peer.unexplained_until)
+    }
+
+    /// The mark of the round that asked for a bundle which has stalled, if this peer has its blocks.
+    pub fn asked_at(&self, now: Duration, link: Peer) -> Option<u32> {
+        let has_blocks = |one: &&Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Serve);
+        let stalled = self.transfers.values().filter(|one| one.role == Role::Fetch && !one.is_brisk(now));
+        stalled
+            .filter(has_blocks)
+            .filter_map(|one| Some((one.progress(), one.stock.memo.asked_at?)))
+            .max()
+            .map(|(_, mark)| mark)
+    }
+
+    /// Whether all the blocks of this bundle are known to be held.
+    pub fn is_admitted(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
+    }
+
+    /// Whether these bytes are said to be a snapshot.
+    pub fn is_snapshot(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.milestone > 0)
+    }
+
+    /// Whether this peer is fetching a bundle of blocks that we hold.
+    pub fn is_behind(&self, link: Peer) -> bool {
+        let fetches = |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
+        self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
+    }
+
+    /// The peers who say that they have this bundle's blocks.
+    pub fn servers(&self, name: Name) -> impl Iterator<Item = Peer> {
+        let serves = move |link: &Peer| Some(self.transfers.get(&name)?.stance_of(*link)?.role == Role::Serve);
+        self.peers.keys().copied().filter(move |link| serves(link) == Some(true))
+    }
+
+    /// How many bundles are needed and all here.
+    pub fn whole(&self) -> usize {
+        self.transfers.values().filter(|one| one.role.needs() && one.stock.is_complete()).count()
+    }
+
+    /// How the fetching is going, if there is any.
+    pub fn progress(&self, now: Duration) -> Option<Progress> {
+        let mut progress = Progress::default();
+        for stock in self.transfers.values().filter(|one| one.role == Role::Fetch).map(|one| &one.stock) {
+            let size = u64::from(stock.manifest.size);
+            progress.total += size;
+            progress.held += size * u64::from(stock.held.count()) / u64::from(stock.manifest.pieces());
+        }
+        let pieces_left = (progress.total - progress.held).div_ceil(PIECE as u64) as u32;
+        let since = self.arrivals.front().filter(|_| self.arrivals.len() > 1);
+        progress.left = since.map(|since| (now - *since) * pieces_left / (self.arrivals.len() as u32 - 1));
+        (progress.total > 0).then_some(progress)
+    }
+}

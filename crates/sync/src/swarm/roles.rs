@@ -1,0 +1,73 @@
+//! Which of the known bundles are worth fetching.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use kestrel_lattice::{Lattice, Shelf};
+
+use super::message::Role;
+use super::stock::Memo;
+use super::transfer::Transfer;
+use super::{Depot, Name, Swarm};
+
+impl<D: Depot> Swarm<D> {
+    /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
+    pub(super) fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        let mut ranked: Vec<_> =
+            self.transfers.iter().map(|(name, one)| (Reverse(one.progress() / 4), *name)).collect();
+        ranked.sort();
+        let mut fetched: Vec<Name> = Vec::new();
+        for (_, name) in ranked {
+            let transfer = &self.transfers[&name];
+            let role = match judge(transfer, lattice) {
+                Role::Fetch if fetched.iter().any(|better| self.stands_in(now, &self.transfers[better], transfer)) => {
+                    Role::Wait
+                }
+                role => role,
+            };
+            fetched.extend((role == Role::Fetch).then_some(name));
+            let transfer = self.transfers.get_mut(&name).expect("it was just ranked");
+            let is_due = role.needs() || transfer.stock.memo.is_due && transfer.stock.is_complete();
+            transfer.stock.remember(&mut self.depot, Memo { is_due, ..transfer.stock.memo });
+            transfer.role = role;
+        }
+        self.transfers.values_mut().for_each(|transfer| transfer.advance(now, &self.depot, &mut self.out));
+    }
+
+    pub(super) fn is_relied_on(&self, now: Duration, transfer: &Transfer) -> bool {
+        let packer = transfer.stock.manifest.packer();
+        transfer.is_brisk(now) && !self.failures.iter().any(|(_, failed, _)| *failed == packer)
+    }
+
+    /// Whether `other` need not be fetched while `better` is.
+    fn stands_in(&self, now: Duration, better: &Transfer, other: &Transfer) -> bool {
+        let is_whole_at = |one: &Transfer, link| one.stance_of(link).is_some_and(|stance| stance.distance == Some(0));
+        let mut holders = other.neighbours.keys().copied().filter(|link| is_whole_at(other, *link));
+        let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
+        // On a link too slow ever to be brisk, the two would only take turns.
+        let same_links = holders.clone().next().is_some() && holders.all(|link| is_whole_at(better, link));
+        (ours.sample.covers(&theirs.sample) || self.is_thrifty && ours.sample.overlaps(&theirs.sample))
+            && ours.size / 4 <= theirs.size
+            && (self.is_relied_on(now, better) || same_links)
+    }
+}
+
+/// What a bundle is to this device, taken by itself.
+fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
+    let manifest = &transfer.stock.manifest;
+    if (1..=lattice.last_checkpoint().0).contains(&manifest.sample.milestone) {
+        return Role::Serve;
+    }
+    if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
+        return if transfer.admitted { Role::Serve } else { Role::Fetch };
+    }
+    // A fresh bundle of just what is lacking would be about `lacking` hundredths of this one.
+    let (lacking, missing) = (manifest.sample.lacking(lattice), manifest.pieces() - transfer.stock.held.count());
+    if lacking == 0 || lacking * manifest.pieces() < 75 * missing {
+        Role::Serve
+    } else if transfer.is_within_reach() && manifest.sample.is_usable(lattice) {
+        Role::Fetch
+    } else {
+        Role::Ignore
+    }
+}
