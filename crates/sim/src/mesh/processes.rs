@@ -1,0 +1,134 @@
+//! Starting, pausing, killing and stopping the nodes' processes.
+
+use std::fs::{self, OpenOptions};
+use std::path::PathBuf;
+use std::process::Child;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{Disk, MOST_WRECKS, Mesh, Wreck};
+use crate::history::Event;
+use crate::locked;
+use crate::plan::Plan;
+
+const STOP_WITHIN: Duration = Duration::from_secs(60);
+
+impl Mesh {
+    /// Starts the node if it is stopped, and wakes it if it is paused.
+    pub fn restart(&self, node: usize) -> Result<()> {
+        let process = &mut *locked(&self.devices[node].process);
+        self.set_running(node, true);
+        if let Some(child) = process {
+            return signal(child, Signal::CONT);
+        }
+        let (forged, socket) = (&self.forged, self.api(node).to_string());
+        let account = self.plan.nodes[node].account;
+        let key = account.map_or("ledger.key".into(), |number| format!("{number}.key"));
+        let mut command = self.launcher.command(if account.is_some() { "node" } else { "ledger" });
+        command.arg("--network").arg(forged.join("network.json")).arg("--key").arg(forged.join("keys").join(key));
+        command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
+        if node == Plan::LEDGER && self.plan.mirror {
+            command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
+        }
+        for (link, wire) in self.plan.links.iter().zip(&self.relays.wires).filter(|(link, _)| link.ends[0] == node) {
+            command.arg(if link.ends[1] == Plan::LEDGER { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
+        }
+        let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
+        let child = command.stdout(log.try_clone()?).stderr(log).spawn();
+        *process = Some(child.with_context(|| format!("starting {}", self.name(node)))?);
+        Ok(())
+    }
+
+    /// Freezes the node until [`Self::restart`].
+    pub fn pause(&self, node: usize) -> Result<()> {
+        if let Some(child) = &*locked(&self.devices[node].process) {
+            signal(child, Signal::STOP)?;
+            self.set_running(node, false);
+        }
+        Ok(())
+    }
+
+    /// Ends the node with SIGKILL.
+    pub fn kill(&self, node: usize) -> Result<()> {
+        self.crash(node, &mut locked(&self.devices[node].process))
+    }
+
+    pub(super) fn crash(&self, node: usize, process: &mut Option<Child>) -> Result<()> {
+        self.notice_death(node, process);
+        let Some(mut child) = process.take() else { return Ok(()) };
+        child.kill()?;
+        child.wait()?;
+        self.record(node, Event::Crash);
+        self.set_running(node, false);
+        // A node that has not yet written its token may have been killed before it had a store to dump.
+        if node != Plan::LEDGER && self.token(node).is_some() && locked(&self.wrecks).len() < MOST_WRECKS {
+            let wreck = self.copy(node, Disk::Main)?;
+            locked(&self.wrecks).push(Wreck { node, disk: wreck, down_at: None });
+        }
+        Ok(())
+    }
+
+    /// Records as trouble every process that has ended by itself, and says whether there was one.
+    pub fn notice_deaths(&self) -> bool {
+        let devices = self.devices.iter().enumerate();
+        devices.filter(|(node, device)| self.notice_death(*node, &mut locked(&device.process))).count() > 0
+    }
+
+    fn notice_death(&self, node: usize, process: &mut Option<Child>) -> bool {
+        let Some(Ok(Some(status))) = process.as_mut().map(Child::try_wait) else { return false };
+        *process = None;
+        let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+        let last: Vec<_> = log.lines().rev().take(3).collect();
+        self.record(
+            node,
+            Event::Trouble { what: format!("it ended by itself ({status}); its log, last first: {last:?}") },
+        );
+        self.record(node, Event::Crash);
+        self.set_running(node, false);
+        true
+    }
+
+    /// Stops every node with SIGTERM, and leaves the dumps and the postings beside the history.
+    pub fn stop(&self) -> Result<()> {
+        self.notice_deaths();
+        let mut processes: Vec<_> = self.devices.iter().map(|device| locked(&device.process)).collect();
+        processes.iter().flat_map(|process| &**process).try_for_each(|child| signal(child, Signal::TERM))?;
+        let deadline = Instant::now() + STOP_WITHIN;
+        for (node, process) in processes.iter_mut().enumerate() {
+            let Some(mut child) = process.take() else { continue };
+            while child.try_wait()?.is_none() && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            child.kill()?;
+            let status = child.wait()?;
+            if !status.success() {
+                self.record(node, Event::Trouble { what: format!("SIGTERM did not stop it cleanly ({status})") });
+            }
+        }
+        if self.relays.wires.iter().any(|wire| wire.saw_oversize.load(SeqCst)) {
+            self.history.record("", Event::Trouble { what: "a datagram did not fit a 1,500-byte MTU".into() });
+        }
+        self.export()?;
+        self.history.finish()
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.folder.join("logs").join(format!("{}.log", self.name(node)))
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        // The launcher would end them too, but nobody would wait for them.
+        let mut children: Vec<_> = self.devices.iter().filter_map(|device| locked(&device.process).take()).collect();
+        children.iter_mut().for_each(|child| drop(child.kill()));
+        children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+}
+
+pub(super) fn signal(child: &Child, signal: Signal) -> Result<()> {
+    Ok(kill_process(Pid::from_child(child), signal)?)
+}
