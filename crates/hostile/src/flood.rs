@@ -28,7 +28,7 @@ pub enum Flood {
     Orphans,
     /// Blocks under false signatures.
     Forgeries,
-    /// The largest seals, where a false one is no offence.
+    /// The largest seals, false, as evidence of what a wallet has signed.
     Seals,
     /// Questions with long answers, and news that is dear to look up.
     Requests,
@@ -232,10 +232,12 @@ impl Cheat {
         let mut heads: Vec<_> =
             others.filter(|id| id.account != victim).take(Seal::MOST_HEADS - 1).chain([claimed]).collect();
         heads.sort();
+        let key = |id: &BlockId| lattice.enrolment(lattice.account(&id.account).unwrap()).unwrap().key;
+        let keys = heads.iter().map(key).collect();
         let warrant =
             Some(Warrant::Sealed(Seal { heads, sum: self.device.identity().key.sign_block(&head).share.unwrap() }));
         let run = Run { account: victim, seq: claimed.seq, prev: head.hash, bodies: vec![body], warrant };
-        Message::Recalled { caught_up: true, head: None, evidence: Some(Evidence::Signed(run)) }
+        Message::Recalled { caught_up: true, head: None, evidence: Some(Evidence::Sealed(run, keys).into()) }
     }
 
     fn requests(&mut self) -> Vec<Message> {

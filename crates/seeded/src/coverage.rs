@@ -72,7 +72,7 @@ kinds! {
     Remembered: "wallets that got their chain back and signed on",
     Accident: "honest forks, after forgetting and meeting nobody who knew",
     Stranded: "wallets waiting for a block that no disk holds",
-    Remnant: "runs that ended with a block that nobody could prove",
+    Resumed: "bundles that a crash cut short, and the next start finished",
     Flip: "verdicts that flipped",
     Waiting: "blocks seen waiting",
     Unfunded: "blocks final as unfunded",
@@ -100,9 +100,9 @@ impl Default for Coverage {
 }
 
 impl Coverage {
-    /// The kinds that never happened, but for one that is a flaw and not a path.
+    /// The kinds that never happened.
     pub fn missing(&self) -> Vec<Seen> {
-        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && *kind != Seen::Remnant).collect()
+        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0).collect()
     }
 
     pub(crate) fn count(&self, kind: Seen) -> u64 {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network, Proof, PublicKey};
 use kestrel_node::{Action, Device};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::Peer;
 use kestrel_wallet::{Identity, Order};
 
@@ -106,12 +106,16 @@ impl World {
         if !self.is_calm && self.now > Duration::from_secs(1) && self.dice.percent(20) {
             disk.set_fuse(Some(self.dice.within(0..=4) as u32));
         }
+        let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
         let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.dice.bytes());
         if disk.has_failed() {
             self.coverage.note(Seen::CrashInRecovery);
             return self.crash(host);
         }
         let mut device = opened.map_err(|error| Broken(format!("{} cannot start: {error}", self.hosts[host].name)))?;
+        self.coverage.note_if(is_cut_short, Seen::Resumed);
+        let unproved = self.truth.unproved(device.lattice());
+        ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
         device.set_scale(self.plan.scale);
         self.plan.pruning.iter().for_each(|retentions| device.set_retention(retentions[host]));
         // A wallet listens for a while after each start. In so short a storm that would leave it no time to pay.

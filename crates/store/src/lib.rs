@@ -11,6 +11,7 @@ mod entry;
 mod folder;
 mod log;
 mod memory;
+mod rest;
 
 pub use depot::BundleFolder;
 pub use diary::Diary;

@@ -2,19 +2,21 @@
 //!
 //! Entries count in groups, each closed by a commit. Recovery keeps the groups before the first bad one, so what is
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
+//! Only a large bundle goes in over several groups. Those before its last are *partial*: see [`Log::begin_parts`].
 
 use std::io;
 
 use kestrel_lattice::{Acct, Address, Block, Checkpoint, Floor, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
 
 use crate::entry::{self, Entry, Tag, UNIT};
-use crate::{Disk, Error, File};
+use crate::{Disk, Error, File, rest};
 
 const NAME: &str = "blocks.log";
 /// A pruned log has this name until it is whole and durable.
 const SUCCESSOR: &str = "blocks.new";
 const FORMAT: u32 = 2;
-const COMMIT_MARK: [u8; 8] = *b"kestrel\n";
+/// How a commit ends, if it is whole and if it is partial.
+const COMMIT_MARKS: [[u8; 8]; 2] = [*b"kestrel\n", *b"kestrel+"];
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
 const SPILL: usize = 1 << 20;
 const ROT: &str = "the log of blocks was corrupted while in use; start again, and it is repaired from peers";
@@ -28,6 +30,12 @@ pub struct Log<F> {
     tail: Vec<u8>,
     /// Where the last commit ends, and its CRC.
     committed: (usize, u32),
+    /// The same for the last that was not partial.
+    whole: rest::Base,
+    /// Commits are partial for now.
+    is_in_parts: bool,
+    /// What recovery found of a bundle whose last part was never committed.
+    rest: Option<Vec<u8>>,
     synced: usize,
     index: Index,
     dropped: usize,
@@ -48,7 +56,7 @@ impl<F: File> Log<F> {
     /// Opens or starts the log of `network`, and cuts off whatever a crash or the disk has spoiled.
     pub fn open(disk: &mut impl Disk<File = F>, network: &Network) -> Result<Self, Error> {
         Self::abandon(disk);
-        let mut log = Self::recover(disk.open(NAME)?);
+        let mut log = Self::read(disk)?;
         if log.written == 0 {
             log.start(network);
         } else if log.network()? != *network {
@@ -57,7 +65,8 @@ impl<F: File> Log<F> {
         // A write torn by a crash is the end of the file. With a commit after the fault, the disk may have lost
         // what it had promised to keep.
         let rest = &log.file.bytes()[log.written..];
-        let is_corrupt = rest.as_chunks::<UNIT>().0.iter().any(|unit| unit.ends_with(&COMMIT_MARK));
+        let is_corrupt =
+            rest.as_chunks::<UNIT>().0.iter().any(|unit| COMMIT_MARKS.iter().any(|mark| unit.ends_with(mark)));
         if is_corrupt {
             tracing::error!(
                 at = log.written,
@@ -79,7 +88,7 @@ impl<F: File> Log<F> {
 
     /// Opens a log in order to read it, and changes nothing.
     pub fn inspect(disk: &mut impl Disk<File = F>) -> Result<(Network, Self), Error> {
-        let log = Self::recover(disk.open(NAME)?);
+        let log = Self::read(disk)?;
         Ok((log.network()?, log))
     }
 
@@ -87,7 +96,7 @@ impl<F: File> Log<F> {
     pub fn successor(disk: &mut impl Disk<File = F>, network: &Network) -> io::Result<Self> {
         let mut file = disk.open(SUCCESSOR)?;
         file.truncate(0)?;
-        let mut log = Self::recover(file);
+        let mut log = Self::recover(file, usize::MAX);
         log.start(network);
         Ok(log)
     }
@@ -96,7 +105,7 @@ impl<F: File> Log<F> {
     pub fn succeed(self, disk: &mut impl Disk<File = F>) -> io::Result<Self> {
         drop(self);
         disk.rename(SUCCESSOR, NAME)?;
-        let log = Self::recover(disk.open(NAME)?);
+        let log = Self::read(disk)?;
         if log.dropped > 0 { Err(io::Error::other(ROT)) } else { Ok(log) }
     }
 
@@ -112,10 +121,38 @@ impl<F: File> Log<F> {
 
     /// Writes all that was pushed, as one group. If that fails it stays in memory, for the next try.
     pub fn commit(&mut self) -> io::Result<()> {
-        if self.written + self.tail.len() > self.committed.0 {
+        if self.written + self.tail.len() > self.committed.0 || !self.is_in_parts && self.whole != self.committed {
             self.close_group();
         }
         self.write_tail()
+    }
+
+    /// Lets a large bundle be committed a part at a time. `rest` is what it takes to finish that after a crash, and is
+    /// durable when this returns. The log must be synced. After an error, the bundle must go in as one group.
+    pub fn begin_parts(&mut self, disk: &mut impl Disk, rest: &[u8]) -> io::Result<()> {
+        if !self.is_durably_whole() {
+            return Err(io::Error::other("the end of the last bundle is not durable yet"));
+        }
+        rest::write(disk, self.whole, rest).inspect_err(|_| rest::remove(disk))?;
+        self.is_in_parts = true;
+        Ok(())
+    }
+
+    /// What [`Log::begin_parts`] was given, if a crash came before the end. Push that, and end the parts.
+    pub fn take_rest(&mut self) -> Option<Vec<u8>> {
+        self.rest.take()
+    }
+
+    /// All of the bundle has been pushed, so the next commit is whole.
+    pub fn end_parts(&mut self) {
+        self.is_in_parts = false;
+    }
+
+    /// Deletes the rest of the last bundle, if no recovery can need it.
+    pub fn forget_rest(&self, disk: &mut impl Disk) {
+        if self.is_durably_whole() {
+            rest::remove(disk);
+        }
     }
 
     /// Writes all that was pushed, and leaves its group open.
@@ -156,19 +193,36 @@ impl<F: File> Log<F> {
         self.dropped
     }
 
-    fn recover(file: F) -> Self {
+    fn is_durably_whole(&self) -> bool {
+        !self.is_in_parts && self.whole == self.committed && self.synced >= self.whole.0
+    }
+
+    /// Part of a bundle counts only together with its rest. To lose that takes a damaged disk, and costs the part too.
+    fn read(disk: &mut impl Disk<File = F>) -> io::Result<Self> {
+        let log = Self::recover(disk.open(NAME)?, usize::MAX);
+        if log.whole == log.committed {
+            return Ok(log);
+        }
+        Ok(match rest::read(disk, log.whole)? {
+            None => Self::recover(log.file, log.whole.0),
+            rest => Self { rest, is_in_parts: true, ..log },
+        })
+    }
+
+    /// Believes nothing past `end`.
+    fn recover(file: F, end: usize) -> Self {
         let (bytes, mut index) = (file.bytes(), Index::default());
-        let (mut at, mut committed, mut caught_up) = (0, (0, 0), false);
-        while let Some(entry) = Entry::at(&bytes[at..]) {
+        let (mut at, mut committed, mut whole, mut caught_up) = (0, (0, 0), (0, 0), false);
+        while let Some(entry) = Entry::at(&bytes[at..]).filter(|_| at < end) {
             match entry.tag {
-                Tag::Commit
-                    if entry.is_intact()
-                        && entry.array() == Some(commit(crc(committed.1, &bytes[committed.0..at]))) =>
-                {
-                    committed = (at + entry.bytes.len(), u32::from_le_bytes(entry.array().expect("just compared")));
+                Tag::Commit => {
+                    let sum = crc(committed.1, &bytes[committed.0..at]);
+                    let fits = |is_partial: &bool| entry.is_intact() && entry.array() == Some(commit(sum, *is_partial));
+                    let Some(is_partial) = [false, true].into_iter().find(fits) else { break };
+                    committed = (at + entry.bytes.len(), sum);
+                    whole = if is_partial { whole } else { committed };
                     index.caught_up = caught_up;
                 }
-                Tag::Commit => break,
                 Tag::CaughtUp => caught_up = entry.value() == Some(true),
                 Tag::Address => index.addresses.push(units(at)),
                 Tag::Checkpoint => index.checkpoints.push(units(at)),
@@ -186,7 +240,8 @@ impl<F: File> Log<F> {
         }
         let dropped = bytes.len() - committed.0;
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
-        Self { file, written: committed.0, tail: Vec::new(), committed, synced: 0, index, dropped }
+        let (written, tail) = (committed.0, Vec::new());
+        Self { file, written, tail, committed, whole, is_in_parts: false, rest: None, synced: 0, index, dropped }
     }
 
     fn start(&mut self, network: &Network) {
@@ -206,8 +261,9 @@ impl<F: File> Log<F> {
         let (from, before) = self.committed;
         let in_file = &self.file.bytes()[from.min(self.written)..self.written];
         let sum = crc(crc(before, in_file), &self.tail[from.saturating_sub(self.written)..]);
-        entry::write(&mut self.tail, Tag::Commit, &[&commit(sum)]);
+        entry::write(&mut self.tail, Tag::Commit, &[&commit(sum, self.is_in_parts)]);
         self.committed = (self.written + self.tail.len(), sum);
+        self.whole = if self.is_in_parts { self.whole } else { self.committed };
     }
 
     /// Where the next entry will start.
@@ -354,6 +410,6 @@ fn crc(before: u32, bytes: &[u8]) -> u32 {
     hasher.finalize()
 }
 
-fn commit(crc: u32) -> [u8; 12] {
-    std::array::from_fn(|i| if i < 4 { crc.to_le_bytes()[i] } else { COMMIT_MARK[i - 4] })
+fn commit(crc: u32, is_partial: bool) -> [u8; 12] {
+    std::array::from_fn(|i| if i < 4 { crc.to_le_bytes()[i] } else { COMMIT_MARKS[usize::from(is_partial)][i - 4] })
 }

@@ -158,14 +158,19 @@ impl Run {
         runs.into_iter().zip(examined).map(admit).collect()
     }
 
-    /// The id of the last block, if the holder of `key` signed it. Needs no other block of its account.
-    pub fn signed_by(&self, lattice: &Lattice<impl Shelf>, key: &PublicKey) -> Option<BlockId> {
-        let (id, _) = self.blocks(lattice).ok()?.pop()?;
-        let is_proved = match self.warrant.as_ref().filter(|_| id.account == key.address())? {
-            Warrant::Signed(own) => key.signed(Domain::Block, &id.hash, &own.signature),
-            Warrant::Sealed(seal) => seals(lattice, seal, &id, key) == Ok(true),
-        };
-        is_proved.then_some(id)
+    /// The blocks from sequence number `from` to `last`, or the later of them if they are too many, with its proof.
+    pub fn ending_at(lattice: &Lattice<impl Shelf>, last: Ref, from: u32) -> Self {
+        let chain = std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)));
+        let wanted = |at: &Ref| *at == last || lattice.record(*at).seq >= from && lattice.is_whole(*at);
+        let blocks: Vec<Block> = chain.take_while(wanted).take(LONGEST).map(|at| lattice.block(at)).collect();
+        let Block { account, seq, prev, .. } = blocks[blocks.len() - 1];
+        let bodies = blocks.into_iter().rev().map(|block| block.body).collect();
+        Self { account, seq, prev, bodies, warrant: lattice.warrant(last) }
+    }
+
+    /// The id of the last block, if the run is well formed. Its proof is not checked.
+    pub fn last_id(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
+        self.blocks(lattice).ok()?.pop().map(|(id, _)| id)
     }
 
     /// Where to ask for this run to start instead, when it is unrooted: where our copy of the account ends, or if

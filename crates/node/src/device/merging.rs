@@ -1,11 +1,23 @@
 //! The device's part in a merge: what it learns from one, and the jobs that it hands out.
 
-use kestrel_store::Disk;
+use kestrel_lattice::Lattice;
+use kestrel_store::{Disk, File, Log};
 use kestrel_sync::Scale;
+use kestrel_sync::bundle::Admission;
 use kestrel_sync::merge::{Event, Finished, Health, Job};
 use kestrel_sync::swarm::Progress;
 
 use super::{Device, Message};
+
+/// Finishes the large bundle that a crash left partly in the log, if it left one.
+pub(super) fn resume(lattice: &mut Lattice<Log<impl File>>) {
+    let Some(rest) = lattice.shelf_mut().take_rest() else { return };
+    match Admission::resume(lattice, &rest) {
+        Ok(new) => tracing::info!(new.blocks, new.checkpoints, "finished a merge that was cut short"),
+        Err(error) => tracing::error!("cannot finish a merge that another version began: {error}"),
+    }
+    lattice.shelf_mut().end_parts();
+}
 
 impl<D: Disk> Device<D> {
     /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
@@ -18,6 +30,13 @@ impl<D: Disk> Device<D> {
     pub fn finish(&mut self, finished: Finished) {
         self.jobs_out -= 1;
         self.merge.finish(self.now, &mut self.lattice, &mut self.gossip, finished);
+        self.merge.secure(self.now, &mut self.lattice, |log, rest| {
+            self.failure = self.failure.take().or(log.sync().err());
+            self.failure.is_none() && log.begin_parts(&mut self.disk, rest).is_ok()
+        });
+        if !self.merge.is_admitting() {
+            self.lattice.shelf_mut().end_parts();
+        }
     }
 
     /// For tests, which have few blocks and want them to take every path.
@@ -35,6 +54,7 @@ impl<D: Disk> Device<D> {
         self.sync_log();
         if !self.storage_full && self.failure.is_none() {
             self.merge.synced();
+            self.lattice.shelf().forget_rest(&mut self.disk);
         }
     }
 

@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Seal, Stamp};
+use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Stamp};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, feed, merge, swarm};
@@ -25,7 +25,7 @@ pub enum Message {
         /// Your highest head, if I hold any block of yours.
         head: Option<Item>,
         /// Why you should believe me, if it is beyond your chain.
-        evidence: Option<Evidence>,
+        evidence: Option<Box<Evidence>>,
     },
     /// I have lost my voucher: give me the one in my `open`.
     WantVoucher,
@@ -44,12 +44,12 @@ pub enum Message {
 /// Shows a wallet that it signed a block which it has forgotten.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {
-    /// The block, under the wallet's own signature.
+    /// The block, under the wallet's own signature. Any blocks before it that the sender cannot make durable come too.
     Signed(Run),
     /// A checkpoint that names it, since settled blocks travel without their signatures.
     Anchored(Checkpoint),
-    /// A seal that names it, and the keys in that seal, which a wallet with an empty disk does not know.
-    Sealed(Seal, Vec<PublicKey>),
+    /// The same under a seal, and the keys in that seal, which a wallet with an empty disk does not know.
+    Sealed(Run, Vec<PublicKey>),
     /// The stamp of a snapshot that names it. Only fetching that can show whether it does.
     Pruned(Stamp),
 }

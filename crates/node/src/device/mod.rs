@@ -98,6 +98,7 @@ impl<D: Disk> Device<D> {
         seed: [u8; 32],
     ) -> Result<Self, kestrel_store::Error> {
         let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
+        merging::resume(&mut lattice);
         let (mut owner, mut must_sync) = (None, false);
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
@@ -282,7 +283,7 @@ impl<D: Disk> Device<D> {
             }
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
-                self.take_recalled(peer, caught_up, head, evidence.as_ref())
+                self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
             }
             Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
             Message::Feed(message) => self.feed.receive(&mut self.lattice, peer, message, now),
@@ -341,6 +342,8 @@ enum Offence {
     NotItsOwn,
     #[error("a receipt that it did not sign")]
     Receipt,
+    #[error("false evidence of what this wallet has signed")]
+    Evidence,
     #[error(transparent)]
     Gossip(#[from] gossip::Offence),
 }

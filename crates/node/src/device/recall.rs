@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
+use kestrel_lattice::{BlockId, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
 
 use super::message::Evidence;
-use super::{Device, Message};
+use super::{Device, Message, Offence};
 
 /// The first peer to answer may not be the one that knows best, and that one may have to dial us, which can take five
 /// seconds. An old disk looks like any other, so every start waits this long for links,
@@ -32,6 +32,8 @@ pub(super) struct Memory {
     is_settled: bool,
     /// The highest block of ours that a peer has proved to exist.
     proven: Option<BlockId>,
+    /// The blocks that came as that proof, until the one before them is held. No disk may have them.
+    returned: Option<Run>,
     /// A checkpoint by which a peer says that we had signed more, though it has pruned the evidence.
     alleged: u64,
 }
@@ -39,7 +41,7 @@ pub(super) struct Memory {
 impl Memory {
     pub fn new(is_caught_up: bool) -> Self {
         let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
-        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, alleged: 0 }
+        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, returned: None, alleged: 0 }
     }
 }
 
@@ -65,6 +67,7 @@ impl<D: Disk> Device<D> {
     }
 
     pub(super) fn recall(&mut self, now: Duration) {
+        self.take_back();
         let height = self.owner.as_ref().map_or(0, |owner| self.lattice.height(owner.wallet.account()));
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.recall;
@@ -107,17 +110,75 @@ impl<D: Disk> Device<D> {
             let is_beyond = lattice.root(lattice.record(head).account) >= height.max(1);
             lattice.stamp().filter(|_| is_beyond).map(Evidence::Pruned)
         };
-        let evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
-        let answer = Message::Recalled {
-            caught_up: lattice.shelf().is_caught_up(),
-            head: head.map(|at| Item::head(lattice, at)),
-            evidence,
-        };
+        let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
+        let (caught_up, head) = (lattice.shelf().is_caught_up(), head.map(|at| Item::head(lattice, at)));
         // The wallet will wait until it has that block, so a power cut here must not lose the last copy.
-        if matches!(answer, Message::Recalled { evidence: Some(_), .. }) {
-            self.keep_all();
+        if evidence.is_some()
+            && !self.keep_all()
+            && let Some(Evidence::Signed(run) | Evidence::Sealed(run, _)) = &mut evidence
+        {
+            *run = self.with_unkept_past(run);
         }
-        self.send(peer, answer);
+        self.send(peer, Message::Recalled { caught_up, head, evidence: evidence.map(Box::new) });
+    }
+
+    /// A run of one held block, and before it those that may not be durable here.
+    fn with_unkept_past(&self, run: &Run) -> Run {
+        let lattice = &self.lattice;
+        let last = run.last_id(lattice).and_then(|id| lattice.find(&id)).expect("the evidence is a held block");
+        let chain = std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)));
+        let first = chain.take_while(|at| at.0 >= self.grounded).take(LOOK_BACK).last().unwrap_or(last);
+        Run::ending_at(lattice, last, lattice.record(first).seq)
+    }
+
+    /// Puts the blocks that came as evidence into the lattice, as soon as they follow one that is there.
+    fn take_back(&mut self) {
+        let Some(owner) = self.owner.as_mut().filter(|_| !self.storage_full) else { return };
+        let (lattice, account) = (&mut self.lattice, owner.wallet.account());
+        let follows = |run: &mut Run| run.seq == 0 || lattice.find_in(account, run.seq - 1, &run.prev).is_some();
+        let Some(run) = owner.memory.returned.take_if(follows) else { return };
+        let known = lattice.len();
+        if let Some(last) = Run::admit(lattice, [&run].into_iter())[0].ok().filter(|last| last.0 >= known) {
+            lattice.settle();
+            self.gossip.announce(Item::head(lattice, last), None);
+        }
+    }
+
+    /// Answers can overtake each other, and one that comes late may know more. Only news is checked, and false news is
+    /// an offence, since a seal takes long to check.
+    fn weigh(&mut self, evidence: Evidence) -> Result<(), Offence> {
+        let Some(owner) = &mut self.owner else { return Ok(()) };
+        let (memory, network, me) = (&mut owner.memory, self.lattice.network(), self.identity.address());
+        let (run, keys) = match evidence {
+            Evidence::Signed(run) => (run, Vec::new()),
+            Evidence::Sealed(run, keys) => (run, keys),
+            Evidence::Anchored(checkpoint) => {
+                let head = checkpoint.heads.iter().find(|head| head.account == me);
+                memory.proven = memory.proven.max(head.copied().filter(|_| checkpoint.is_authentic(network)));
+                return Ok(());
+            }
+            Evidence::Pruned(stamp) => {
+                // It proves only that we are behind. So a liar can hold up no wallet that has begun to sign.
+                if owner.last_signed.is_none() && stamp.number > memory.alleged && stamp.is_authentic(network) {
+                    memory.alleged = stamp.number;
+                }
+                return Ok(());
+            }
+        };
+        let id = run.last_id(&self.lattice).filter(|id| id.account == me).ok_or(Offence::Evidence)?;
+        if Some(id) > memory.proven {
+            let is_proved = match run.warrant.as_ref().ok_or(Offence::Evidence)? {
+                Warrant::Signed(own) => self.identity.key.public().signed(Domain::Block, &id.hash, &own.signature),
+                Warrant::Sealed(seal) => {
+                    let is_named = seal.heads.contains(&id) && keys.len() <= Seal::MOST_HEADS;
+                    is_named && keys.iter().all(PublicKey::is_sound) && seal.holds(&keys)
+                }
+            };
+            memory.proven = Some(is_proved.then_some(id).ok_or(Offence::Evidence)?);
+            // The keys of a seal may never be held here, and the wallet can sign its own block again.
+            memory.returned = Some(Run { warrant: Some(Warrant::Signed(self.identity.key.sign_block(&id))), ..run });
+        }
+        Ok(())
     }
 
     pub(super) fn take_recalled(
@@ -125,41 +186,18 @@ impl<D: Disk> Device<D> {
         peer: Peer,
         caught_up: bool,
         head: Option<Item>,
-        evidence: Option<&Evidence>,
-    ) {
-        // Answers can overtake each other, and one that comes late may know more.
-        if let Some((owner, evidence)) = self.owner.as_mut().zip(evidence) {
-            let (key, me) = (self.identity.key.public(), self.identity.address());
-            let proven = match evidence {
-                Evidence::Signed(run) => run.signed_by(&self.lattice, &key),
-                Evidence::Anchored(checkpoint) => {
-                    let head = checkpoint.heads.iter().find(|head| head.account == me);
-                    head.copied().filter(|_| checkpoint.is_authentic(self.lattice.network()))
-                }
-                Evidence::Pruned(stamp) => {
-                    // It proves only that we are behind. So a liar can hold up no wallet that has begun to sign.
-                    let is_news = owner.last_signed.is_none() && stamp.number > owner.memory.alleged;
-                    if is_news && stamp.is_authentic(self.lattice.network()) {
-                        owner.memory.alleged = stamp.number;
-                    }
-                    None
-                }
-                Evidence::Sealed(seal, keys) => {
-                    let head = seal.heads.iter().find(|head| head.account == me).copied();
-                    let is_news = head > owner.memory.proven && keys.len() <= Seal::MOST_HEADS;
-                    head.filter(|_| is_news && keys.iter().all(PublicKey::is_sound) && seal.holds(keys))
-                }
-            };
-            owner.memory.proven = owner.memory.proven.max(proven);
-        }
+        evidence: Option<Evidence>,
+    ) -> Result<(), Offence> {
+        evidence.map_or(Ok(()), |evidence| self.weigh(evidence))?;
         let Some(neighbour) = self.neighbours.get_mut(&peer).filter(|neighbour| !neighbour.recall.is_caught_up) else {
-            return;
+            return Ok(());
         };
         neighbour.recall = Conversation { has_answered: true, is_caught_up: caught_up, head, ..neighbour.recall };
         neighbour
             .witness
             .learn_height(head.and_then(|head| head.find_block(&self.lattice)).map(|at| self.lattice.record(at).seq));
         self.gossip.offer(&self.lattice, peer, head.map(|head| (head, 0)));
+        Ok(())
     }
 }
 
@@ -175,7 +213,7 @@ fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evi
         return (anchor.heads.len() <= MOST_HEADS).then_some(Evidence::Anchored(anchor));
     };
     let run = Run::towards(lattice, proved, u32::MAX)?;
-    let Some(Warrant::Sealed(seal)) = run.warrant else { return Some(Evidence::Signed(run)) };
+    let Some(Warrant::Sealed(seal)) = &run.warrant else { return Some(Evidence::Signed(run)) };
     let keys = seal.heads.iter().map(|head| Some(lattice.enrolment(lattice.account(&head.account)?)?.key));
-    keys.collect::<Option<_>>().map(|keys| Evidence::Sealed(seal, keys))
+    keys.collect::<Option<_>>().map(|keys| Evidence::Sealed(run, keys))
 }

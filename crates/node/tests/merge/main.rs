@@ -111,16 +111,41 @@ fn a_phone_that_never_saw_the_bundle_takes_over_although_fork_points_have_crosse
     }
 }
 
-#[test]
-fn a_phone_that_dies_with_part_of_a_bundle_admitted_finishes_by_itself() {
+/// Phone 0 has committed the first slice of a bundle.
+fn half_admitted() -> Mesh {
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&VALLEYS[0])]);
     mesh.join(0, 1, FAST);
     mesh.until(|mesh| mesh.phones[0].lattice().len() > 20_000);
+    assert!(mesh.phones[0].is_admitting());
+    mesh
+}
+
+#[test]
+fn a_phone_that_dies_with_part_of_a_bundle_admitted_finishes_by_itself() {
+    let mut mesh = half_admitted();
     mesh.restart(0);
-    assert!(mesh.phones[0].lattice().len() > 20_000 && !mesh.agrees());
-    mesh.until(|mesh| mesh.agrees());
+    mesh.until(|mesh| mesh.agrees() && mesh.phones[0].merge_progress().is_none());
     mesh.restart(0);
     assert_eq!(mesh.phones[0].merge_progress(), None, "it knows that it has finished");
+}
+
+#[test]
+fn a_power_cut_that_keeps_part_of_a_bundle_and_loses_its_pieces_leaves_no_block_without_a_proof() {
+    let mut mesh = half_admitted();
+    mesh.disks[0].tamper(|name, bytes, synced| bytes.truncate(if name == "blocks.log" { bytes.len() } else { synced }));
+    mesh.restart(0);
+    assert!(mesh.agrees());
+    let lattice = mesh.phones[0].lattice();
+    assert!((0..lattice.len()).all(|at| lattice.is_provable(Ref(at))));
+}
+
+#[test]
+fn part_of_a_bundle_is_dropped_if_the_disk_has_spoiled_the_rest() {
+    let mut mesh = half_admitted();
+    mesh.disks[0].tamper(|name, bytes, _| bytes.iter_mut().filter(|_| name == "admitting").for_each(|byte| *byte ^= 1));
+    mesh.restart(0);
+    let lattice = mesh.phones[0].lattice();
+    assert_eq!((lattice.len() as usize, lattice.shelf().is_caught_up()), (SHARED.blocks.len(), false));
 }
 
 #[test]

@@ -92,7 +92,7 @@ type Meddler = Box<dyn FnMut(usize, Message) -> Vec<Message>>;
 pub struct Mesh {
     pub fixture: Fixture,
     pub phones: Vec<Device<MemoryDisk>>,
-    disks: Vec<MemoryDisk>,
+    pub disks: Vec<MemoryDisk>,
     wires: Vec<Wire>,
     pub now: Duration,
     pub meddler: Meddler,

@@ -30,34 +30,12 @@ impl World {
                 }
                 Err(why) if world.now > world.plan.storm + PATIENCE => {
                     world.trace_differences();
-                    ensure!(world.differs_only_by_remnants(), "long after the storm, {why}");
-                    world.coverage.note(Seen::Remnant);
-                    world.end();
-                    return world
-                        .check_rule(world.plan.wallets)
-                        .and_then(|()| world.check_postings(world.plan.wallets));
+                    return Err(Broken(format!("long after the storm, {why}")));
                 }
                 Err(_) => world.await_agreement(survivors),
             }
             Ok(())
         });
-    }
-
-    /// A crash can leave part of a large bundle in a log, without the proofs that were still to come. If every other
-    /// copy has been destroyed, those blocks can never be passed on. All else must still be everywhere, and settled.
-    fn differs_only_by_remnants(&self) -> bool {
-        let lattices =
-            || self.hosts[..self.plan.honest()].iter().flat_map(|host| &host.life).map(|it| it.device.lattice());
-        let is_patchy = |id: &&BlockId| {
-            lattices().any(|it| it.find(id).is_some())
-                && lattices().any(|it| it.find(id).is_none() && !it.is_pruned(id))
-        };
-        let patchy: Vec<&BlockId> = self.truth.blocks.keys().filter(is_patchy).collect();
-        self.losses() > 0
-            && !patchy.is_empty()
-            && patchy.iter().all(|id| !lattices().any(|lattice| self.truth.is_provable(lattice, id)))
-            && lattices().all(|lattice| lattice.last_checkpoint().0 == self.truth.released())
-            && lattices().next_back().is_some_and(|ledger| ledger.provisional() as usize == ledger.waiting().len())
     }
 
     fn trace_differences(&self) {

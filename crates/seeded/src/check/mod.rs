@@ -100,6 +100,16 @@ impl Truth {
         false
     }
 
+    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet. What a
+    /// pruned device keeps below its roots is not judged here.
+    pub fn unproved(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
+        let heads = (0..lattice.shelf().checkpoints()).flat_map(|index| lattice.shelf().checkpoint(index).heads);
+        let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
+        let mut ids = (0..lattice.len()).map(Ref).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
+        let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
+        ids.rfind(|id| lattice.account(&id.account).is_some_and(|it| id.seq >= lattice.root(it)) && !is_named(id))
+    }
+
     pub fn is_anchored(&self, id: &BlockId) -> bool {
         self.finals.get(id).is_some_and(|verdict| *verdict != Verdict::Lost)
     }

@@ -1,11 +1,12 @@
 //! From a verified bundle into the lattice.
 
 use kestrel_coder::Step;
-use kestrel_lattice::{Amount, Block, Deed, Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{Amount, Block, Deed, Hash, Lattice, Proof, Ref, Shelf};
 
-use super::Verified;
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
+use super::verify::check_checkpoints;
+use super::{Decoded, Error, Verified};
 
 /// What a bundle added: what it held, less what had arrived by then.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub struct Admitted {
 /// A bundle that is going into the lattice a slice at a time, so that the device can do other things in between.
 ///
 /// Until the last slice some heads have no proof. They are authentic, but cannot be passed on, so whoever commits part
-/// of a bundle must be able to admit all of it again after a crash.
+/// of a bundle must first keep its [`Admission::rest`].
 #[derive(Debug)]
 pub struct Admission {
     hashed: Hashed,
@@ -34,22 +35,13 @@ pub struct Admission {
 impl Verified {
     /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one.
     pub fn admit<S: Shelf>(self, lattice: &mut Lattice<S>) -> Admitted {
-        self.begin(lattice).advance(lattice, usize::MAX).expect("that slice has room for everything")
+        self.begin(lattice).complete(lattice)
     }
 
     /// [`Verified::admit`], in slices.
     pub fn begin<S: Shelf>(mut self, lattice: &mut Lattice<S>) -> Admission {
         let proofs = self.keep_proofs(lattice);
-        self.hashed.shed();
-        let refs = vec![Ref(NONE); self.hashed.hashes.len()];
-        Admission {
-            hashed: self.hashed,
-            starts: self.starts,
-            proofs,
-            refs,
-            done: [0; 3],
-            admitted: Admitted::default(),
-        }
+        Admission::new(self.hashed, self.starts, proofs)
     }
 
     /// Shelves the seals that are news, and makes the proofs name them there. Returns each lane's proof, or [`NONE`].
@@ -75,6 +67,37 @@ impl Verified {
 }
 
 impl Admission {
+    fn new(mut hashed: Hashed, starts: Vec<(u64, Hash)>, proofs: Vec<u32>) -> Self {
+        hashed.shed();
+        let refs = vec![Ref(NONE); hashed.hashes.len()];
+        Self { hashed, starts, proofs, refs, done: [0; 3], admitted: Admitted::default() }
+    }
+
+    /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
+    /// been mended, and the seals are on the shelf by now.
+    pub fn rest(&self, bundle: &[u8]) -> Vec<u8> {
+        let mut rest =
+            postcard::to_stdvec(&(&self.proofs, &self.hashed.graph.proofs)).expect("plain data always serialises");
+        rest.reserve_exact(bundle.len());
+        rest.extend(bundle);
+        rest
+    }
+
+    /// Inserts all that a crash left out. `rest` must be this device's own, since its proofs are not checked again.
+    pub fn resume<S: Shelf>(lattice: &mut Lattice<S>, rest: &[u8]) -> Result<Admitted, Error> {
+        let ((proofs, kept), bundle): ((_, Vec<Proof>), _) =
+            postcard::take_from_bytes(rest).map_err(|_| Error::Corrupt)?;
+        let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
+        hashed.graph.proofs = kept;
+        let starts = check_checkpoints(&hashed)?;
+        Ok(Self::new(hashed, starts, proofs).complete(lattice))
+    }
+
+    /// Inserts all that is left, and settles.
+    pub fn complete<S: Shelf>(&mut self, lattice: &mut Lattice<S>) -> Admitted {
+        self.advance(lattice, usize::MAX).expect("that slice has room for everything")
+    }
+
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
     pub fn advance<S: Shelf>(&mut self, lattice: &mut Lattice<S>, mut slice: usize) -> Option<Admitted> {
         let before = lattice.len();

@@ -106,7 +106,7 @@ impl Verified {
     }
 }
 
-fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Error> {
+pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Error> {
     let network = &hashed.graph.network;
     let (mut starts, mut claims, mut next) = (Vec::new(), Vec::new(), None);
     for (index, stub) in hashed.graph.checkpoints.iter().enumerate() {

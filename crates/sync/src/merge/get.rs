@@ -148,7 +148,23 @@ impl<D: Depot> Merge<D> {
         self.conclude(errand, promise, Some(blocks));
     }
 
-    /// The bundle stays on the disk until the log has all of it, and after a crash it is admitted again.
+    /// Call it after each [`Merge::finish`], before the log is committed. If a large bundle has just begun to go in,
+    /// `keep` is to make its [`Admission::rest`] durable. Should that fail, all of it goes in now.
+    pub fn secure<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        keep: impl FnOnce(&mut S, &[u8]) -> bool,
+    ) {
+        let Some((name, blocks, mut admission)) = self.unsecured.take() else { return };
+        let rest = self.swarm.bytes(name).map(|bundle| admission.rest(&bundle));
+        if rest.is_some_and(|rest| keep(lattice.shelf_mut(), &rest)) {
+            return self.jobs.push(Job(Box::new(Work::Pause(name, blocks, admission))));
+        }
+        admission.complete(lattice);
+        self.admit_slice(now, lattice, name, blocks, admission);
+    }
+
     pub(super) fn admit_slice<S: Shelf>(
         &mut self,
         now: Duration,
@@ -158,8 +174,11 @@ impl<D: Depot> Merge<D> {
         mut admission: Admission,
     ) {
         let admitted = admission.advance(lattice, self.packer.scale.slice);
-        self.is_admitting = admitted.is_none();
+        let is_first = !std::mem::replace(&mut self.is_admitting, admitted.is_none());
         let Some(admitted) = admitted else {
+            if is_first {
+                return self.unsecured = Some((name, blocks, admission));
+            }
             return self.jobs.push(Job(Box::new(Work::Pause(name, blocks, admission))));
         };
         (self.is_labouring, self.merged_at) = (false, Some(now));

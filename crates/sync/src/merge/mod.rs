@@ -100,6 +100,8 @@ pub struct Merge<D> {
     is_labouring: bool,
     /// Part of it is in the lattice, which is no state to begin a round in.
     is_admitting: bool,
+    /// Its first slice is, and a crash would lose the rest.
+    unsecured: Option<(Name, usize, bundle::Admission)>,
     /// Its packer, and how many blocks were held before it.
     to_charge: Option<(Address, u32)>,
     has_room: bool,
@@ -138,6 +140,7 @@ impl<D: Depot> Merge<D> {
             snapshots: Snapshots::new(lattice),
             is_labouring: false,
             is_admitting: false,
+            unsecured: None,
             to_charge: None,
             has_room: true,
             is_fed: false,
@@ -225,7 +228,7 @@ impl<D: Depot> Merge<D> {
         Ok(())
     }
 
-    /// Takes the result of a job.
+    /// Takes the result of a job. Call [`Merge::secure`] next.
     pub fn finish<S: Shelf>(
         &mut self,
         now: Duration,

@@ -245,6 +245,11 @@ impl<D: Depot> Swarm<D> {
         Some((transfer.stock.name, transfer.stock.manifest.packer(), transfer.stock.read_bundle(&self.depot)?))
     }
 
+    /// A bundle's bytes, if they are all still here.
+    pub fn bytes(&mut self, name: Name) -> Option<Vec<u8>> {
+        self.transfers.get_mut(&name)?.stock.read_bundle(&self.depot)
+    }
+
     /// A bundle's blocks are now in the lattice. It is kept for others.
     pub fn admitted<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         self.transfers.values_mut().for_each(|transfer| transfer.insisted = false);

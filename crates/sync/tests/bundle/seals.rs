@@ -81,7 +81,7 @@ fn a_seal_alone_proves_one_branch_of_a_fork_and_nothing_else() {
     let head = holder.winners(holder.account(&cheat).unwrap())[1];
     let run = Run::towards(&holder, head, 0).unwrap();
     assert!(postcard::to_stdvec(&run).unwrap().len() < 4_600);
-    assert_eq!(run.signed_by(&other, &world.keys[9].public()), Some(holder.id(head)));
+    assert_eq!(run.last_id(&other), Some(holder.id(head)));
 
     let mut changed = run.clone();
     changed.bodies[1] = send(world.opens[2].account, 5);

@@ -1,0 +1,82 @@
+//! What a wallet with an old disk is told of its own chain.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Block, BlockId, Proof, Seal, Warrant};
+use kestrel_node::{Action, Device, Evidence, Message};
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Peer, Run};
+use kestrel_wallet::Identity;
+
+const LINK: Peer = Peer(0);
+
+fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<MemoryDisk> {
+    let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
+    let mut device = Device::open(disk.clone(), &fixture.network, identity, [0; 32]).unwrap();
+    device.admit(|lattice| {
+        lattice.insert(&fixture.network.id(&fixture.open(other)), &fixture.open(other), None);
+        lattice.shelf_mut().set_caught_up(true);
+    });
+    assert!(device.keep_all());
+    device.link_up(LINK, fixture.key(other).public());
+    device
+}
+
+/// Passes on only the questions and answers about a chain.
+fn talk(from: &mut Device<MemoryDisk>, to: &mut Device<MemoryDisk>, seconds: u64) {
+    let now = Duration::from_secs(seconds);
+    for action in from.flush(now).unwrap() {
+        if let Action::Send(_, message @ (Message::Recall(_) | Message::Recalled { .. })) = action {
+            to.receive(LINK, &message.encode(), now);
+        }
+    }
+}
+
+#[test]
+fn blocks_that_only_a_full_disk_knew_of_outlive_its_power_cut() {
+    for is_sealed in [false, true] {
+        let (fixture, disk) = (Fixture::new(1), MemoryDisk::default());
+        let (mut wallet, mut witness) = (start(&fixture, 1, &MemoryDisk::default(), 2), start(&fixture, 2, &disk, 1));
+        disk.set_room(Some(0));
+        let mut head = fixture.network.id(&fixture.open(1));
+        witness.admit(|lattice| {
+            for cents in 1..=3 {
+                let block = Block::after(&head, send(fixture.address(2), cents));
+                head = fixture.network.id(&block);
+                let signed = fixture.key(1).sign_block(&head);
+                let seal = Seal { heads: vec![head], sum: signed.share.unwrap() };
+                let proof = if is_sealed { lattice.insert_seal(&seal) } else { Proof::Signed(signed) };
+                lattice.insert(&head, &block, Some(&proof));
+            }
+        });
+        talk(&mut wallet, &mut witness, 0);
+        talk(&mut witness, &mut wallet, 0);
+
+        disk.set_room(None);
+        let mut witness = start(&fixture, 2, &disk, 1);
+        assert_eq!(witness.lattice().find(&head), None);
+        wallet.link_down(LINK);
+        wallet.link_up(LINK, fixture.key(2).public());
+        for seconds in 1..15 {
+            talk(&mut wallet, &mut witness, seconds);
+            talk(&mut witness, &mut wallet, seconds);
+        }
+        assert!(wallet.may_sign() && wallet.lattice().find(&head).is_some());
+    }
+}
+
+#[test]
+fn a_false_seal_as_evidence_ends_the_link() {
+    let fixture = Fixture::new(1);
+    let mut wallet = start(&fixture, 1, &MemoryDisk::default(), 2);
+    let block = Block::after(&fixture.network.id(&fixture.open(1)), send(fixture.address(2), 1));
+    let id @ BlockId { account, seq, .. } = fixture.network.id(&block);
+    let seal = Seal { heads: vec![id], sum: fixture.key(2).sign_block(&id).share.unwrap() };
+    let run = Run { account, seq, prev: block.prev, bodies: vec![block.body], warrant: Some(Warrant::Sealed(seal)) };
+    let evidence = Some(Evidence::Sealed(run, vec![fixture.key(1).public()]).into());
+    wallet.receive(LINK, &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+    assert!(wallet.flush(Duration::ZERO).unwrap().contains(&Action::Close(LINK)));
+    assert_eq!(wallet.lattice().find(&id), None);
+}

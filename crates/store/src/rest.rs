@@ -1,0 +1,39 @@
+//! The rest of a large bundle that is only partly in the log.
+//!
+//! An account's proof comes with its last block, so part of a bundle is blocks that nobody could pass on. Such a part
+//! is committed only once this file is durable, and recovery believes it only while the file is sound.
+
+use std::io;
+
+use crate::{Disk, File};
+
+const NAME: &str = "admitting";
+
+/// Names the last whole commit of a log: where it ends, and its CRC.
+pub type Base = (usize, u32);
+
+/// Replaces the file, durably.
+pub fn write(disk: &mut impl Disk, base: Base, rest: &[u8]) -> io::Result<()> {
+    let mut file = disk.open(NAME)?;
+    file.truncate(0)?;
+    file.append(&crc(base, rest))?;
+    file.append(rest)?;
+    file.sync()
+}
+
+/// What was written for this base, unless it is damaged or gone.
+pub fn read(disk: &mut impl Disk, base: Base) -> io::Result<Option<Vec<u8>>> {
+    let file = disk.open(NAME)?;
+    Ok(file.bytes().split_first_chunk().filter(|(sum, rest)| **sum == crc(base, rest)).map(|(_, rest)| rest.to_vec()))
+}
+
+pub fn remove(disk: &mut impl Disk) {
+    disk.remove(NAME);
+}
+
+fn crc((end, sum): Base, rest: &[u8]) -> [u8; 4] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(sum);
+    hasher.update(&(end as u64).to_le_bytes());
+    hasher.update(rest);
+    hasher.finalize().to_le_bytes()
+}
