@@ -1,30 +1,34 @@
 //! The agency's commands, against real processes. The console's page is tested in `browser/`.
 #![allow(clippy::unwrap_used)]
 
+mod rig;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
+use crate::rig::{BINARY, Patience, Process, TRACE_HEADER, own_host};
+
+const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 100 };
+
 /// A folder, a loopback address that no other test has, and the processes that were started there.
 struct Desk {
+    running: BTreeMap<String, Process>,
     dir: tempfile::TempDir,
     host: String,
-    running: BTreeMap<String, Child>,
 }
 
 impl Desk {
     fn new() -> Self {
-        let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255));
-        Self { dir: tempfile::tempdir().unwrap(), host: format!("127.{a}.{b}.{c}"), running: BTreeMap::new() }
+        Self { dir: tempfile::tempdir().unwrap(), host: own_host().to_string(), running: BTreeMap::new() }
     }
 
     fn shell(&self, line: &str) -> Command {
-        let binaries = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap();
+        let binaries = Path::new(BINARY).parent().unwrap();
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(format!("PATH='{}':$PATH; {}", binaries.display(), line.replace("127.0.0.1", &self.host)));
         shell.current_dir(&self.dir).stdin(Stdio::null());
@@ -50,14 +54,12 @@ impl Desk {
     /// Starts a node, and waits until it answers. It is known by its data folder.
     fn start(&mut self, line: &str) {
         let data = line.split_whitespace().skip_while(|word| *word != "--data").nth(1).unwrap();
-        self.running.insert(data.into(), self.shell(&format!("exec {line}")).stderr(Stdio::null()).spawn().unwrap());
-        eventually(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
+        self.running.insert(data.into(), Process::start(self.shell(&format!("exec {line}")).stderr(Stdio::null())));
+        PATIENCE.until(|| self.attempt(&format!("kestrel status --data {data}")).is_ok());
     }
 
     fn kill(&mut self, data: &str) {
-        let mut node = self.running.remove(data).unwrap();
-        node.kill().unwrap();
-        node.wait().unwrap();
+        drop(self.running.remove(data).unwrap());
     }
 
     fn request(&self, data: &str, method: &str, path: &str) -> reqwest::blocking::RequestBuilder {
@@ -79,20 +81,6 @@ impl Desk {
     }
 }
 
-impl Drop for Desk {
-    fn drop(&mut self) {
-        self.running.values_mut().for_each(|node| _ = (node.kill(), node.wait()));
-    }
-}
-
-fn eventually(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(100));
-    }
-}
-
 const LEDGER: &str = "kestrel ledger --network net/network.json --key net/keys/ledger.key --data net/ledger \
                       --listen 127.0.0.1:7701 --api 127.0.0.1:7781";
 const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.key --data net/all \
@@ -105,12 +93,12 @@ fn the_operators_guide_works_as_it_is_written() {
         match line.strip_suffix(" &") {
             Some(node) => desk.start(node),
             // A script types faster than a new account travels from the kiosk to the agency.
-            None if line.starts_with("kestrel grants") => eventually(|| desk.attempt(line).is_ok()),
+            None if line.starts_with("kestrel grants") => PATIENCE.until(|| desk.attempt(line).is_ok()),
             None => _ = desk.run(line),
         }
     }
-    eventually(|| desk.get("relief/ledger", "console")["money"]["settled"] == 5000);
-    eventually(|| desk.get("phone", "wallet")["money"]["final"] == 5000);
+    PATIENCE.until(|| desk.get("relief/ledger", "console")["money"]["settled"] == 5000);
+    PATIENCE.until(|| desk.get("phone", "wallet")["money"]["final"] == 5000);
     assert!(desk.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
     assert_eq!(desk.get("relief/agency", "console")["money"]["issued"], 100_000);
 
@@ -130,8 +118,8 @@ fn the_operators_guide_works_as_it_is_written() {
     desk.refuses(pay, "line 3: that account is not known");
     desk.start(guide.lines().find(|line| line.starts_with("kestrel ledger")).unwrap().trim_end_matches('&'));
     assert_eq!(desk.get("relief/ledger", "console")["gateways"].as_array().unwrap().len(), 2);
-    eventually(|| desk.attempt(pay).is_ok());
-    eventually(|| desk.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
+    PATIENCE.until(|| desk.attempt(pay).is_ok());
+    PATIENCE.until(|| desk.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
 }
 
 #[test]
@@ -140,9 +128,7 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
     let mut desk = Desk::new();
     desk.write(
         "trace.csv",
-        &(1..=20).fold("time,side,payer,payee,amount,received\n".into(), |rows: String, n| {
-            rows + &format!("0,all,0,{n},1,1\n")
-        }),
+        &(1..=20).fold(TRACE_HEADER.into(), |rows: String, n| rows + &format!("0,all,0,{n},1,1\n")),
     );
     desk.run("kestrel forge trace.csv net --keys 0");
     let accounts = desk.read("net/accounts.csv");
@@ -194,16 +180,16 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
 fn a_double_spend_is_exported_audited_and_made_good_once() {
     let mut desk = Desk::new();
     let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";
-    desk.write("trace.csv", &format!("time,side,payer,payee,amount,received\n{sides}"));
+    desk.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
     desk.run("kestrel forge trace.csv net --keys 0,2,3");
     desk.start(LEDGER);
     desk.start(AGENCY);
     for (key, side) in [(2, "west"), (3, "east")] {
         let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/{side}"));
         desk.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
-        eventually(|| desk.get(&format!("net/{side}"), "status")["provisional"] == 0);
+        PATIENCE.until(|| desk.get(&format!("net/{side}"), "status")["provisional"] == 0);
     }
-    eventually(|| desk.get("net/ledger", "double-spends")["payable"] == 900);
+    PATIENCE.until(|| desk.get("net/ledger", "double-spends")["payable"] == 900);
 
     desk.run("kestrel export out --network net/network.json --data net/ledger");
     let audit = "kestrel audit out --network net/network.json";

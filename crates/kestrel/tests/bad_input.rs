@@ -1,21 +1,16 @@
 //! Bad input to real processes gets a clear error and changes nothing.
 #![allow(clippy::unwrap_used)]
 
-use std::io::{Read, Write};
+mod rig;
+
 use std::net::{TcpListener, TcpStream};
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::path::Path;
 
 use serde_json::{Value, json};
 
-const HEADER: &str = "time,side,payer,payee,amount,received\n";
+use crate::rig::{Node, Patience, Process, TRACE_HEADER, kestrel, own_host};
 
-fn kestrel(dir: &Path, words: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-    command.current_dir(dir).args(words.split(' ')).stdin(Stdio::null());
-    command
-}
+const PATIENCE: Patience = Patience { seconds: 60, pause_ms: 20 };
 
 fn complaint(dir: &Path, words: &str) -> String {
     let output = kestrel(dir, words).output().unwrap();
@@ -26,7 +21,7 @@ fn complaint(dir: &Path, words: &str) -> String {
 /// Networks `ours` and `theirs`, in each of which account 1 has 100 cents.
 fn two_networks() -> tempfile::TempDir {
     let dir = tempfile::tempdir().unwrap();
-    std::fs::write(dir.path().join("trace.csv"), format!("{HEADER}0,all,0,1,100,1\n")).unwrap();
+    std::fs::write(dir.path().join("trace.csv"), format!("{TRACE_HEADER}0,all,0,1,100,1\n")).unwrap();
     for name in ["ours", "theirs"] {
         assert!(kestrel(dir.path(), &format!("forge trace.csv {name} --keys 1,2")).status().unwrap().success());
     }
@@ -38,59 +33,24 @@ fn address(network: &Path, account: usize) -> String {
     accounts.lines().nth(account + 1).unwrap().split_once(',').unwrap().1.into()
 }
 
-struct Phone {
-    process: Child,
-    address: String,
-    data: PathBuf,
-}
-
-impl Phone {
-    fn start(dir: &Path, key: u32, data: &str, peer: Option<&Phone>) -> Self {
-        // A loopback address of its own, so that no other test can take the port in the meantime.
-        let host = std::net::Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let address = TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string();
+impl Node {
+    fn start(dir: &Path, key: u32, data: &str, peer: Option<&Node>) -> Self {
+        let address = TcpListener::bind((own_host(), 0)).unwrap().local_addr().unwrap().to_string();
         let words = format!("node --network ours/network.json --key ours/keys/{key}.key --data {data}");
         let mut command = kestrel(dir, &format!("{words} --listen {address} --api {address}"));
         command.args(peer.iter().flat_map(|peer| ["--peer", &peer.address]));
-        let phone = Self { process: command.spawn().unwrap(), address, data: dir.join(data) };
-        eventually(|| TcpStream::connect(&phone.address).is_ok());
+        let phone = Self { process: Process::start(&mut command), address, data: dir.join(data) };
+        PATIENCE.until(|| TcpStream::connect(&phone.address).is_ok());
         phone
     }
 
-    fn request(&self, line: &str, headers: &str, body: &str) -> (u16, Value) {
-        let (mut stream, mut answer) = (TcpStream::connect(&self.address).unwrap(), String::new());
-        let fixed = format!("Host: {}\r\nConnection: close\r\nContent-Type: application/json", self.address);
-        write!(stream, "{line} HTTP/1.1\r\n{fixed}\r\n{headers}Content-Length: {}\r\n\r\n{body}", body.len()).unwrap();
-        stream.read_to_string(&mut answer).unwrap();
-        (answer[9..12].parse().unwrap(), serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).unwrap())
-    }
-
-    fn token(&self) -> String {
-        format!("Authorization: Bearer {}\r\n", std::fs::read_to_string(self.data.join("api-token")).unwrap())
-    }
-
     fn get(&self, path: &str) -> (u16, Value) {
-        self.request(&format!("GET /v1/{path}"), &self.token(), "")
+        self.request(&format!("GET /v1/{path}"), &self.token().unwrap(), "").unwrap()
     }
 
     fn pay(&self, key: &str, to: &str, amount: Value) -> (u16, Value) {
-        let headers = format!("{}Idempotency-Key: {key}\r\n", self.token());
-        self.request("POST /v1/payments", &headers, &json!({ "to": to, "amount": amount }).to_string())
-    }
-}
-
-impl Drop for Phone {
-    fn drop(&mut self) {
-        _ = self.process.kill();
-        _ = self.process.wait();
-    }
-}
-
-fn eventually(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(20));
+        let headers = format!("{}Idempotency-Key: {key}\r\n", self.token().unwrap());
+        self.request("POST /v1/payments", &headers, &json!({ "to": to, "amount": amount }).to_string()).unwrap()
     }
 }
 
@@ -99,11 +59,11 @@ fn a_bad_payment_signs_nothing() {
     let scratch = two_networks();
     let dir = scratch.path();
     let (payee, stranger) = (address(&dir.join("ours"), 2), address(&dir.join("theirs"), 2));
-    let payer = Phone::start(dir, 1, "ours/all", None);
+    let payer = Node::start(dir, 1, "ours/all", None);
     assert_eq!(payer.pay("first", &payee, json!(10)).0, 503, "it has met nobody");
-    let witness = Phone::start(dir, 2, "new", Some(&payer));
-    eventually(|| payer.pay("first", &payee, json!(10)).0 == 201);
-    eventually(|| payer.get(&format!("accounts/{payee}")).1["balance"] == 10);
+    let witness = Node::start(dir, 2, "new", Some(&payer));
+    PATIENCE.until(|| payer.pay("first", &payee, json!(10)).0 == 201);
+    PATIENCE.until(|| payer.get(&format!("accounts/{payee}")).1["balance"] == 10);
     let before = payer.get("status").1["digest"].clone();
 
     let mistyped = format!("{}{}", &payee[..payee.len() - 1], if payee.ends_with('q') { 'p' } else { 'q' });
@@ -121,9 +81,16 @@ fn a_bad_payment_signs_nothing() {
         assert!(status == 422 && problem["detail"].as_str().unwrap().contains(clue), "{key}: {problem}");
     }
     let order = json!({ "to": payee, "amount": 1 }).to_string();
-    assert_eq!(payer.request("POST /v1/payments", &payer.token(), &order).0, 400, "no idempotency key");
-    for token in [String::new(), witness.token()] {
-        assert_eq!(payer.request("POST /v1/payments", &format!("{token}Idempotency-Key: h\r\n"), &order).0, 401);
+    assert_eq!(
+        payer.request("POST /v1/payments", &payer.token().unwrap(), &order).unwrap().0,
+        400,
+        "no idempotency key"
+    );
+    for token in [String::new(), witness.token().unwrap()] {
+        assert_eq!(
+            payer.request("POST /v1/payments", &format!("{token}Idempotency-Key: h\r\n"), &order).unwrap().0,
+            401
+        );
     }
     assert_eq!(payer.pay("first", &payee, json!(10)).0, 201);
     assert_eq!(payer.get("status").1["digest"], before);
@@ -140,7 +107,7 @@ fn a_node_will_not_start_with_what_is_not_its_own() {
     assert!(node("theirs/keys/1.key", "ours/all").contains("not enrolled"));
     assert!(node("ours/keys/1.key", "theirs/all").contains("another network"));
     assert!(node("trace.csv", "ours/all").contains("trace.csv"));
-    let _running = Phone::start(dir, 1, "ours/all", None);
+    let _running = Node::start(dir, 1, "ours/all", None);
     assert!(node("ours/keys/2.key", "ours/all").contains("in use"));
     assert!(complaint(dir, "dump --data ours/all").contains("in use"));
 }
@@ -152,7 +119,7 @@ fn a_malformed_trace_names_its_line_and_forges_nothing() {
     for bad in
         ["1,a,1,2,0,1", "1,a,1,2,9223372036854775808,1", "1,a,x,2,5,1", "1,a,1,2,5", "1,all,1,2,5,1", "1,../a,1,2,5,1"]
     {
-        std::fs::write(dir.join("trace.csv"), format!("{HEADER}0,a,0,1,5,1\n{bad}\n")).unwrap();
+        std::fs::write(dir.join("trace.csv"), format!("{TRACE_HEADER}0,a,0,1,5,1\n{bad}\n")).unwrap();
         assert!(complaint(dir, "forge trace.csv out").contains("line 3"), "{bad}");
         assert!(!dir.join("out").exists());
     }

@@ -2,38 +2,29 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod rig;
+
 use std::io::{BufRead, BufReader};
-use std::process::{Child, Command, Stdio};
+use std::process::Stdio;
+
+use crate::rig::{Process, kestrel};
 
 const SCENARIO: &str =
     "seconds = 8\n[topology]\nphones = 6\ngateways = 1\nvalleys = 1\nneighbours = 6\napart = ['ledger']";
-
-/// A share waits for its driver for ever, so a test that fails must end it.
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
 
 #[cfg(target_os = "linux")]
 #[test]
 fn one_share_returns_with_its_disks_and_another_without() {
     let scratch = tempfile::tempdir().unwrap();
     std::fs::write(scratch.path().join("a.toml"), SCENARIO).unwrap();
-    let sim = || {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        command.current_dir(scratch.path()).args(["sim", "a.toml"]);
-        command
-    };
+    let sim = || kestrel(scratch.path(), "sim a.toml");
     assert!(sim().args(["--forge", "net"]).status().unwrap().success());
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let hosts = [1, 2, 3].map(|host| format!("127.{high}.{low}.{host}:7100")).join(",");
     let seed = std::process::id().to_string();
     let start = |more: &[&str]| {
         let common = ["--seed", &seed, "--forged", "net", "--hosts", &hosts];
-        Running(sim().args(common).args(more).stdout(Stdio::piped()).spawn().unwrap())
+        Process::start(sim().args(common).args(more).stdout(Stdio::piped()))
     };
     let mut shares = Vec::from(["1", "2", "3"].map(|share| start(&["--share", share, "--out", share])));
     let mut driver = start(&["--out", "record", "--json"]);

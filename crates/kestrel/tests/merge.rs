@@ -3,17 +3,17 @@
 //! The link is a relay that stops after a set number of bytes, so "the middle" does not depend on the machine's speed.
 #![allow(clippy::unwrap_used)]
 
+mod rig;
+
 use std::fs;
-use std::io::{Read, Write};
-use std::net::{TcpStream, UdpSocket};
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use serde_json::Value;
+use crate::rig::{Node, Patience, Process, TRACE_HEADER, copy, kestrel, own_host};
 
+const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 20 };
 const PEOPLE: u64 = 40;
 /// Of amounts that do not compress: a bundle of about 1.2 MB.
 const PAYMENTS: u64 = 150_000;
@@ -21,13 +21,6 @@ const PAYMENTS: u64 = 150_000;
 struct Valleys {
     root: tempfile::TempDir,
     host: String,
-}
-
-/// A process, which is killed when this is dropped.
-struct Phone {
-    child: Child,
-    data: PathBuf,
-    address: String,
 }
 
 /// Carries datagrams to and from one phone, and counts the bytes that come from it.
@@ -39,38 +32,32 @@ struct Relay {
 impl Valleys {
     /// Side `a` has all the news, and side `all` none.
     fn forge() -> Self {
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let host = own_host().to_string();
         let valleys = Self { root: tempfile::tempdir().unwrap(), host };
-        let mut trace = String::from("time,side,payer,payee,amount,received\n");
+        let mut trace = String::from(TRACE_HEADER);
         trace.extend((1..=PEOPLE).map(|account| format!("0,all,0,{account},{},1\n", 1u64 << 57)));
         trace.extend((0..PAYMENTS).map(|number| {
             let (payer, payee) = (rand::random_range(5..20), rand::random_range(20..=PEOPLE));
             format!("{number},a,{payer},{payee},{},0\n", rand::random_range(1..1u64 << 43))
         }));
         fs::write(valleys.root.path().join("trace.csv"), trace).unwrap();
-        assert!(valleys.command("forge trace.csv net --keys 1,2,3,4").status().unwrap().success());
+        assert!(kestrel(valleys.root.path(), "forge trace.csv net --keys 1,2,3,4").status().unwrap().success());
         valleys
     }
 
-    fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        command.current_dir(&self.root).args(line.split_whitespace()).stdin(Stdio::null());
-        command
-    }
-
     /// Starts phone number `key`, the first time on a copy of a side's folder.
-    fn start(&self, key: u16, side: &str, peer: Option<&str>) -> Phone {
+    fn start(&self, key: u16, side: &str, peer: Option<&str>) -> Node {
         let (data, address) = (self.root.path().join(key.to_string()), format!("{}:{}", self.host, 9000 + key));
         if !data.exists() {
             copy(&self.root.path().join("net").join(side), &data);
         }
         let files = format!("--network net/network.json --key net/keys/{key}.key --data {key}");
-        let mut command = self.command(&format!("node {files} --listen {address} --api {address}"));
+        let mut command = kestrel(self.root.path(), &format!("node {files} --listen {address} --api {address}"));
         command.args(peer.iter().flat_map(|peer| ["--peer", peer]));
-        Phone { child: command.spawn().unwrap(), data, address }
+        Node { process: Process::start(&mut command), data, address }
     }
 
-    fn relay(&self, to: &Phone, limit: u64) -> Relay {
+    fn relay(&self, to: &Node, limit: u64) -> Relay {
         let socket = UdpSocket::bind((self.host.as_str(), 0)).unwrap();
         socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
         let address = socket.local_addr().unwrap().to_string();
@@ -93,15 +80,7 @@ impl Valleys {
     }
 }
 
-impl Phone {
-    fn status(&self) -> Option<Value> {
-        let token = fs::read_to_string(self.data.join("api-token")).ok()?;
-        let (mut stream, mut answer) = (TcpStream::connect(&self.address).ok()?, String::new());
-        write!(stream, "GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", token.trim()).ok()?;
-        stream.read_to_string(&mut answer).ok()?;
-        serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
-    }
-
+impl Node {
     /// The bytes of the merge that it holds, and how many there are.
     fn merge(&self) -> Option<(u64, u64)> {
         let merge = self.status()?["merge"].take();
@@ -109,29 +88,8 @@ impl Phone {
     }
 }
 
-impl Drop for Phone {
-    fn drop(&mut self) {
-        _ = self.child.kill().and_then(|()| self.child.wait());
-    }
-}
-
-fn copy(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
-}
-
-fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    loop {
-        if let Some(found) = look() {
-            return found;
-        }
-        assert!(Instant::now() < deadline, "waited too long");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-fn agree(a: &Phone, b: &Phone) {
-    wait_for(|| (a.status()?["digest"] == b.status()?["digest"]).then_some(()));
+fn agree(a: &Node, b: &Node) {
+    PATIENCE.wait_for(|| (a.status()?["digest"] == b.status()?["digest"]).then_some(()));
 }
 
 #[test]
@@ -140,7 +98,7 @@ fn a_merge_goes_on_from_where_it_was_when_either_end_dies_or_another_phone_takes
     let giver = valleys.start(1, "a", None);
     let relay = valleys.relay(&giver, 300_000);
     let getter = valleys.start(2, "all", Some(&relay.address));
-    let reach = |getter: &Phone, bytes| wait_for(|| getter.merge().filter(|(held, _)| *held >= bytes));
+    let reach = |getter: &Node, bytes| PATIENCE.wait_for(|| getter.merge().filter(|(held, _)| *held >= bytes));
     let (held, total) = reach(&getter, 150_000);
 
     drop(getter);

@@ -2,14 +2,18 @@
 //! one more, so no packet touches this machine's real interfaces.
 #![allow(clippy::unwrap_used)]
 
+mod rig;
+
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-const KESTREL: &str = env!("CARGO_BIN_EXE_kestrel");
+use crate::rig::{BINARY, Patience, Process, TRACE_HEADER};
+
+const PATIENCE: Patience = Patience { seconds: 90, pause_ms: 200 };
 const TEST: &str = "phones_on_one_local_network_find_each_other";
 /// Set for the copy of this test that runs inside the namespaces.
 const INSIDE: &str = "KESTREL_TEST_INSIDE_NAMESPACE";
@@ -42,8 +46,8 @@ fn inside() {
     std::env::set_current_dir(&dir).unwrap();
     assert_eq!(sh("ip -o link show up"), "", "this is no fresh namespace");
     sh("ip link add lan type bridge mcast_snooping 0 && ip link set lan up");
-    std::fs::write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,5000,1\n").unwrap();
-    sh(&format!("{KESTREL} forge trace.csv ours --keys 1,2,3,4,5 && {KESTREL} forge trace.csv theirs --keys 1"));
+    std::fs::write("trace.csv", format!("{TRACE_HEADER}0,all,0,1,5000,1\n")).unwrap();
+    sh(&format!("{BINARY} forge trace.csv ours --keys 1,2,3,4,5 && {BINARY} forge trace.csv theirs --keys 1"));
 
     let mut phones = [1, 2, 3, 4].map(|number| Host::new(number, "ours", number, true));
     let (shy, stranger) = (Host::new(5, "ours", 5, false), Host::new(6, "theirs", 1, true));
@@ -81,17 +85,17 @@ fn inside() {
 struct Host {
     number: usize,
     /// Keeps the namespace while the node is down.
-    keeper: Child,
+    keeper: Process,
     command: String,
-    node: Option<Child>,
+    node: Option<Process>,
 }
 
 impl Host {
     fn new(number: usize, network: &str, key: usize, discover: bool) -> Self {
         let mut keeper = Command::new("unshare");
         keeper.args(["--net", "sh", "-c", "ip link set lo up; echo; exec sleep 600"]).stdout(Stdio::piped());
-        let mut keeper = keeper.spawn().unwrap();
-        BufReader::new(keeper.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+        let mut keeper = Process::start(&mut keeper);
+        BufReader::new(keeper.0.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
         sh(&format!("cp -r {network}/all {number}"));
         let flags = format!("--data {number} --listen 0.0.0.0:7700{}", if discover { " --discover" } else { "" });
         let command = format!("node --network {network}/network.json --key {network}/keys/{key}.key {flags}");
@@ -102,29 +106,22 @@ impl Host {
 
     /// Its node is running already, as a phone is when it finds the Wi-Fi.
     fn join(&self) {
-        let (number, keeper) = (self.number, self.keeper.id());
+        let (number, keeper) = (self.number, self.keeper.0.id());
         sh(&format!("ip link add port{number} type veth peer name wifi netns {keeper}"));
         sh(&format!("ip link set port{number} master lan up"));
         sh(&format!("nsenter -t {keeper} -n sh -c 'ip addr add 192.0.2.{number}/24 dev wifi && ip link set wifi up'"));
     }
 
     fn restart(&mut self) {
-        self.kill();
+        self.node = None;
         let log = std::fs::File::create(Path::new(&self.number.to_string()).with_extension("log")).unwrap();
         let mut node = self.kestrel(&self.command);
-        self.node =
-            Some(node.env("KESTREL_LOG", "info,kestrel_node::shell::nearby=debug").stderr(log).spawn().unwrap());
-    }
-
-    fn kill(&mut self) {
-        if let Some(mut node) = self.node.take() {
-            node.kill().and(node.wait()).unwrap();
-        }
+        self.node = Some(Process::start(node.env("KESTREL_LOG", "info,kestrel_node::shell::nearby=debug").stderr(log)));
     }
 
     fn kestrel(&self, words: &str) -> Command {
         let mut command = Command::new("nsenter");
-        command.args(["-t", &self.keeper.id().to_string(), "-n", KESTREL]).args(words.split(' '));
+        command.args(["-t", &self.keeper.0.id().to_string(), "-n", BINARY]).args(words.split(' '));
         command
     }
 
@@ -138,24 +135,15 @@ impl Host {
     }
 }
 
-impl Drop for Host {
-    fn drop(&mut self) {
-        self.kill();
-        _ = self.keeper.kill().and(self.keeper.wait());
-    }
-}
-
 fn sh(script: &str) -> String {
     let output = Command::new("sh").args(["-c", script]).output().unwrap();
     assert!(output.status.success(), "`{script}`: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
-fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+#[track_caller]
+fn eventually(what: &str, holds: impl FnMut() -> bool) {
     let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < Duration::from_secs(90), "it never happened that {what}");
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    PATIENCE.until(holds);
     println!("{:5.1} s until {what}", began.elapsed().as_secs_f64());
 }

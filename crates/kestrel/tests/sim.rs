@@ -2,15 +2,21 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod rig;
+
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::Value;
 
+use crate::rig::{BINARY, Patience};
+
+const PATIENCE: Patience = Patience { seconds: 30, pause_ms: 50 };
+
 fn sim(args: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+    let mut command = Command::new(BINARY);
     command.arg("sim").args(args);
     command
 }
@@ -121,11 +127,8 @@ fn no_process_outlives_sim() {
         let kill = format!("kill -s {signal} {}", child.id());
         assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
         assert!(!child.wait().unwrap().success());
-        let deadline = Instant::now() + Duration::from_secs(30);
-        while nodes_in(&out) > 0 {
-            assert!(Instant::now() < deadline, "nodes outlived SIG{signal}");
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        println!("no node may outlive SIG{signal}");
+        PATIENCE.until(|| nodes_in(&out) == 0);
     }
 }
 

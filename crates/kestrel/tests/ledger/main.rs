@@ -4,16 +4,18 @@
 #![allow(clippy::unwrap_used)]
 
 mod pruning;
+#[path = "../rig/mod.rs"]
+mod rig;
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::{Child, Command};
-use std::time::{Duration, Instant};
+use std::process::Command;
 
 use serde_json::Value;
 
+use crate::rig::{Node, Patience, Process, TRACE_HEADER, own_host};
+
+const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 20 };
 const SIDES: u16 = 7;
 
 struct Valley {
@@ -21,16 +23,9 @@ struct Valley {
     host: String,
 }
 
-/// A process, which is killed when this is dropped.
-struct Running {
-    child: Child,
-    data: PathBuf,
-    address: String,
-}
-
 impl Valley {
     fn forge() -> Self {
-        let mut trace = String::from("time,side,payer,payee,amount,received\n");
+        let mut trace = String::from(TRACE_HEADER);
         trace.extend((1..=2 * SIDES).map(|account| format!("0,all,0,{account},1000,1\n")));
         trace.extend(
             (1..=SIDES).flat_map(|side| (1..5).map(move |n| format!("{n},s{side},{side},{},{n},1\n", side + SIDES))),
@@ -40,7 +35,7 @@ impl Valley {
     }
 
     fn of(trace: &str, keys: &str) -> Self {
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let host = own_host().to_string();
         let valley = Self { root: tempfile::tempdir().unwrap(), host };
         fs::write(valley.path("trace.csv"), trace).unwrap();
         valley.output(&format!("forge trace.csv net --keys {keys}")).unwrap();
@@ -52,9 +47,7 @@ impl Valley {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        command.current_dir(&self.root).args(line.split_whitespace());
-        command
+        rig::kestrel(self.root.path(), line)
     }
 
     fn output(&self, line: &str) -> Result<String, String> {
@@ -68,17 +61,17 @@ impl Valley {
         format!("--network net/network.json --key net/keys/{key}.key --data {data} --listen {address} --api {address}")
     }
 
-    fn start(&self, line: &str, key: &str, data: &str, port: u16) -> Running {
+    fn start(&self, line: &str, key: &str, data: &str, port: u16) -> Node {
         let log = fs::File::create(self.path(&format!("{port}.log"))).unwrap();
-        let child = self.command(&format!("{line} {}", self.flags(key, data, port))).stderr(log).spawn().unwrap();
-        Running { child, data: self.path(data), address: format!("{}:{port}", self.host) }
+        let process = Process::start(self.command(&format!("{line} {}", self.flags(key, data, port))).stderr(log));
+        Node { process, data: self.path(data), address: format!("{}:{port}", self.host) }
     }
 
-    fn ledger(&self, flags: &str) -> Running {
+    fn ledger(&self, flags: &str) -> Node {
         self.start(&format!("ledger {flags}"), "ledger", "net/ledger", 9000)
     }
 
-    fn gateway(&self, side: u16) -> Running {
+    fn gateway(&self, side: u16) -> Node {
         let line = format!("node --ledger {0}:9000 --ledger {0}:9100", self.host);
         self.start(&line, &side.to_string(), &format!("net/s{side}"), 9000 + side)
     }
@@ -88,46 +81,13 @@ impl Valley {
     }
 
     fn copy(&self, from: &str, to: &str) {
-        _ = fs::remove_dir_all(self.path(to));
-        assert!(Command::new("cp").arg("-R").args([self.path(from), self.path(to)]).status().unwrap().success());
-    }
-}
-
-impl Running {
-    fn status(&self) -> Option<Value> {
-        self.call("GET /v1/status", "")
-    }
-
-    fn call(&self, request: &str, body: &str) -> Option<Value> {
-        let token = fs::read_to_string(self.data.join("api-token")).ok()?;
-        let (mut stream, mut answer) = (TcpStream::connect(&self.address).ok()?, String::new());
-        let headers = format!("Authorization: Bearer {}\r\nIdempotency-Key: once", token.trim());
-        write!(stream, "{request} HTTP/1.0\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).ok()?;
-        stream.read_to_string(&mut answer).ok()?;
-        serde_json::from_str(answer.split_once("\r\n\r\n")?.1).ok()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.child.kill().and_then(|()| self.child.wait());
-    }
-}
-
-fn wait_for<T>(mut look: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    loop {
-        if let Some(found) = look() {
-            return found;
-        }
-        assert!(Instant::now() < deadline, "waited too long");
-        std::thread::sleep(Duration::from_millis(20));
+        rig::copy(&self.path(from), &self.path(to));
     }
 }
 
 /// Waits until all hold the same blocks and all are final. Returns the last checkpoint's number.
-fn settled(nodes: &[&Running]) -> Value {
-    wait_for(|| {
+fn settled(nodes: &[&Node]) -> Value {
+    PATIENCE.wait_for(|| {
         let views = nodes.iter().map(|node| node.status()).collect::<Option<Vec<_>>>()?;
         assert!(views.iter().all(|view| view["schism"].is_null() && view["settlement"] != "schism"), "{views:?}");
         let agrees = |view: &Value| view["provisional"] == 0 && view["digest"] == views[0]["digest"];
@@ -160,7 +120,7 @@ fn with_a_mirror_the_books_alone_make_up_for_any_one_bad_disk() {
         fault(&valley);
         // No gateway that knows any checkpoint is running.
         let ledger = valley.ledger("--mirror mirror");
-        assert_eq!(wait_for(|| ledger.status())["checkpoint"], released, "it catches up before it answers");
+        assert_eq!(PATIENCE.wait_for(|| ledger.status())["checkpoint"], released, "it catches up before it answers");
         released = settled(&[&ledger, &valley.gateway(side)]);
         drop(ledger);
         let after = valley.output("postings --data net/ledger").unwrap();
@@ -168,7 +128,7 @@ fn with_a_mirror_the_books_alone_make_up_for_any_one_bad_disk() {
         assert_eq!(valley.output("postings --data mirror"), Ok(after));
     }
     let ledger = valley.ledger("--mirror mirror");
-    let gateways: Vec<Running> = (1..=SIDES).map(|side| valley.gateway(side)).collect();
+    let gateways: Vec<Node> = (1..=SIDES).map(|side| valley.gateway(side)).collect();
     assert_eq!(settled(&gateways.iter().chain([&ledger]).collect::<Vec<_>>()), released);
     drop(ledger);
 
@@ -210,7 +170,7 @@ fn a_ledger_is_never_made_by_accident() {
     let create = "create-ledger --network net/network.json --data empty";
     assert!(valley.output(create).is_ok() && valley.output(create).unwrap_err().contains("already"));
     let ledger = valley.ledger("");
-    wait_for(|| ledger.status());
+    PATIENCE.wait_for(|| ledger.status());
     assert!(refusal("ledger", "ledger", "net/ledger").contains("in use"));
 }
 

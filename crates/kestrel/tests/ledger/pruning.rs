@@ -6,7 +6,7 @@ use super::*;
 
 /// Six people trade. On the side `away`, the fifth forks near the start of her chain and pays the fourth.
 fn forge() -> Valley {
-    let mut trace = String::from("time,side,payer,payee,amount,received\n");
+    let mut trace = String::from(TRACE_HEADER);
     trace.extend((1..=6).map(|account| format!("0,all,0,{account},10000,1\n")));
     let traders = [1, 2, 3, 5, 6];
     trace.extend(
@@ -16,13 +16,13 @@ fn forge() -> Valley {
     Valley::of(&trace, "1,2,3,4")
 }
 
-impl Running {
+impl Node {
     fn get(&self, path: &str) -> Value {
-        wait_for(|| self.call(&format!("GET {path}"), "").filter(|answer| answer.get("detail").is_none()))
+        PATIENCE.wait_for(|| self.call(&format!("GET {path}"), "").filter(|answer| answer.get("detail").is_none()))
     }
 
     fn once(&self, holds: impl Fn(&Value) -> bool) -> Value {
-        wait_for(|| self.status().filter(&holds))
+        PATIENCE.wait_for(|| self.status().filter(&holds))
     }
 
     fn history(&self) -> Vec<Value> {
@@ -62,12 +62,15 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
     let (new, stale) = (phone(3, "empty", 9002), phone(4, "net/away", 9002));
     new.once(|status| status["may_sign"] == true);
     let order = json!({"to": addresses[4], "amount": 5}).to_string();
-    let paid = wait_for(|| new.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
-    wait_for(|| (new.get(&format!("/v1/payments/{}", paid["id"].as_str().unwrap()))["final"] == true).then_some(()));
-    wait_for(|| (gateway.get(&format!("/v1/accounts/{}", addresses[4]))["final_balance"] == 10_005).then_some(()));
+    let paid = PATIENCE.wait_for(|| new.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
+    PATIENCE.wait_for(|| {
+        (new.get(&format!("/v1/payments/{}", paid["id"].as_str().unwrap()))["final"] == true).then_some(())
+    });
+    PATIENCE
+        .wait_for(|| (gateway.get(&format!("/v1/accounts/{}", addresses[4]))["final_balance"] == 10_005).then_some(()));
 
     let nodes = [&gateway, &first, &new, &stale];
-    wait_for(|| {
+    PATIENCE.wait_for(|| {
         let statuses = nodes.map(|node| node.get("/v1/status"));
         statuses
             .iter()

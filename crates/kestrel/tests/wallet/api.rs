@@ -109,7 +109,7 @@ fn the_description_is_true() {
     let order = |amount| json!({ "to": stall, "amount": amount });
     api.post("payments", order(0), 422);
     api.check(api.request("post /v1/payments").json(&order(7)), 400);
-    crate::eventually(|| {
+    crate::PATIENCE.until(|| {
         api.request("post /v1/payments").header("Idempotency-Key", "one").json(&order(7)).send().unwrap().status()
             == 201
     });
@@ -158,8 +158,8 @@ fn the_description_of_the_console_is_true() {
     for operation in api.untried.clone() {
         api.check(api.bare(&operation.replace(['{', '}'], "")), 401);
     }
-    crate::eventually(|| town.json("status --config agency.toml")["may_sign"] == true);
-    crate::eventually(|| api.get("double-spends", 200)["count"] == 1);
+    crate::PATIENCE.until(|| town.json("status --config agency.toml")["may_sign"] == true);
+    crate::PATIENCE.until(|| api.get("double-spends", 200)["count"] == 1);
 
     let cheat = town.run("key address --key net/keys/1.key");
     api.get(&format!("double-spends/{cheat}/2"), 200);

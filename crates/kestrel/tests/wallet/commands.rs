@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use crate::{Town, eventually};
+use crate::{PATIENCE, Town};
 
 #[test]
 fn a_script_pays_once_and_is_told_what_went_wrong() {
@@ -20,7 +20,7 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
     assert_eq!(town.json(&format!("{pay} 9999"))["code"], "too-little");
 
     assert!(town.run("balance --config payer.toml").contains("37.00"));
-    eventually(|| town.json("balance --data stall")["provisional"] == 1300);
+    PATIENCE.until(|| town.json("balance --data stall")["provisional"] == 1300);
     assert_eq!(town.json("balance --config payer.toml --data stall")["final"], 0, "a flag beats the file");
     let history = town.json("history --data stall");
     assert_eq!((&history[1]["id"], &history[1]["advice"]), (&paid["id"], &"accept".into()));
@@ -28,8 +28,7 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
     assert!(town.run("status --data stall").contains("ready"));
     assert!(town.run("page --data stall").ends_with(&format!("/#token={}", town.read("stall/api-token"))));
 
-    town.nodes[0].kill().unwrap();
-    town.nodes[0].wait().unwrap();
+    drop(town.nodes.remove(0));
     assert!(town.complaint(&format!("{pay} 1"), "").contains("--idempotency-key"));
 }
 
@@ -39,8 +38,8 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
     let (_, stall) = town.start_both();
     let pay = format!("pay {} 100", town.run("key address --key net/keys/2.key"));
     town.run(&format!("{pay} --config payer.toml"));
-    eventually(|| town.json("balance --data stall")["balance"] == 100);
-    town.nodes[0].kill().unwrap();
+    PATIENCE.until(|| town.json("balance --data stall")["balance"] == 100);
+    drop(town.nodes.remove(0));
 
     town.write("passphrase", "correct horse\n");
     let restore = format!("key restore --network net/network.json --peer {stall} --passphrase-file passphrase");
@@ -51,8 +50,8 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
         &format!("key = 'found.key'\npassphrase-file = 'passphrase'\ndata = 'found'\npeer = '{stall}'"),
     );
 
-    eventually(|| town.json(&format!("{pay} --config found.toml --idempotency-key again"))["saved"] == true);
-    eventually(|| town.json("balance --data stall")["balance"] == 200);
+    PATIENCE.until(|| town.json(&format!("{pay} --config found.toml --idempotency-key again"))["saved"] == true);
+    PATIENCE.until(|| town.json("balance --data stall")["balance"] == 200);
     assert_eq!(town.json("history --data stall")[0]["payer_forked"], false);
 }
 

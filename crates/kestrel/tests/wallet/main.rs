@@ -3,24 +3,28 @@
 
 mod api;
 mod commands;
+#[path = "../rig/mod.rs"]
+mod rig;
 
 use std::io::Write;
-use std::net::Ipv4Addr;
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant};
+use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 
+use crate::rig::{Patience, Process, TRACE_HEADER, kestrel, own_host};
+
+const PATIENCE: Patience = Patience { seconds: 90, pause_ms: 100 };
+
 /// A network in which account 1 has 50.00, and the nodes that a test starts in it.
 struct Town {
+    nodes: Vec<Process>,
     dir: tempfile::TempDir,
-    nodes: Vec<Child>,
 }
 
 impl Town {
     fn new() -> Self {
         let town = Self { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
-        town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,5000,1\n");
+        town.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,5000,1\n"));
         town.run("forge trace.csv net --keys 1,2");
         town
     }
@@ -34,8 +38,8 @@ impl Town {
     }
 
     fn command(&self, words: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
-        command.current_dir(&self.dir).args(words.split(' ')).env_clear().stdin(Stdio::null());
+        let mut command = kestrel(self.dir.path(), words);
+        command.env_clear();
         command
     }
 
@@ -65,13 +69,11 @@ impl Town {
 
     /// Starts a node from the file `NAME.toml`, which it writes with these further settings. Returns its address.
     fn start(&mut self, name: &str, settings: &str) -> String {
-        // A loopback address of its own, so that no other test can have its port.
-        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
-        let at = format!("{host}:{}", rand::random_range(20_000..30_000));
+        let at = format!("{}:{}", own_host(), rand::random_range(20_000..30_000));
         let file = format!("{name}.toml");
         self.write(&file, &format!("network = 'net/network.json'\nlisten = '{at}'\napi = '{at}'\n{settings}"));
-        self.nodes.push(self.command(&format!("node --config {file}")).spawn().unwrap());
-        eventually(|| self.json(&format!("status --config {file}"))["address"].is_string());
+        self.nodes.push(Process::start(&mut self.command(&format!("node --config {file}"))));
+        PATIENCE.until(|| self.json(&format!("status --config {file}"))["address"].is_string());
         at
     }
 
@@ -79,24 +81,7 @@ impl Town {
     fn start_both(&mut self) -> (String, String) {
         let payer = self.start("payer", "key = 'net/keys/1.key'\ndata = 'net/all'");
         let stall = self.start("stall", &format!("key = 'net/keys/2.key'\ndata = 'stall'\npeer = ['{payer}']"));
-        eventually(|| self.json("status --config payer.toml")["may_sign"] == true);
+        PATIENCE.until(|| self.json("status --config payer.toml")["may_sign"] == true);
         (payer, stall)
-    }
-}
-
-impl Drop for Town {
-    fn drop(&mut self) {
-        for node in &mut self.nodes {
-            _ = node.kill();
-            _ = node.wait();
-        }
-    }
-}
-
-fn eventually(mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(90);
-    while !holds() {
-        assert!(Instant::now() < deadline, "it never happened");
-        std::thread::sleep(Duration::from_millis(100));
     }
 }
