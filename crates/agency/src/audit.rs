@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
 use kestrel_lattice::{
-    Address, Block, BlockId, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Ref, Seal, Shelf, Verdict,
-    Warrant,
+    Address, Block, BlockId, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Posting, Ref, Seal, Shelf,
+    Verdict, Warrant,
 };
 use rayon::prelude::*;
 
@@ -109,8 +109,8 @@ impl Audit {
     pub fn check_postings(&self, file: impl BufRead) -> Result<usize, Finding> {
         let (mut rows, mut line) = (file.lines().map(Result::unwrap_or_default), 1);
         let wrong = |line, why: String| Err(Finding::Posting { line, why });
-        if rows.next().as_deref() != Some(Postings::HEADER) {
-            return wrong(line, format!("it should be `{}`", Postings::HEADER));
+        if rows.next().as_deref() != Some(Posting::HEADER) {
+            return wrong(line, format!("it should be `{}`", Posting::HEADER));
         }
         let mut postings = Postings::start(&self.lattice);
         while let Some(due) = postings.step(&self.lattice) {

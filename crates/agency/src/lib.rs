@@ -23,5 +23,5 @@ mod trail;
 pub use evidence::Evidence;
 pub use losses::{DoubleSpend, Fate, Flow, losses_csv};
 pub use money::Money;
-pub use postings::{Posting, Postings};
+pub use postings::Postings;
 pub use trail::Trail;

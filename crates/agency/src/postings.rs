@@ -1,28 +1,8 @@
 //! The postings, worked out from any lattice that holds the whole history.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
-use kestrel_lattice::{Address, BlockId, Lattice, Shelf};
-
-/// What one anchored block did to its own account's balance. It prints as a row under [`Postings::HEADER`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Posting {
-    /// The checkpoint that anchored it.
-    pub checkpoint: u64,
-    /// The block.
-    pub id: BlockId,
-    /// In cents.
-    pub change: i64,
-}
-
-impl fmt::Display for Posting {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { checkpoint, id: BlockId { account, seq, hash }, change } = self;
-        let account = account.to_string();
-        write!(f, "{checkpoint},{account},{seq},{account}.{seq}.{hash},{change}")
-    }
-}
+use kestrel_lattice::{Address, Lattice, Posting, Shelf};
 
 /// Reads them one checkpoint at a time.
 pub struct Postings {
@@ -32,9 +12,6 @@ pub struct Postings {
 }
 
 impl Postings {
-    /// The first line of the CSV.
-    pub const HEADER: &str = "checkpoint,account,seq,id,change";
-
     /// Those of the checkpoints that count now.
     pub fn start(lattice: &Lattice<impl Shelf>) -> Self {
         Self { read: 0, through: lattice.last_checkpoint().0, heights: BTreeMap::new() }

@@ -4,7 +4,7 @@
 use kestrel_agency::audit::{Audit, Finding};
 use kestrel_agency::{Evidence, Fate, Money, Postings, Trail, losses_csv};
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, MemoryShelf, Proof, SecretKey};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, MemoryShelf, Posting, Proof, SecretKey};
 
 const CHEAT: usize = 1;
 
@@ -148,7 +148,7 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
     let (evidence, network) = (town.evidence(), &town.fixture.network);
     let mut reader = Postings::start(&town.lattice);
     let rows = std::iter::from_fn(|| reader.step(&town.lattice)).flatten().map(|row| row.to_string());
-    let rows: Vec<String> = [Postings::HEADER.into()].into_iter().chain(rows).collect();
+    let rows: Vec<String> = [Posting::HEADER.into()].into_iter().chain(rows).collect();
     let losses = losses_csv(&Trail::whole(&town.lattice));
 
     let audit = Audit::of(network, &evidence[..]).unwrap();

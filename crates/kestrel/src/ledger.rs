@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_lattice::Network;
-use kestrel_ledger::{Books, BooksError, Pace, Postgres, Posting, Replication, Sqlite};
+use kestrel_lattice::{Network, Posting};
+use kestrel_ledger::{Books, BooksError, Pace, Postgres, Replication, Sqlite};
 use kestrel_node::{Retention, files};
 use kestrel_store::Folder;
 
@@ -113,13 +113,10 @@ pub fn read(data: Option<&Path>, database: Option<&str>) -> Result<Box<dyn Books
 pub fn postings(place: &Place) -> Result<()> {
     let mut books = read(place.data.as_deref(), place.database.as_deref())?;
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
-    writeln!(out, "checkpoint,account,seq,id,change")?;
+    writeln!(out, "{}", Posting::HEADER)?;
     let mut printed = 0;
     while let page @ [_, ..] = &books.postings(printed, PAGE)?[..] {
-        for Posting { checkpoint, id, change } in page {
-            let (account, seq, hash) = (id.account.to_string(), id.seq, id.hash);
-            writeln!(out, "{checkpoint},{account},{seq},{account}.{seq}.{hash},{change}")?;
-        }
+        page.iter().try_for_each(|posting| writeln!(out, "{posting}"))?;
         printed += page.len() as u64;
     }
     Ok(out.flush()?)

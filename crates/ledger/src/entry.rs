@@ -1,9 +1,11 @@
 //! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
 
-use kestrel_lattice::{Block, Checkpoint, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature, Warrant};
+use kestrel_lattice::{
+    Block, Checkpoint, Domain, Hash, Lattice, Network, Posting, SecretKey, Shelf, Signature, Warrant,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{BooksError, Posting, Tip};
+use crate::{BooksError, Tip};
 
 /// A checkpoint, and every block that it needs beyond those of earlier entries.
 ///

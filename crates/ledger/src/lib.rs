@@ -16,7 +16,7 @@ mod gather;
 mod keeper;
 mod settlement;
 
-pub use books::{Books, BooksError, Mirrored, Postgres, Posting, Replication, Sqlite, Tip, create, open};
+pub use books::{Books, BooksError, Mirrored, Postgres, Replication, Sqlite, Tip, create, open};
 pub use entry::Entry;
 pub use errand::{Errand, Outcome, catch_up};
 pub use keeper::run;

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use kestrel_lattice::Network;
-use kestrel_ledger::{Books, BooksError, Entry, Mirrored, Posting, Sqlite, Tip};
+use kestrel_lattice::{Network, Posting};
+use kestrel_ledger::{Books, BooksError, Entry, Mirrored, Sqlite, Tip};
 
 /// Every ledger process uses these same books.
 pub enum Vault {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use kestrel_agency::audit::{self, Summary};
 use kestrel_agency::{Postings, losses_csv};
+use kestrel_lattice::Posting;
 use kestrel_node::files;
 use reqwest::Method;
 
@@ -50,7 +51,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     fs::write(dir.join(LOSSES), losses_csv(&audit.double_spends))?;
     busy("writing the postings", || {
         let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
-        writeln!(file, "{}", Postings::HEADER)?;
+        writeln!(file, "{}", Posting::HEADER)?;
         let mut postings = Postings::start(&audit.lattice);
         for posting in std::iter::from_fn(|| postings.step(&audit.lattice)).flatten() {
             writeln!(file, "{posting}")?;

@@ -1,8 +1,8 @@
 //! Two copies of the books, so that one that has gone back in time is noticed.
 
-use kestrel_lattice::Network;
+use kestrel_lattice::{Network, Posting};
 
-use super::{Books, BooksError, Posting, Tip};
+use super::{Books, BooksError, Tip};
 use crate::Entry;
 
 /// Books whose entries are safe only once both copies have them.

@@ -7,7 +7,7 @@ mod primary;
 mod sqlite;
 
 pub use folder::{create, open};
-use kestrel_lattice::{BlockId, Hash, Lattice, Network, Shelf};
+use kestrel_lattice::{Hash, Lattice, Network, Posting, Shelf};
 pub use mirrored::Mirrored;
 pub use postgres::{Postgres, Replication};
 pub use sqlite::Sqlite;
@@ -49,17 +49,6 @@ impl Tip {
     pub(crate) fn is_contradicted_by<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
         !lattice.holds_checkpoint(self.number, &self.hash) && lattice.checkpoints_numbered(self.number).next().is_some()
     }
-}
-
-/// What one anchored block did to its own account's balance.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Posting {
-    /// The checkpoint that anchored it.
-    pub checkpoint: u64,
-    /// The block.
-    pub id: BlockId,
-    /// In cents; zero for an `open` or a rejected block.
-    pub change: i64,
 }
 
 /// Why the books did not do as they were asked.

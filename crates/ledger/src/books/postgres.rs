@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Hash, Network, PublicKey};
+use kestrel_lattice::{Address, BlockId, Hash, Network, Posting, PublicKey};
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
 use super::primary::{Primary, Servers};
-use super::{Books, BooksError, Posting, Tip};
+use super::{Books, BooksError, Tip};
 use crate::Entry;
 
 /// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.

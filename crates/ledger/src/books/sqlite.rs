@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use kestrel_lattice::{Address, BlockId, Hash, Network, PublicKey};
+use kestrel_lattice::{Address, BlockId, Hash, Network, Posting, PublicKey};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::{Books, BooksError, Posting, Tip};
+use super::{Books, BooksError, Tip};
 use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large

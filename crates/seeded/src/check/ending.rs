@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Deed, Hash, Proof, Ref, Verdict};
-use kestrel_ledger::Posting;
+use kestrel_lattice::{Address, BlockId, Deed, Hash, Posting, Proof, Ref, Verdict};
 
 use crate::world::World;
 use crate::{Broken, Checked, Seen};

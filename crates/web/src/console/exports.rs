@@ -8,7 +8,8 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_agency::{Evidence, Posting, Postings, losses_csv};
+use kestrel_agency::{Evidence, Postings, losses_csv};
+use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
 use kestrel_store::Folder;
@@ -33,7 +34,7 @@ pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl
         })
     };
     let rows = parts.and_then(move |rows| async move { super::aside(move || print(rows)).await.map_err(|_| Stopped) });
-    Ok((CSV, Body::from_stream(stream::iter([Ok(format!("{}\n", Postings::HEADER))]).chain(rows))))
+    Ok((CSV, Body::from_stream(stream::iter([Ok(format!("{}\n", Posting::HEADER))]).chain(rows))))
 }
 
 /// The final losses of accounts that have never forked, as a file of grants
