@@ -145,7 +145,7 @@ impl Wallet {
     fn send(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Block, Refusal> {
         assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
         let head = self.head(lattice).ok_or(Refusal::NotReady)?;
-        if lattice.account(&order.to).is_none_or(|payee| lattice.winners(payee).is_empty()) {
+        if lattice.enrolled(&order.to).is_none() {
             return Err(Refusal::UnknownPayee);
         }
         let balance = lattice.balance(self.account);

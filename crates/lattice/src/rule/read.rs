@@ -84,6 +84,11 @@ impl<S: Shelf> Lattice<S> {
         alike.map(|(_, account)| *account).find(|account| self.address(*account) == *address)
     }
 
+    /// The number of an address whose `open` is held. Only such an account can be paid.
+    pub fn enrolled(&self, address: &Address) -> Option<Acct> {
+        self.account(address).filter(|account| !self.winners(*account).is_empty())
+    }
+
     /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are included.
     pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = (u64, Acct)> {
         self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()

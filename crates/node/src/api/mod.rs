@@ -15,6 +15,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
 use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware};
+pub use payments::{await_witness, minute};
 pub use problem::Problem;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;

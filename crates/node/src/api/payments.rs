@@ -10,6 +10,7 @@ use kestrel_lattice::{BadText, BlockId, Deed, Hash, Standing, Verdict};
 use kestrel_store::Folder;
 use kestrel_wallet::Order;
 use serde::{Deserialize, Serialize};
+use tokio::sync::broadcast;
 use utoipa::ToSchema;
 
 use super::Problem;
@@ -61,12 +62,11 @@ pub async fn pay(
     body: Bytes,
 ) -> Result<(StatusCode, Json<Payment>), Problem> {
     let order = order(&headers, &body)?;
-    let mut saved = handle.saved();
+    let saved = handle.saved();
     let (id, mut payment) =
         handle.with(move |device| device.pay(&order).map(|id| (id, describe(device, &id)))).await??;
     if payment.saved != Some(true) {
-        let witnessed = async { while saved.recv().await != Ok(id) {} };
-        _ = tokio::time::timeout(WAIT_FOR_WITNESS, witnessed).await;
+        await_witness(saved, id).await;
         payment = handle.with(move |device| describe(device, &id)).await?;
     }
     Ok((if payment.saved == Some(true) { StatusCode::CREATED } else { StatusCode::ACCEPTED }, Json(payment)))
@@ -88,6 +88,17 @@ pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Re
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
 }
 
+/// Waits a short while for a payment to be saved. Take `saved` from [`Handle::saved`] before it is signed.
+pub async fn await_witness(mut saved: broadcast::Receiver<BlockId>, id: BlockId) {
+    _ = tokio::time::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
+}
+
+/// This device's clock, for an [`Order`].
+pub fn minute() -> u32 {
+    let minutes = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / 60);
+    u32::try_from(minutes).unwrap_or(u32::MAX)
+}
+
 fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
     let key = key.ok_or_else(|| {
@@ -97,12 +108,11 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
         let status = if error.is_data() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::BAD_REQUEST };
         Problem::new(status, format!("the body must be JSON with `to` and `amount`: {error}"))
     })?;
-    let minutes = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / 60);
     Ok(Order {
         request: Hash(blake3::hash(key.as_bytes()).into()),
         to: request.to.parse()?,
         amount: request.amount.as_u64().ok_or(BadText::Amount)?.try_into()?,
-        minute: u32::try_from(minutes).unwrap_or(u32::MAX),
+        minute: minute(),
     })
 }
 

@@ -117,7 +117,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
                 "this device has not yet caught up with another",
             ));
         }
-        let account = lattice.account(&address).filter(|account| !lattice.winners(*account).is_empty());
+        let account = lattice.enrolled(&address);
         let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
         Ok(Account {
             balance: lattice.balance(account),

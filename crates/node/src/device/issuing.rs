@@ -13,8 +13,7 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
-        let owner = self.owner.as_ref().filter(|_| self.may_sign()).ok_or(Refusal::NotReady)?;
-        self.sign(owner.wallet.mint(&self.lattice, order)?)
+        self.sign(self.ready_wallet()?.mint(&self.lattice, order)?)
     }
 
     /// [`Device::pay`] for many, up to the first that is refused. One sync and one piece of news cover them all.
@@ -22,18 +21,12 @@ impl<D: Disk> Device<D> {
         let mut last = None;
         let outcome = orders.iter().try_for_each(|order| {
             if self.already_paid(order)?.is_none() {
-                let owner = self.owner.as_ref().filter(|_| self.may_sign()).ok_or(Refusal::NotReady)?;
-                last = Some(self.sign_quietly(owner.wallet.grant(&self.lattice, order)?)?);
+                last = Some(self.sign_quietly(self.ready_wallet()?.grant(&self.lattice, order)?)?);
             }
             Ok(())
         });
         last.into_iter().for_each(|at| self.gossip.announce(Item::head(&self.lattice, at), None));
         outcome
-    }
-
-    /// The block that was signed for this order before, if one was.
-    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
-        self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet.already_paid(order)
     }
 
     /// Vouches for a key, if this device may, and opens its account, so that it can be paid before it is ever seen.

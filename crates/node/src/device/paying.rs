@@ -6,7 +6,7 @@ use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::Meter;
 use kestrel_sync::gossip::Item;
-use kestrel_wallet::{Note, Order, Refusal};
+use kestrel_wallet::{Note, Order, Refusal, Wallet};
 
 use super::Device;
 
@@ -22,14 +22,19 @@ pub(super) fn claims() -> Meter {
 impl<D: Disk> Device<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
     pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
-        let wallet = &self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet;
-        if let Some(id) = wallet.already_paid(order)? {
+        if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
-        if !self.may_sign() {
-            return Err(Refusal::NotReady);
-        }
-        self.sign(wallet.pay(&self.lattice, order)?)
+        self.sign(self.ready_wallet()?.pay(&self.lattice, order)?)
+    }
+
+    /// The block that was signed for this order before, if one was.
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet.already_paid(order)
+    }
+
+    pub(super) fn ready_wallet(&self) -> Result<&Wallet, Refusal> {
+        self.owner.as_ref().filter(|_| self.may_sign()).map(|owner| &owner.wallet).ok_or(Refusal::NotReady)
     }
 
     /// Whether a witness has this payment, if this wallet remembers making it.

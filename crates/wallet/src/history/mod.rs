@@ -98,7 +98,7 @@ pub struct Money {
     pub at_risk: u64,
 }
 
-/// See the module's notes.
+/// One account's payments, each with a number that counts them in order of arrival.
 pub struct History {
     account: Acct,
     /// Every block below this has been looked at.
@@ -107,9 +107,9 @@ pub struct History {
     height: u32,
     /// In order of arrival.
     entries: Vec<Entry>,
-    /// The turn and the place of each.
+    /// The turn and the number of each.
     order: BTreeSet<(u32, u32)>,
-    /// The places of those that can still change.
+    /// The numbers of those that can still change.
     unsettled: Vec<u32>,
     money: Money,
     version: u64,
@@ -147,9 +147,9 @@ impl History {
             };
             let state =
                 State { standing: lattice.standing(at), saved: Some(false), claimed: false, payer_forked: false };
-            let (place, changed) = (self.entries.len() as u32, self.version + 1);
-            self.unsettled.push(place);
-            self.order.insert((turn, place));
+            let (number, changed) = (self.entries.len() as u32, self.version + 1);
+            self.unsettled.push(number);
+            self.order.insert((turn, number));
             self.entries.push(Entry { at, turn, direction, other, cents: amount.cents(), state, changed, flipped: 0 });
         }
         self.scanned = end;
@@ -161,8 +161,8 @@ impl History {
     pub fn review(&mut self, lattice: &Lattice<impl Shelf>, durable: u32, witnessed: impl Fn(Ref) -> Option<bool>) {
         let next = self.version + 1;
         let (mut flippable, mut unclaimed, mut unclaimed_flippable) = (0u64, 0u64, 0u64);
-        self.unsettled.retain(|place| {
-            let entry = &mut self.entries[*place as usize];
+        self.unsettled.retain(|number| {
+            let entry = &mut self.entries[*number as usize];
             let standing = lattice.standing(entry.at);
             let applied = standing.verdict == Verdict::Applied;
             let claimed = applied && (entry.direction == Direction::Mint || !lattice.is_claimable(entry.at));
@@ -177,9 +177,9 @@ impl History {
             let payer = if entry.direction == Direction::In { entry.other } else { self.account };
             if claimed && !entry.state.claimed && entry.direction == Direction::In {
                 let claim = lattice.claims(entry.at).find(|claim| lattice.standing(*claim).verdict == Verdict::Applied);
-                self.order.remove(&(entry.turn, *place));
+                self.order.remove(&(entry.turn, *number));
                 entry.turn = claim.map_or(entry.turn, |claim| lattice.record(claim).seq);
-                self.order.insert((entry.turn, *place));
+                self.order.insert((entry.turn, *number));
             }
             entry.update(State { standing, saved, claimed, payer_forked: lattice.is_forked(payer) }, next);
             self.version = self.version.max(entry.changed);
@@ -203,18 +203,18 @@ impl History {
         self.account
     }
 
-    /// The places of the payments that come before a turn and a place, latest first.
+    /// The numbers of the payments that come before a turn and a number, latest first.
     pub fn before(&self, end: (u32, u32)) -> impl Iterator<Item = usize> {
-        self.order.range(..end).rev().map(|(_, place)| *place as usize)
+        self.order.range(..end).rev().map(|(_, number)| *number as usize)
     }
 
-    /// Every payment, in order of arrival. A payment never changes its place.
+    /// Every payment, in order of arrival. A payment never changes its number.
     pub fn entries(&self) -> &[Entry] {
         &self.entries
     }
 
-    /// The place of a block, if it is one of the payments.
-    pub fn place_of(&self, at: Ref) -> Option<usize> {
+    /// The number of a block, if it is one of the payments.
+    pub fn number_of(&self, at: Ref) -> Option<usize> {
         self.entries.binary_search_by_key(&at, |entry| entry.at).ok()
     }
 

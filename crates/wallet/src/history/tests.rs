@@ -113,6 +113,6 @@ fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
     market.add(market.agency, grant.body);
     let mut history = market.history(market.stall);
     market.look(&mut history, u32::MAX, None);
-    let latest_first: Vec<u64> = history.before(History::END).map(|place| history.entries()[place].cents).collect();
+    let latest_first: Vec<u64> = history.before(History::END).map(|number| history.entries()[number].cents).collect();
     assert_eq!(latest_first, [5, 60]);
 }

@@ -62,7 +62,6 @@ impl Watch {
         for &Uplink { gateway, silent_for, backlog } in uplinks {
             let (address, before) = (gateway.to_string(), known.get(&gateway.to_string()));
             let last_contact = super::now().saturating_sub(silent_for.as_secs());
-            let last_contact = last_contact.max(before.filter(|it| it.linked).map_or(0, |it| it.last_contact));
             let backlog = backlog.or(before.and_then(|it| it.backlog));
             known.insert(address.clone(), Gateway { address, linked: true, last_contact, backlog });
         }

@@ -1,20 +1,17 @@
 //! New money.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_agency::grants::mint_request;
-use kestrel_node::api::Problem;
+use kestrel_node::api::{Problem, await_witness, minute};
 use kestrel_wallet::Order;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Console, plan};
-
-const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
 
 #[derive(Deserialize, ToSchema)]
 pub(super) struct Mint {
@@ -49,9 +46,9 @@ pub(super) struct Minted {
 pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<Mint>) -> Result<Json<Minted>, Problem> {
     console.require_agency()?;
     let (to, amount) = (console.agency, mint.amount.try_into()?);
-    let order = Order { request: mint_request(plan::named(&mint.name)?, &to), to, amount, minute: super::minute() };
+    let order = Order { request: mint_request(plan::named(&mint.name)?, &to), to, amount, minute: minute() };
     let is_doubtful = plan::forgotten(&console).await?.contains(&(None, amount)) && !mint.even_if_doubtful;
-    let mut saved = console.handle.saved();
+    let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
         let is_new = device
             .already_paid(&order)
@@ -65,7 +62,7 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     });
     let (id, new) = signed.await??;
     if new {
-        _ = tokio::time::timeout(WAIT_FOR_WITNESS, async { while saved.recv().await != Ok(id) {} }).await;
+        await_witness(saved, id).await;
     }
     let minted = console.handle.with(move |device| Minted {
         id: id.to_string(),

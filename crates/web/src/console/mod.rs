@@ -162,7 +162,3 @@ async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> 
 fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
 }
-
-fn minute() -> u32 {
-    u32::try_from(now() / 60).unwrap_or(u32::MAX)
-}

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use kestrel_agency::grants::{Fault, Grant, Sheet};
 use kestrel_lattice::{Address, Amount, Deed, Verdict};
 use kestrel_node::Device;
-use kestrel_node::api::Problem;
+use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
 use kestrel_wallet::{Order, Refusal};
 
@@ -51,16 +51,14 @@ impl Plan {
     }
 
     fn sort(&mut self, device: &Device<Folder>, &Grant { line, request, to, amount }: &Grant, forgotten: &Forgotten) {
-        let (lattice, order) = (device.lattice(), Order { request, to, amount, minute: super::minute() });
+        let (lattice, order) = (device.lattice(), Order { request, to, amount, minute: minute() });
         let fault = match device.already_paid(&order) {
             Err(_) => Fault::Changed,
             Ok(Some(id)) => match lattice.find(&id).map(|at| lattice.standing(at).verdict) {
                 Some(Verdict::Lost | Verdict::Unfunded) => Fault::Rejected,
                 _ => return self.paid.push(amount),
             },
-            Ok(None) if lattice.account(&to).is_none_or(|payee| lattice.winners(payee).is_empty()) => {
-                Fault::UnknownPayee
-            }
+            Ok(None) if lattice.enrolled(&to).is_none() => Fault::UnknownPayee,
             Ok(None) if forgotten.contains(&(Some(to), amount)) => Fault::Doubtful,
             Ok(None) => return self.due.push(order),
         };

@@ -99,12 +99,7 @@ pub(super) struct Asked {
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let Request { to, amount } = body.text.parse()?;
-    let known = wallet.handle.with(move |device| {
-        device.lattice().account(&to).is_some_and(|payee| !device.lattice().winners(payee).is_empty())
-    });
-    if !known.await? {
-        return Err(Refusal::UnknownPayee.into());
-    }
+    wallet.handle.with(move |device| device.lattice().enrolled(&to)).await?.ok_or(Refusal::UnknownPayee)?;
     Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents) }))
 }
 

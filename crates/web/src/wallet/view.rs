@@ -1,9 +1,9 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::Deed;
+use kestrel_lattice::{Deed, Verdict};
 use kestrel_node::Device;
 use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, Stage};
+use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -114,19 +114,19 @@ impl View<'_> {
         let lattice = self.device.lattice();
         let Entry { at, turn, direction, other, cents, state, .. } = self.history.entries()[number];
         let payer = if direction == Direction::In { other } else { self.history.account() };
-        let is_applied = state.standing.verdict == kestrel_lattice::Verdict::Applied;
+        let is_applied = state.standing.verdict == Verdict::Applied;
         Payment {
             id: lattice.id(at).to_string(),
             number,
             turn,
-            direction: direction_name(direction),
+            direction: DIRECTIONS[direction as usize],
             with: lattice.address(other).to_string(),
             amount: cents,
             time: match lattice.record(at).deed {
                 Deed::Send { minute, .. } => Some(u64::from(minute) * 60),
                 _ => None,
             },
-            stage: stage_name(state.stage()),
+            stage: STAGES[state.stage() as usize],
             verdict: state.standing.verdict.name(),
             can_flip: !state.standing.is_final,
             saved: state.saved,
@@ -153,13 +153,6 @@ impl View<'_> {
     }
 }
 
+/// In the order of their enums.
 pub const STAGES: [&str; 5] = ["sending", "saved", "provisional", "final", "rejected"];
 pub const DIRECTIONS: [&str; 3] = ["out", "in", "mint"];
-
-pub fn stage_name(stage: Stage) -> &'static str {
-    STAGES[stage as usize]
-}
-
-pub fn direction_name(direction: Direction) -> &'static str {
-    DIRECTIONS[direction as usize]
-}
