@@ -3,28 +3,29 @@
 use axum::Router;
 use axum::extract::Path;
 use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use include_dir::{Dir, include_dir};
+use include_dir::{Dir, File, include_dir};
 use kestrel_node::api::{Problem, Site};
 
 static ASSETS: Dir<'_> = include_dir!("$CARGO_MANIFEST_DIR/assets");
 
-/// Serves `assets/NAME/index.html` at `/`, and every file under `/assets/`.
+/// Serves the page of `assets/NAME` at `/`, and every file under `/assets/`.
 pub fn page(name: &'static str) -> Site {
     let open = index("/", name).route("/assets/{*path}", get(|Path(path): Path<String>| async move { file(&path) }));
     Site { open, ..Site::default() }
 }
 
-/// Serves `assets/NAME/index.html` at `path`.
+/// Serves `assets/NAME/body.html` at `path`, in the frame that all pages share.
 pub(crate) fn index(path: &str, name: &'static str) -> Router {
-    Router::new().route(path, get(move || async move { file(&format!("{name}/index.html")) }))
+    let text = |path: &str| ASSETS.get_file(path).and_then(File::contents_utf8).expect("every page is built in");
+    let (frame, body) = (text("common/frame.html"), text(&format!("{name}/body.html")));
+    Router::new().route(path, get(move || async move { Html(frame.replace("{page}", name).replace("{body}", body)) }))
 }
 
 fn file(path: &str) -> Result<Response, Problem> {
     let file = ASSETS.get_file(path).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "there is no such file"))?;
     let kind = match path.rsplit('.').next() {
-        Some("html") => "text/html; charset=utf-8",
         Some("css") => "text/css; charset=utf-8",
         Some("js") => "text/javascript; charset=utf-8",
         Some("svg") => "image/svg+xml",

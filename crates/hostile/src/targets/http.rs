@@ -46,7 +46,7 @@ pub fn request(bytes: &[u8]) {
 pub fn request_seeds() -> Vec<Vec<u8>> {
     let (to, id) = (WORLD.people[5].address(), WORLD.blocks[WORLD.shared - 2].0);
     let json = "\r\nContent-Type: application/json\r\nIdempotency-Key: a\r\n\r\n";
-    let gets = ["", "assets/wallet/index.html", "metrics", "v1/status", "v1/request?amount=5", "v1/wallet"];
+    let gets = ["", "assets/wallet/main.js", "metrics", "v1/status", "v1/request?amount=5", "v1/wallet"];
     let looks = [
         format!("accounts/{to}"),
         format!("payments/{id}"),
