@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::ProgressBar;
 use kestrel_agency::paper::Paper;
 use kestrel_lattice::SecretKey;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_wallet::{Identity, safekeeping};
+
+use crate::spinner::busy;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,7 +31,7 @@ pub enum Command {
     /// Take a kiosk's voucher, or the agency's certificate, into a key file
     Accept {
         /// What `kestrel enrol` or `kestrel certify` printed, or a file that holds it
-        #[arg(value_name = "VOUCHER", value_parser = crate::agency::paper)]
+        #[arg(value_name = "VOUCHER", value_parser = paper)]
         answer: Paper,
         #[command(flatten)]
         file: Args,
@@ -127,6 +128,12 @@ impl NewFile {
     }
 }
 
+/// A paper on the command line, or in the file that is named there.
+pub fn paper(text: &str) -> Result<Paper> {
+    let is_inline = text.trim_start().starts_with("kestrel-") && !Path::new(text).is_file();
+    Ok(if is_inline { text.parse()? } else { std::fs::read_to_string(text).context("no such file")?.parse()? })
+}
+
 /// The passphrase to lock a new key under, if it is to have one.
 pub fn new_passphrase(file: Option<&Path>, lock: bool) -> Result<Option<String>> {
     let passphrase = match file {
@@ -181,10 +188,8 @@ fn restore(Restore { new, network, peer, wait }: &Restore) -> Result<()> {
         eprintln!("With no --peer to give back its voucher, a kiosk must enrol this key again. Its money is kept.");
         None
     } else {
-        let spinner = ProgressBar::new_spinner().with_message("asking for this key's voucher");
-        spinner.enable_steady_tick(Duration::from_millis(100));
-        let voucher = kestrel_node::fetch_voucher(&network, &key, peer, Duration::from_secs(*wait))?;
-        spinner.finish_and_clear();
+        let fetch = || Ok(kestrel_node::fetch_voucher(&network, &key, peer, Duration::from_secs(*wait))?);
+        let voucher = busy("asking for this key's voucher", fetch)?;
         let address = key.public().address();
         Some(voucher.with_context(|| format!("no peer that knows {address} answered: try another, or a kiosk"))?)
     };

@@ -10,7 +10,7 @@ use kestrel_ledger::{Books, BooksError, Pace, Postgres, Replication, Sqlite};
 use kestrel_node::{Retention, files};
 use kestrel_store::Folder;
 
-use crate::DeviceArgs;
+use crate::node::DeviceArgs;
 
 const PAGE: u32 = 50_000;
 /// A ledger that starts while the database has no primary waits this long for one.

@@ -7,15 +7,15 @@ mod dump;
 mod forge;
 mod key;
 mod ledger;
+mod node;
 mod sim;
+mod spinner;
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
-use clap::{Args, CommandFactory, Parser, Subcommand};
-use kestrel_node::{Config, Node, Retention, files};
+use anyhow::{Context, Result};
+use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -33,25 +33,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run a phone, or with --ledger a gateway
-    Node {
-        #[command(flatten)]
-        device: DeviceArgs,
-        /// Keep a link to this node; may be repeated
-        #[arg(long, value_name = "HOST:PORT")]
-        peer: Vec<String>,
-        /// Keep an uplink to this ledger; may be repeated
-        #[arg(long, value_name = "HOST:PORT")]
-        ledger: Vec<String>,
-        /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
-        #[arg(long)]
-        discover: bool,
-        /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
-        ///
-        /// Off unless given, because a phone that has fallen far behind may then drop losing payments that the ledger
-        /// has never seen. No balance changes, but the agency does not learn of that double spend.
-        #[arg(long, value_name = "BYTES")]
-        storage_budget: Option<u64>,
-    },
+    Node(node::Args),
     #[command(flatten)]
     Client(client::Command),
     /// Make, back up or restore a key
@@ -91,40 +73,6 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-#[derive(Args)]
-struct DeviceArgs {
-    /// The network's public keys
-    #[arg(long, value_name = "FILE")]
-    network: PathBuf,
-    #[command(flatten)]
-    key: key::Args,
-    /// Where it keeps its blocks
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
-    /// The UDP address for links to other nodes
-    #[arg(long, value_name = "IP:PORT")]
-    listen: SocketAddr,
-    /// The TCP address for the page and the HTTP API, which are not encrypted
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7780")]
-    api: SocketAddr,
-}
-
-impl DeviceArgs {
-    fn config(self, dial: Vec<String>, retention: Retention) -> Result<Config> {
-        let Self { network, key, data, listen, api } = self;
-        Ok(Config {
-            network: files::read_network(&network)?,
-            identity: key.open()?,
-            data,
-            listen,
-            api,
-            dial,
-            discover: false,
-            retention,
-        })
-    }
-}
-
 fn main() -> ExitCode {
     give_back_large_buffers();
     match start_logging().and_then(|()| config::parse::<Cli>()).and_then(|cli| run(cli.command)) {
@@ -149,14 +97,7 @@ fn give_back_large_buffers() {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Node { device, peer, ledger, discover, storage_budget } => {
-            let is_gateway = !ledger.is_empty();
-            let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
-            // The console reads all of history.
-            let has_console = is_gateway || config.identity.is_registrar(&config.network);
-            config.retention.budget = storage_budget.filter(|_| !has_console);
-            run_node(&config, has_console)
-        }
+        Command::Node(args) => node::run(args),
         Command::Agency(command) => agency::run(command),
         Command::Client(command) => client::run(command),
         Command::Key(command) => key::run(command),
@@ -172,17 +113,6 @@ fn run(command: Command) -> Result<()> {
         Command::Forge(args) => forge::run(&args),
         Command::Dump { data, database } => dump::run(&data, database.as_deref()),
     }
-}
-
-fn run_node(config: &Config, has_console: bool) -> Result<()> {
-    ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
-    let node = Node::start(config)?;
-    let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
-    if has_console {
-        site = site.merge(kestrel_web::console::site(node.handle(), config));
-    }
-    client::offer_page(&config.data)?;
-    Ok(node.run(site)?)
 }
 
 /// The level comes from `KESTREL_LOG`, or else `RUST_LOG`: `debug`, say, or `warn,kestrel_link=trace`.

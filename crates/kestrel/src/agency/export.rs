@@ -3,10 +3,8 @@
 use std::fs::{self, File};
 use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
+use anyhow::{Context, Result};
 use kestrel_agency::audit::{self, Summary};
 use kestrel_agency::{Postings, losses_csv};
 use kestrel_lattice::Posting;
@@ -14,6 +12,7 @@ use kestrel_node::files;
 use reqwest::Method;
 
 use crate::client::words::money;
+use crate::spinner::busy;
 
 const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
@@ -41,7 +40,7 @@ pub struct Audit {
 
 /// The two tables are worked out from the copy, so that all three files are of one moment while the node goes on.
 pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
-    ensure!(fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()), "{} is not empty", dir.display());
+    super::require_empty(dir)?;
     let api = node.api()?;
     let mut answer = super::patiently(|| api.open(api.request(Method::GET, "export/evidence.bin")))?;
     fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;
@@ -98,12 +97,4 @@ fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
 
 fn open(dir: &Path, name: &str) -> Result<BufReader<File>> {
     File::open(dir.join(name)).map(BufReader::new).with_context(|| dir.join(name).display().to_string())
-}
-
-fn busy<T>(doing: &'static str, work: impl FnOnce() -> Result<T>) -> Result<T> {
-    let spinner = ProgressBar::new_spinner().with_message(doing);
-    spinner.enable_steady_tick(Duration::from_millis(100));
-    let outcome = work();
-    spinner.finish_and_clear();
-    outcome
 }

@@ -31,7 +31,7 @@ pub struct Create {
 #[derive(clap::Args)]
 pub struct Certify {
     /// What `kestrel key public` printed at the kiosk, or a file that holds it
-    #[arg(value_name = "PUBLIC_KEY", value_parser = super::paper)]
+    #[arg(value_name = "PUBLIC_KEY", value_parser = key::paper)]
     applicant: Paper,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
@@ -42,7 +42,7 @@ pub struct Certify {
 
 pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Result<()> {
     let name = dir.display();
-    ensure!(fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()), "{name} is not empty");
+    super::require_empty(dir)?;
     let passphrase = key::new_passphrase(passphrase_file.as_deref(), *lock)?;
     let [agency, ledger] = [(); 2].map(|()| SecretKey::from_seed(rand::random()));
     let network = Network::new(agency.public(), ledger.public());

@@ -5,17 +5,17 @@ mod founding;
 mod grants;
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use indicatif::{ProgressBar, ProgressFinish};
+use anyhow::{Result, anyhow, bail, ensure};
 use kestrel_agency::paper::Paper;
 use kestrel_lattice::Amount;
 use reqwest::Method;
 use serde_json::json;
 
-use crate::client::api::{Api, Problem};
+use crate::client::api::{self, Api, Problem};
 use crate::client::{self, words};
+use crate::key;
 
 /// A node that has just started reads its log, and then listens to its neighbours before it may sign.
 const WAIT_UNTIL_READY: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ pub enum Command {
     /// At a running kiosk, enrol a phone's key. Prints its voucher
     Enrol {
         /// What `kestrel key public` printed on the phone, or a file that holds it
-        #[arg(value_name = "PUBLIC_KEY", value_parser = paper)]
+        #[arg(value_name = "PUBLIC_KEY", value_parser = key::paper)]
         applicant: Paper,
         #[command(flatten)]
         node: Node,
@@ -75,21 +75,12 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
-/// A paper on the command line, or in the file that is named there.
-pub fn paper(text: &str) -> Result<Paper> {
-    let is_inline = text.trim_start().starts_with("kestrel-") && !Path::new(text).is_file();
-    Ok(if is_inline { text.parse()? } else { std::fs::read_to_string(text).context("no such file")?.parse()? })
-}
-
 impl Node {
     fn api(&self) -> Result<Api> {
         let api = Api::of(&self.data)?;
         match api.get("console") {
             Err(error) if error.downcast_ref().is_some_and(|Problem(problem)| problem["status"] == 404) => {
-                anyhow::bail!(
-                    "{} is a phone's: give the --data of the agency, a kiosk or the ledger",
-                    self.data.display()
-                )
+                bail!("{} is a phone's: give the --data of the agency, a kiosk or the ledger", self.data.display())
             }
             answer => answer.map(|_| api),
         }
@@ -107,8 +98,8 @@ fn enrol(api: &Api, applicant: &Paper) -> Result<()> {
 fn mint(api: &Api, amount: Amount, name: &str, even_if_doubtful: bool) -> Result<()> {
     let order = json!({ "name": name, "amount": amount.cents(), "even_if_doubtful": even_if_doubtful });
     let minted = patiently(|| api.send(api.request(Method::POST, "mints").json(&order)));
-    let minted = minted.map_err(|error| match code(&error) {
-        Some("doubtful") => anyhow::anyhow!("{error}. If this is new money, add --even-if-doubtful"),
+    let minted = minted.map_err(|error| match api::code(&error) {
+        Some("doubtful") => anyhow!("{error}. If this is new money, add --even-if-doubtful"),
         _ => error,
     })?;
     let how = if minted["new"] == true { "Minted" } else { "Nothing new: that name has already minted" };
@@ -119,20 +110,11 @@ fn mint(api: &Api, amount: Amount, name: &str, even_if_doubtful: bool) -> Result
     Ok(())
 }
 
-/// Calls again while the node says that it is not ready.
-fn patiently<T>(mut call: impl FnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + WAIT_UNTIL_READY;
-    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let spinner = spinner.with_message("waiting for the node to catch up with the ledger or a peer");
-    loop {
-        match call() {
-            Err(error) if code(&error) == Some("not-ready") && Instant::now() < deadline => spinner.tick(),
-            outcome => return outcome,
-        }
-        std::thread::sleep(Duration::from_millis(500));
-    }
+fn patiently<T>(call: impl FnMut() -> Result<T>) -> Result<T> {
+    api::when_ready(WAIT_UNTIL_READY, "waiting for the node to catch up with the ledger or a peer", call)
 }
 
-fn code(error: &anyhow::Error) -> Option<&str> {
-    error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str())
+fn require_empty(dir: &Path) -> Result<()> {
+    ensure!(dir.read_dir().map_or(true, |mut entries| entries.next().is_none()), "{} is not empty", dir.display());
+    Ok(())
 }

@@ -1,13 +1,16 @@
 //! Calling the node that runs in a data folder.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressFinish};
 use kestrel_node::files;
 use reqwest::Method;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use serde_json::Value;
+
+const ASK_AGAIN: Duration = Duration::from_millis(200);
 
 /// A running node's HTTP API.
 pub struct Api {
@@ -64,4 +67,22 @@ impl Api {
     fn silence(&self) -> String {
         format!("the node of {} does not answer at {}: is it running?", self.data.display(), self.address)
     }
+}
+
+/// Calls again while the node says that it is not ready, for this long at most, and tells a person `why`.
+pub fn when_ready<T>(limit: Duration, why: &'static str, mut call: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + limit;
+    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear).with_message(why);
+    loop {
+        match call() {
+            Err(error) if code(&error) == Some("not-ready") && Instant::now() < deadline => spinner.tick(),
+            outcome => return outcome,
+        }
+        std::thread::sleep(ASK_AGAIN);
+    }
+}
+
+/// The `code` of the problem that the node answered with, if it gave one.
+pub fn code(error: &anyhow::Error) -> Option<&str> {
+    error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str())
 }

@@ -5,11 +5,10 @@ pub mod words;
 
 use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use api::{Api, Problem};
-use indicatif::{ProgressBar, ProgressFinish};
 use kestrel_lattice::Amount;
 use kestrel_web::wallet::Request;
 use reqwest::Method;
@@ -120,28 +119,14 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         confirm(api, &to, amount)?;
     }
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-    let deadline = Instant::now() + WAIT_UNTIL_READY;
-    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-    let spinner = spinner.with_message("waiting for another device to confirm this wallet's last block");
-    loop {
-        let request = api.request(Method::POST, "payments").header("Idempotency-Key", &key);
-        let error = match api.send(request.json(&json!({ "to": to, "amount": amount.cents() }))) {
-            Ok(payment) => return Ok(payment),
-            Err(error) => error,
-        };
-        match error.downcast_ref().and_then(|Problem(problem)| problem["code"].as_str()) {
-            Some("not-ready") if Instant::now() < deadline => {
-                spinner.tick();
-                std::thread::sleep(Duration::from_millis(200));
-            }
-            Some(_) => return Err(error),
-            None => {
-                return Err(anyhow!(
-                    "{error}\nIt may have been paid. To try again safely, add --idempotency-key {key}"
-                ));
-            }
-        }
-    }
+    let body = json!({ "to": to, "amount": amount.cents() });
+    let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &key).json(&body));
+    let paid =
+        api::when_ready(WAIT_UNTIL_READY, "waiting for another device to confirm this wallet's last block", send);
+    paid.map_err(|error| match api::code(&error) {
+        Some(_) => error,
+        None => anyhow!("{error}\nIt may have been paid. To try again safely, add --idempotency-key {key}"),
+    })
 }
 
 fn confirm(api: &Api, to: &str, amount: Amount) -> Result<()> {

@@ -1,0 +1,81 @@
+//! `kestrel node`, and the flags that a ledger shares with it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use kestrel_node::{Config, Node, Retention, files};
+
+use crate::{client, key};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    device: DeviceArgs,
+    /// Keep a link to this node; may be repeated
+    #[arg(long, value_name = "HOST:PORT")]
+    peer: Vec<String>,
+    /// Keep an uplink to this ledger; may be repeated
+    #[arg(long, value_name = "HOST:PORT")]
+    ledger: Vec<String>,
+    /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
+    #[arg(long)]
+    discover: bool,
+    /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
+    ///
+    /// Off unless given, because a phone that has fallen far behind may then drop losing payments that the ledger
+    /// has never seen. No balance changes, but the agency does not learn of that double spend.
+    #[arg(long, value_name = "BYTES")]
+    storage_budget: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct DeviceArgs {
+    /// The network's public keys
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    #[command(flatten)]
+    key: key::Args,
+    /// Where it keeps its blocks
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The UDP address for links to other nodes
+    #[arg(long, value_name = "IP:PORT")]
+    listen: SocketAddr,
+    /// The TCP address for the page and the HTTP API, which are not encrypted
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7780")]
+    api: SocketAddr,
+}
+
+pub fn run(Args { device, peer, ledger, discover, storage_budget }: Args) -> Result<()> {
+    let is_gateway = !ledger.is_empty();
+    let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
+    ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
+    // The console reads all of history.
+    let has_console = is_gateway || config.identity.is_registrar(&config.network);
+    config.retention.budget = storage_budget.filter(|_| !has_console);
+
+    let node = Node::start(&config)?;
+    let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
+    if has_console {
+        site = site.merge(kestrel_web::console::site(node.handle(), &config));
+    }
+    client::offer_page(&config.data)?;
+    Ok(node.run(site)?)
+}
+
+impl DeviceArgs {
+    pub fn config(self, dial: Vec<String>, retention: Retention) -> Result<Config> {
+        let Self { network, key, data, listen, api } = self;
+        Ok(Config {
+            network: files::read_network(&network)?,
+            identity: key.open()?,
+            data,
+            listen,
+            api,
+            dial,
+            discover: false,
+            retention,
+        })
+    }
+}
