@@ -13,13 +13,10 @@ grants   the agency pays everyone, within minutes, on one side
 chain    each payee pays the next, all within one minute
 clique   twenty accounts that pay one another thousands of times a minute
 """
-import argparse
-import csv
 import itertools
 import random
 
-AGENCY = 0
-DAY = 86_400
+from economy import AGENCY, DAY, main
 
 
 def skewed(rng, choices, power):
@@ -138,11 +135,4 @@ def write(case, out, scale, seed):
 
 
 if __name__ == "__main__":
-    cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    cli.add_argument("case", choices=CASES)
-    cli.add_argument("out")
-    cli.add_argument("--scale", type=float, default=1.0)
-    cli.add_argument("--seed", type=int, default=1)
-    args = cli.parse_args()
-    with open(args.out, "w", newline="") as file:
-        write(args.case, csv.writer(file, lineterminator="\n"), args.scale, args.seed)
+    main(__doc__, CASES, write)
