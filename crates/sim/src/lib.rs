@@ -11,33 +11,34 @@ mod client;
 mod contacts;
 mod faults;
 pub mod history;
-mod host;
 mod hosts;
 mod load;
+mod machine;
 pub mod mesh;
 pub mod plan;
+mod play;
 mod relay;
 mod report;
 pub mod scenario;
 mod settle;
 pub mod shape;
+mod source;
 mod spread;
 pub mod stage;
 mod story;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::check::record::Record;
-use crate::faults::Step;
 use crate::history::Event;
-use crate::load::People;
 use crate::mesh::Mesh;
-use crate::report::Report;
-use crate::scenario::{BUILT_IN, Scenario, Source};
+use crate::play::{play, runtime};
+use crate::report::judge;
+use crate::scenario::Scenario;
+use crate::source::{BUILT_IN, Source};
 
 /// Starts a ledger, gateways and phones, loads them, lets them settle, and checks the promises.
 #[derive(Debug, clap::Args)]
@@ -140,53 +141,6 @@ impl Args {
             scenario.stretch(seconds.into());
         }
     }
-}
-
-fn runtime() -> Result<tokio::runtime::Runtime> {
-    let workers = std::thread::available_parallelism().map_or(2, |cores| cores.get().clamp(2, 8));
-    Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?)
-}
-
-async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>, seed: u64, begin: impl FnOnce()) -> Result<()> {
-    let say = |line: &str| println!("{line}");
-    mesh.settle(scenario.settle_seconds).await.context("before the first payment")?;
-    let before = mesh.carried();
-    if scenario.story {
-        story::tell(mesh, &say).await?;
-    } else {
-        say(&format!("The grants are settled after {:.1} s. Paying for {} s.", mesh.history.now(), scenario.seconds));
-        let people = People::new(mesh);
-        begin();
-        let busy = async {
-            tokio::join!(people.pay(&scenario.load, scenario.seconds, seed), faults::inflict(mesh, steps, say))
-        };
-        let settled = async {
-            busy.await;
-            mesh.notice_deaths();
-            mesh.heal_all()?;
-            let began = mesh.history.now();
-            mesh.settle(scenario.settle_seconds).await?;
-            say(&format!("Settled {:.1} s after the last answer and the last fault.", mesh.history.now() - began));
-            anyhow::Ok(())
-        };
-        tokio::select! { outcome = settled => outcome?, () = people.clone().ask_around(seed) => {} }
-        people.finish(report::PATIENCE_SECONDS).await;
-    }
-    mesh.record_traffic(&before);
-    mesh.ask_last_questions().await;
-    Ok(())
-}
-
-fn judge(folder: &Path, json: bool) -> Result<()> {
-    let record = Record::read(folder)?;
-    let findings = check::check(&record);
-    let report = Report::new(&record, &findings);
-    println!("{report}\n{findings}");
-    if json {
-        println!("{}", serde_json::to_string(&report)?);
-    }
-    ensure!(findings.breaches.is_empty(), "the record shows {} breaches", findings.breaches.len());
-    Ok(())
 }
 
 /// No lock here guards an invariant that a panic could leave half made.

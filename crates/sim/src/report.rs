@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::path::Path;
 
+use anyhow::{Result, ensure};
 use serde::Serialize;
 
-use crate::check::Findings;
 use crate::check::record::{Kind, Record};
+use crate::check::{self, Findings};
 use crate::history::{Event, Reach, Verdict};
 use crate::plan::Role;
 use crate::spread;
@@ -14,9 +16,22 @@ use crate::spread;
 /// A payment that is not saved this long after it was due is a miss, and its client stops asking.
 pub(crate) const PATIENCE_SECONDS: f64 = 10.0;
 
+/// Checks the record in this folder, prints its report, and fails if a promise broke.
+pub(crate) fn judge(folder: &Path, json: bool) -> Result<()> {
+    let record = Record::read(folder)?;
+    let findings = check::check(&record);
+    let report = Report::new(&record, &findings);
+    println!("{report}\n{findings}");
+    if json {
+        println!("{}", serde_json::to_string(&report)?);
+    }
+    ensure!(findings.breaches.is_empty(), "the record shows {} breaches", findings.breaches.len());
+    Ok(())
+}
+
 /// Times run from when a payment was due. One never seen saved, or final, counts as waiting until the record ends.
 #[derive(Default, Serialize)]
-pub(crate) struct Report {
+struct Report {
     ok: bool,
     breaches: usize,
     processes: usize,

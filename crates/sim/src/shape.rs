@@ -3,7 +3,7 @@
 use rand::Rng;
 use serde::Deserialize;
 
-use crate::scenario::amount;
+use crate::scenario::time_or_rate;
 
 /// IPv4 and UDP headers take up the air too.
 const HEADER_BYTES: usize = 28;
@@ -19,13 +19,13 @@ pub struct Profile {
     /// Bytes a second, headers included.
     pub rate: std::num::NonZeroU32,
     /// One way, in milliseconds.
-    #[serde(deserialize_with = "amount")]
+    #[serde(deserialize_with = "time_or_rate")]
     pub delay_ms: f64,
     /// The share of packets lost.
     #[serde(deserialize_with = "share")]
     pub loss: f64,
     /// How many packets in a row a loss takes, on average. At 1 or below, losses are independent.
-    #[serde(deserialize_with = "amount")]
+    #[serde(deserialize_with = "time_or_rate")]
     pub burst: f64,
 }
 
@@ -36,7 +36,7 @@ impl Default for Profile {
 }
 
 fn share<'de, D: serde::Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
-    let value = amount(from)?;
+    let value = time_or_rate(from)?;
     (value < 1.0).then_some(value).ok_or_else(|| serde::de::Error::custom("must be below 1"))
 }
 

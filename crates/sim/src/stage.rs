@@ -34,7 +34,7 @@ impl Mesh {
     }
 
     /// An honest phone next to this node.
-    pub fn honest_neighbour(&self, node: usize) -> Result<usize> {
+    fn honest_neighbour(&self, node: usize) -> Result<usize> {
         let found = self.plan.neighbours(node).into_iter().find(|&other| self.plan.nodes[other].is_honest_phone());
         found.with_context(|| format!("{} has no honest neighbour", self.name(node)))
     }

@@ -46,7 +46,7 @@ pub(super) fn run(
         (fault.at, fault.lasts) = (fault.at + CUT_MARGIN_SECONDS, (fault.lasts - 2.0 * CUT_MARGIN_SECONDS).max(0.0));
     }
     let (mesh, stage, taken) = (Arc::new(mesh), watch::Sender::new(Stage::Starting), Arc::default());
-    let (watching, clients) = (crate::runtime()?, crate::runtime()?);
+    let (watching, clients) = (crate::play::runtime()?, crate::play::runtime()?);
     let mut watchers = JoinSet::new();
     for host in hosts {
         let (run, tokens) = (run.to_owned(), String::new());
@@ -60,7 +60,7 @@ pub(super) fn run(
     };
     let played = clients.block_on(async {
         tokio::select! {
-            outcome = crate::play(&mesh, scenario, steps, seed, begin) => Ok(outcome),
+            outcome = crate::play::play(&mesh, scenario, steps, seed, begin) => Ok(outcome),
             Some(ended) = watchers.join_next() => ended?.map(Ok),
         }
     })?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 
-use crate::host;
+use crate::machine;
 use crate::mesh::{self, Disk, Mesh, Site};
 use crate::plan::Plan;
 use crate::scenario::{Links, Topology};
@@ -23,16 +23,16 @@ pub(super) fn settled(binary: &Path, folder: &Path, plan: &Plan, grant: u64) -> 
     let idle_accounts = plan.accounts - 3;
     let tiny = Topology { phones: 2, gateways: 1, valleys: 1, idle_accounts, mirror: false, ..Topology::default() };
     let tiny = Plan::new(&tiny, &Links { village: fast, uplink: fast, ..Links::default() }, 0)?;
-    let (sockets, scratch) = (host::free_addresses(tiny.nodes.len())?, tempfile::tempdir()?);
+    let (sockets, scratch) = (machine::free_addresses(tiny.nodes.len())?, tempfile::tempdir()?);
     let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
     let mesh = Arc::new(Mesh::lay_out(binary, scratch.path(), tiny, grant, 0, &site)?);
     mesh.here().into_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
-    crate::runtime()?.block_on(mesh.settle(SETTLE_SECONDS))?;
+    crate::play::runtime()?.block_on(mesh.settle(SETTLE_SECONDS))?;
     mesh.stop()?;
     for (node, name) in [(Plan::LEDGER, "ledger"), (1, "all")] {
         let disk = mesh.disk(node, Disk::Main);
         std::fs::remove_file(disk.join("api-token"))?;
-        host::replace_folder(&folder.join("forged").join(name), Some(&disk))?;
+        machine::replace_folder(&folder.join("forged").join(name), Some(&disk))?;
     }
     Ok(())
 }

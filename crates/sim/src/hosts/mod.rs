@@ -121,10 +121,10 @@ pub(crate) fn run(args: &crate::Args, binary: &Path, scenario: Scenario, plan: P
     if let Some(host) = own {
         return share::run(folder, lay_out, host.address, run, steps);
     }
-    crate::host::empty_folder(folder)?;
+    crate::machine::empty_folder(folder)?;
     std::fs::copy(site.forged.join(crate::check::record::BEFORE), folder.join(crate::check::record::BEFORE))?;
     driver::run(lay_out()?, hosts, &run, &scenario, steps, seed)?;
-    crate::judge(folder, args.json)
+    crate::report::judge(folder, args.json)
 }
 
 /// The targets that stand apart get the first hosts. The rest are dealt out in turn, so that neighbours, and with them

@@ -21,7 +21,7 @@ use crate::faults::{self, Step};
 use crate::history::{self, Entry, Event};
 use crate::mesh::{Disk, MOST_WRECKS, Mesh, Wreck};
 use crate::scenario::{Action, Fault};
-use crate::{host, locked};
+use crate::{locked, machine};
 
 /// Written once the nodes' disks are whole and durable.
 const INSTALLED: &str = "installed";
@@ -52,7 +52,7 @@ pub(super) fn run(
     run: String,
     steps: Vec<Step>,
 ) -> Result<()> {
-    let runtime = crate::runtime()?;
+    let runtime = crate::play::runtime()?;
     // This comes first, so that a second copy of a share stops before it has touched the first one's files.
     let listener = runtime.block_on(tokio::net::TcpListener::bind(address)).context(format!("binding {address}"))?;
     // The driver has what mattered of an earlier start's history.
@@ -117,14 +117,14 @@ impl Share {
         if !self.is_new {
             let copies = folder.join("wreck-underway");
             for node in mesh.here().into_iter().take(MOST_WRECKS) {
-                host::replace_folder(&copies.join(node.to_string()), Some(&mesh.disk(node, Disk::Main)))?;
+                machine::replace_folder(&copies.join(node.to_string()), Some(&mesh.disk(node, Disk::Main)))?;
             }
             rustix::fs::sync();
             fs::rename(copies, folder.join(WRECKS).join(tick.now.to_string()))?;
         } else {
             mesh.here().into_par_iter().try_for_each(|node| match tick.stage {
                 Stage::Starting => mesh.install(node),
-                _ => host::replace_folder(&mesh.disk(node, Disk::Main), None),
+                _ => machine::replace_folder(&mesh.disk(node, Disk::Main), None),
             })?;
             fs::create_dir_all(folder.join(WRECKS))?;
             rustix::fs::sync();

@@ -11,7 +11,7 @@ use super::Mesh;
 use super::processes::signal;
 use crate::history::{Event, Reach};
 use crate::plan::Plan;
-use crate::{host, locked};
+use crate::{locked, machine};
 
 /// The disks that the first crashes leave are kept, and checked at the end.
 pub(crate) const MOST_WRECKS: usize = 24;
@@ -41,7 +41,7 @@ impl Mesh {
     /// Gives the node the forged history.
     pub(crate) fn install(&self, node: usize) -> Result<()> {
         let forged = self.forged.join(if node == Plan::LEDGER { "ledger" } else { "all" });
-        host::replace_folder(&self.disk(node, Disk::Main), Some(&forged))
+        machine::replace_folder(&self.disk(node, Disk::Main), Some(&forged))
     }
 
     /// Copies a disk as it is at one instant, for [`Self::replace_disk`].
@@ -61,7 +61,7 @@ impl Mesh {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
         self.note_lost_disk(node, old.is_none());
-        host::replace_folder(&self.disk(node, disk), old)
+        machine::replace_folder(&self.disk(node, disk), old)
     }
 
     pub(crate) fn note_lost_disk(&self, node: usize, empty: bool) {
@@ -77,7 +77,7 @@ impl Mesh {
     pub(super) fn copy(&self, node: usize, disk: Disk) -> Result<PathBuf> {
         let name = format!("{}-copy-{}", self.name(node), self.copies.fetch_add(1, SeqCst));
         let copy = self.folder.join("data").join(name);
-        host::replace_folder(&copy, Some(&self.disk(node, disk)))?;
+        machine::replace_folder(&copy, Some(&self.disk(node, disk)))?;
         Ok(copy)
     }
 }

@@ -12,11 +12,11 @@ use super::{Disk, Mesh, Wreck};
 use crate::check::record::{DUMP, POSTINGS};
 use crate::history::Event;
 use crate::plan::Plan;
-use crate::{host, locked};
+use crate::{locked, machine};
 
 impl Mesh {
     pub(super) fn export(&self) -> Result<()> {
-        let print = |what, data: &Path| host::output(self.launcher.command(what).arg("--data").arg(data));
+        let print = |what, data: &Path| machine::output(self.launcher.command(what).arg("--data").arg(data));
         // A thousand equal dumps would fill the disk, so each different one is kept once.
         let files = Mutex::new(BTreeMap::new());
         if self.devices[Plan::LEDGER].is_here {

@@ -23,8 +23,8 @@ pub(crate) use self::forge::forge;
 pub use self::network::Cut;
 use self::network::Network;
 use crate::history::{Event, Recorder};
-use crate::host::{self, Launcher};
 use crate::locked;
+use crate::machine::{self, Launcher};
 use crate::plan::{Link, Plan};
 use crate::relay::Relays;
 
@@ -74,7 +74,7 @@ impl Mesh {
     /// Forges a network in an empty folder, with a grant for each account, and starts every process.
     pub fn start(binary: &Path, folder: &Path, plan: Plan, grant: u64, seed: u64) -> Result<Self> {
         forge(binary, folder, &plan, grant)?;
-        let sockets = host::free_addresses(plan.nodes.len())?;
+        let sockets = machine::free_addresses(plan.nodes.len())?;
         let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
         let mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
         mesh.here().into_par_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
@@ -90,7 +90,7 @@ impl Mesh {
         seed: u64,
         site: &Site,
     ) -> Result<Self> {
-        host::raise_open_file_limit();
+        machine::raise_open_file_limit();
         for part in ["data", "logs", "dumps"] {
             fs::create_dir_all(folder.join(part))?;
         }

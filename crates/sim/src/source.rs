@@ -1,0 +1,152 @@
+//! Finding a scenario, by name or by path, and reading it so that every error names its line.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+
+use crate::contacts;
+use crate::plan::Plan;
+use crate::scenario::{Action, Fault, Scenario};
+
+/// The scenarios that ship inside the binary, by name.
+pub const BUILT_IN: &[(&str, &str)] = &[
+    ("story", include_str!("../../../scenarios/story.toml")),
+    ("steady", include_str!("../../../scenarios/steady.toml")),
+    ("flood", include_str!("../../../scenarios/flood.toml")),
+    ("lost-sender", include_str!("../../../scenarios/lost-sender.toml")),
+    ("lost-witness", include_str!("../../../scenarios/lost-witness.toml")),
+    ("alone", include_str!("../../../scenarios/alone.toml")),
+    ("gateway-storm", include_str!("../../../scenarios/gateway-storm.toml")),
+    ("higher-hash", include_str!("../../../scenarios/higher-hash.toml")),
+    ("forgetful", include_str!("../../../scenarios/forgetful.toml")),
+    ("hasty", include_str!("../../../scenarios/hasty.toml")),
+    ("hasty-old", include_str!("../../../scenarios/hasty-old.toml")),
+    ("hasty-lossy", include_str!("../../../scenarios/hasty-lossy.toml")),
+    ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
+    ("walker", include_str!("../../../scenarios/walker.toml")),
+    ("chaos", include_str!("../../../scenarios/chaos.toml")),
+    ("peak", include_str!("../../../scenarios/peak.toml")),
+    ("power-cuts", include_str!("../../../scenarios/power-cuts.toml")),
+    ("whole-valley", include_str!("../../../scenarios/whole-valley.toml")),
+];
+
+/// Their contact traces, by the path that they give.
+const BUILT_IN_CONTACTS: &[(&str, &str)] =
+    &[("contacts/walker.csv", include_str!("../../../scenarios/contacts/walker.csv"))];
+
+const MOST_FAULTS: f64 = 100_000.0;
+
+/// A scenario's text, and the name to blame in an error.
+pub struct Source {
+    name: String,
+    text: String,
+}
+
+impl Source {
+    /// A built-in scenario by its name, or else a file by its path.
+    pub fn find(name: &str) -> Result<Self> {
+        let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
+            Some((_, text)) => (*text).to_owned(),
+            None => std::fs::read_to_string(name).with_context(|| {
+                let known: Vec<_> = BUILT_IN.iter().map(|(name, _)| *name).collect();
+                format!("{name} is neither a readable file nor one of: {}", known.join(", "))
+            })?,
+        };
+        Ok(Self { name: name.to_owned(), text })
+    }
+
+    /// Reads the scenario, lets `adjust` change it, and lays out its mesh.
+    pub fn plan(&self, seed: u64, adjust: impl FnOnce(&mut Scenario)) -> Result<(Scenario, Plan)> {
+        let mut scenario: Scenario = toml::from_str(&self.text)
+            .map_err(|error| self.blame(error.span().map_or(0, |span| span.start), error.message()))?;
+        let written = scenario.seconds.max(f64::MIN_POSITIVE);
+        adjust(&mut scenario);
+        let blame_topology = |error| self.blame(self.text.find("[topology]").unwrap_or(0), error);
+        let mut plan = Plan::new(&scenario.topology, &scenario.links, seed).map_err(blame_topology)?;
+        if let Some(path) = &scenario.contacts {
+            let trace = self.beside(path.get_ref()).map_err(|error| self.blame(path.span().start, error))?;
+            scenario.partings = contacts::replay(&trace, scenario.seconds / written, &scenario, &mut plan)
+                .map_err(|error| anyhow!("{path}, {error:#}"))?;
+        }
+        plan.check_whole().map_err(blame_topology)?;
+        for fault in &scenario.faults {
+            check(fault.get_ref(), &plan, &scenario).map_err(|error| self.blame(fault.span().start, error))?;
+        }
+        Ok((scenario, plan))
+    }
+
+    fn beside(&self, path: &str) -> Result<String> {
+        let is_built_in = BUILT_IN.iter().any(|(name, _)| *name == self.name);
+        match BUILT_IN_CONTACTS.iter().find(|(known, _)| is_built_in && *known == path) {
+            Some((_, text)) => Ok((*text).to_owned()),
+            None => std::fs::read_to_string(Path::new(&self.name).with_file_name(path))
+                .map_err(|error| anyhow!("cannot read {path}: {error}")),
+        }
+    }
+
+    fn blame(&self, offset: usize, what: impl std::fmt::Display) -> anyhow::Error {
+        let line = 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        anyhow!("{}, line {line}: {what}", self.name)
+    }
+}
+
+fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
+    let nodes = plan.select(&fault.target)?;
+    fault.from.as_deref().map(|from| plan.select(from)).transpose()?;
+    ensure!(fault.at < scenario.seconds, "`at` is after the load ends");
+    ensure!(fault.every == 0.0 || scenario.seconds / fault.every < MOST_FAULTS, "`every` is too short");
+    ensure!(fault.pick != Some(0), "`pick` must be at least 1");
+    ensure!(fault.action == Action::Cut || (fault.from.is_none() && !fault.one_way), "only a cut has two sides");
+    let loses_disk = matches!(fault.action, Action::Wipe | Action::RollBack);
+    ensure!(!fault.mirror || (loses_disk && nodes == [Plan::LEDGER]), "only the ledger has a mirror to lose");
+    let loses_ledger = loses_disk && nodes.contains(&Plan::LEDGER);
+    ensure!(!loses_ledger || scenario.topology.mirror, "a ledger without a mirror cannot outlive its disk");
+    match fault.action {
+        Action::DoubleSpend | Action::AnchorHigher => {
+            ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
+        }
+        Action::LoseSender
+        | Action::LoseWitness
+        | Action::ReturnInHaste
+        | Action::RollBackInHaste
+        | Action::PayAlone => {
+            ensure!(nodes.iter().all(|&node| plan.nodes[node].is_honest_phone()), "the target must be phones");
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_shipped_scenario_is_built_in_and_sound() {
+        for (name, _) in BUILT_IN {
+            Source::find(name).unwrap().plan(1, |_| {}).unwrap();
+        }
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+        let files = std::fs::read_dir(folder).unwrap().filter(|entry| entry.as_ref().unwrap().path().is_file());
+        assert_eq!(files.count(), BUILT_IN.len());
+    }
+
+    #[test]
+    fn an_error_names_its_line() {
+        for (text, line, word) in [
+            ("seconds = 5\nsecs = 6", 2, "unknown field"),
+            ("\n\nseconds = -1", 3, "must be from 0"),
+            ("\n[links.ridge]\nloss = 1.5", 3, "below 1"),
+            ("\n[topology]\nphones = 1", 2, "phones"),
+            ("\n[topology]\nwalkers = 1", 2, "walker-1 could never reach the ledger"),
+            ("\ncontacts = 'missing.csv'", 2, "cannot read missing.csv"),
+            ("\n\n[[fault]]\nat = 1\ndo = 'melt'\ntarget = 'ledger'", 5, "unknown variant"),
+            ("\n\n[[fault]]\nat = 1\ndo = 'kill'\ntarget = 'phone-99'", 3, "phone-99"),
+            ("\n[[fault]]\nat = 1\ndo = 'double-spend'\ntarget = 'phone-1'", 2, "cheat"),
+        ] {
+            let source = Source { name: "a.toml".into(), text: text.into() };
+            let error = source.plan(1, |_| {}).unwrap_err().to_string();
+            assert!(error.starts_with(&format!("a.toml, line {line}:")) && error.contains(word), "{error}");
+        }
+    }
+}
