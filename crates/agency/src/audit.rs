@@ -21,22 +21,22 @@ const CHUNK: usize = 1 << 14;
 /// What is wrong with an export.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Finding {
-    /// See the message.
+    /// It is not a whole file of evidence.
     #[error("the evidence is garbled or cut short")]
     Garbled,
-    /// See the message.
+    /// A checkpoint has a false signature.
     #[error("checkpoint {0} was not signed by this network's ledger")]
     Forged(u64),
-    /// See the message.
+    /// The ledger has contradicted itself.
     #[error("the ledger has signed two checkpoints numbered {0}")]
     Schism(u64),
-    /// See the message.
+    /// A block breaks the rules of admission.
     #[error("block {0} may not exist: {1}")]
     Inadmissible(BlockId, Inadmissible),
-    /// See the message.
+    /// A block is not authentic.
     #[error("neither its owner's signature nor a checkpoint proves block {0}")]
     Unproved(BlockId),
-    /// See the message.
+    /// `postings.csv` is not what the rule gives.
     #[error("the postings, line {line}: {why}")]
     Posting {
         /// From 1.
@@ -44,7 +44,7 @@ pub enum Finding {
         /// What should be there.
         why: String,
     },
-    /// See the message.
+    /// `losses.csv` is not what the rule gives.
     #[error("the losses, line {line}: the blocks give `{due}`")]
     Loss {
         /// From 1.

@@ -23,28 +23,28 @@ pub struct Grant {
 /// Why a row is not paid.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// See the message. `12,50` is the usual cause.
+    /// An amount written as `12,50` is the usual cause.
     #[error("it does not have as many columns as the first line")]
     Columns,
-    /// See the message.
+    /// Its payee cannot be read.
     #[error("that is not an address: check it for a mistyped character")]
     Address,
-    /// See the message.
+    /// Its amount cannot be read.
     #[error("the amount must be whole cents above zero: 1250 pays 12.50")]
     Amount,
-    /// See the message.
+    /// That earlier line has the same payee and reference.
     #[error("a duplicate of line {0}")]
     Duplicate(u64),
-    /// See the message.
+    /// Its payee's `open` is not held.
     #[error("that account is not known here: it is not enrolled, or its kiosk has not reached the ledger since")]
     UnknownPayee,
-    /// See the message.
+    /// Its amount was edited after it was paid.
     #[error("this programme has already paid that account a different amount")]
     Changed,
-    /// See the message.
+    /// It was signed, and then lost or was unfunded.
     #[error("it was paid, but the payment was rejected, because the agency's key has signed on two machines")]
     Rejected,
-    /// See the message.
+    /// It may have been paid from a disk that is since lost.
     #[error("the agency has paid that account this amount before, and this data folder has no record of what for")]
     Doubtful,
 }
@@ -65,7 +65,7 @@ impl Fault {
     }
 }
 
-/// See the message.
+/// A file that does not start with its columns' names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("the file's first line must name its columns, with commas between: address,cents")]
 pub struct NoHeader;

@@ -20,7 +20,7 @@ pub enum Paper {
     Certificate(Certificate),
 }
 
-/// See the message.
+/// Text that is no [`Paper`], or whose checksum fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("that is not a whole kestrel-key, kestrel-voucher or kestrel-certificate: copy all of it again")]
 pub struct BadPaper;

@@ -12,13 +12,13 @@ const ADDRESS_PREFIX: Hrp = Hrp::parse_unchecked("kes");
 /// Text or a number that does not name what it should.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum BadText {
-    /// See the message.
+    /// It is no [`Address`].
     #[error("not a Kestrel address: check it for a mistyped character")]
     Address,
-    /// See the message.
+    /// It is no [`BlockId`].
     #[error("not a block id, which looks like ADDRESS.SEQ.HASH")]
     BlockId,
-    /// See the message.
+    /// It is no [`Amount`].
     #[error("an amount is a whole number of cents from 1 to 2^63-1")]
     Amount,
 }

@@ -5,13 +5,13 @@ use crate::{Address, Block, BlockId, Body, Certificate, Domain, Enrolment, Hash,
 /// Why a block may not be held, whoever signed it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Inadmissible {
-    /// See the message.
+    /// An `open` is out of its place, or another block is in it.
     #[error("an account starts with the open block of its own key, and has no other")]
     Misplaced,
-    /// See the message.
+    /// An `open` has no good voucher.
     #[error("the key is not enrolled in this network")]
     NotEnrolled,
-    /// See the message.
+    /// A mint is in another account than the agency's.
     #[error("only the agency may mint")]
     NotAgency,
 }

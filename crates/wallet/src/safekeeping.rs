@@ -59,13 +59,13 @@ fn cipher(passphrase: &str, salt: &[u8; 16]) -> ChaCha20Poly1305 {
 /// Words that are no recovery phrase.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadPhrase {
-    /// See the message.
+    /// Too few words, or too many.
     #[error("a recovery phrase has {WORDS} words, and this has {0}")]
     Length(usize),
-    /// See the message.
+    /// That word, counted from 1, is not in BIP-39's list.
     #[error("word {0} is not one that a recovery phrase uses: check its spelling")]
     Word(usize),
-    /// See the message.
+    /// Every word is in the list, but their checksum fails.
     #[error("one of the words is wrong, or two have changed places")]
     Checksum,
 }

@@ -26,22 +26,22 @@ pub struct Order {
 /// Why nothing was signed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    /// See the message.
+    /// Signing now could fork the account. It is worth asking again.
     #[error("this wallet has not yet caught up with another device, so it may not sign")]
     NotReady,
-    /// See the message.
+    /// The block could not be made durable.
     #[error("this device's storage is full; nothing was paid")]
     StorageFull,
-    /// See the message.
+    /// That key has signed for another payee or amount.
     #[error("this idempotency key was used for a different payment")]
     KeyReused,
-    /// See the message.
+    /// The payee's `open` is not held.
     #[error("no enrolled account with that address is known here")]
     UnknownPayee,
-    /// See the message.
+    /// The mint would be `unfunded`.
     #[error("that would take all the money there is past 2^63-1 cents")]
     TooMuch,
-    /// See the message.
+    /// The send would be `unfunded`.
     #[error("too little money: the balance is {balance} cents")]
     TooLittle {
         /// What there is.
@@ -70,7 +70,7 @@ pub enum Note {
     },
 }
 
-/// See the crate's notes.
+/// What one key has signed, and what it would sign next.
 pub struct Wallet {
     key: SecretKey,
     account: Acct,

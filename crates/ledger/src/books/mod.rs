@@ -54,30 +54,30 @@ impl Tip {
 /// Why the books did not do as they were asked.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BooksError {
-    /// See the message.
+    /// They were never made in that place, or are gone from it.
     #[error("there is no ledger in {0}; if this network has never had one, make it with `kestrel create-ledger`")]
     Missing(String),
-    /// See the message.
+    /// They were to be made, and are there already.
     #[error("there is already a ledger in {0}")]
     Exists(String),
-    /// See the message.
+    /// They name other keys.
     #[error("the ledger in {0} belongs to another network")]
     Foreign(String),
     /// The entry does not follow the tip, as when a second process wrote first. Nothing was added.
     #[error("the books are not at the checkpoint before this one")]
     Overtaken,
-    /// See the message.
+    /// Neither copy continues the other, so neither can mend it.
     #[error(
         "the books and their mirror hold different checkpoints numbered {0}; keep the copy that gateways agree with"
     )]
     Diverged(u64),
-    /// See the message.
+    /// What was read is not what the ledger wrote.
     #[error("the books are corrupt: {0}")]
     Corrupt(String),
-    /// See the message.
+    /// A commit would be on one machine only.
     #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
     Unreplicated,
-    /// See the message.
+    /// The database's URL cannot be read.
     #[error("not a PostgreSQL URL such as postgres://USER@HOST1,HOST2/NAME")]
     BadUrl,
     /// Anything else, a broken constraint included.

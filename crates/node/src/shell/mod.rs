@@ -49,28 +49,28 @@ pub struct Config {
 /// Why a node could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// See the message.
+    /// One of the small files in the data folder cannot be used.
     #[error(transparent)]
     File(#[from] BadFile),
-    /// See the message.
+    /// No peer would accept its identity.
     #[error("that key is not enrolled in this network: a kiosk must enrol it first")]
     NotEnrolled,
-    /// See the message.
+    /// That data folder cannot be opened.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
-    /// See the message.
+    /// That data folder is pruned, and the node has no storage budget.
     #[error("{}: a phone has pruned this folder, and this node must keep everything; give it another", .0.display())]
     Pruned(PathBuf),
-    /// See the message.
+    /// Links cannot be started.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
-    /// See the message.
+    /// The API's address cannot be had.
     #[error("cannot listen on TCP {0}: {1}")]
     Api(SocketAddr, io::Error),
-    /// See the message.
+    /// mDNS cannot be started.
     #[error("cannot look for phones nearby: {0}")]
     Discovery(#[from] mdns_sd::Error),
-    /// See the message.
+    /// A thread, a signal or the disk failed.
     #[error("the system failed: {0}")]
     System(#[from] io::Error),
 }
