@@ -1,6 +1,6 @@
 // Pictures. They are drawn here because a cheap phone may have no font for them.
 
-import { svg } from "./dom.js";
+import { h, svg } from "./dom.js";
 
 const RING = "M12 2.5a9.5 9.5 0 1 0 0 19a9.5 9.5 0 1 0 0-19";
 
@@ -55,3 +55,6 @@ export function face(address) {
 
 /** Enough of an address to tell neighbours apart. */
 export const shorten = (address) => `${address.slice(4, 8)}-${address.slice(-4)}`.toUpperCase();
+
+/** A sentence with its picture. */
+export const note = (tone, picture, text) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, text));

@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { t } from "../common/text.js";
-import { attempt, card, download, field, note, person } from "./parts.js";
+import { attempt, card, download, field, person } from "./parts.js";
 
 export function enrol() {
   const key = h("textarea.code", { rows: 6, required: true, spellcheck: "false", placeholder: "kestrel-key:…" });

@@ -2,8 +2,9 @@
 
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
 import { count, explain, money, t, toCents } from "../common/text.js";
-import { attempt, card, field, note, state, table } from "./parts.js";
+import { attempt, card, field, state, table } from "./parts.js";
 
 const MOST_FAULTS = 200;
 

@@ -5,12 +5,12 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
 import { enrol } from "./enrol.js";
 import { grants } from "./grants.js";
 import { overview } from "./overview.js";
-import { note, state } from "./parts.js";
+import { state } from "./parts.js";
 import { spend } from "./spend.js";
 
 const REFRESH_MS = 2000;

@@ -2,9 +2,9 @@
 
 import { call, request } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
-import { attempt, card, download, finality, note, person, state, table } from "./parts.js";
+import { attempt, card, download, finality, person, state, table } from "./parts.js";
 
 const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", reserve: "agency" };
 

@@ -1,13 +1,11 @@
 // Pieces that several screens use.
 
 import { h, show } from "../common/dom.js";
-import { face, icon, shorten } from "../common/icons.js";
+import { face, icon, note, shorten } from "../common/icons.js";
 import { explain, t } from "../common/text.js";
 
 /** `node` is the last answer of `/v1/console`. */
 export const state = { node: null };
-
-export const note = (tone, picture, text) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, text));
 
 export const stage = (name, text = t(`stage-${name}`)) => h(`span.stage.${name}`, {}, icon(name), text);
 

@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { money, t, when } from "../common/text.js";
-import { card, finality, note, person, stage, table } from "./parts.js";
+import { card, finality, person, stage, table } from "./parts.js";
 
 // The picture stays small enough to take in. The table below it names the losers that it leaves out.
 const DEEPEST = 3;

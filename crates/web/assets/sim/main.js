@@ -2,9 +2,10 @@
 
 import { call, request } from "../common/api.js";
 import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
 import { explain, languageButtons, loadTexts, t } from "../common/text.js";
 import { drawMap } from "./map.js";
-import { agreement, chosenNode, doubleSpend, note, switches } from "./panel.js";
+import { agreement, chosenNode, doubleSpend, switches } from "./panel.js";
 
 // Each look asks every node, so a large mesh is looked at less often.
 const PAUSE_MS = 100;

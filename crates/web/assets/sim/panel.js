@@ -4,11 +4,9 @@
 // button's words or attributes too.
 
 import { h } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
 import { LETTERS, nameOf, sideOf } from "./words.js";
-
-export const note = (tone, picture, words) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, words));
 
 /** Whether all nodes that answer hold the same. */
 export function agreement({ nodes }) {

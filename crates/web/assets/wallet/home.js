@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
-import { faceOf, nameOf, note, person, reason, stage, to } from "./parts.js";
+import { faceOf, nameOf, person, reason, stage, to } from "./parts.js";
 import { unanswered } from "./pay.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";

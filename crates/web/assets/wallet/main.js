@@ -4,10 +4,10 @@
 // redraws whatever is live, and it stops what it has started when `left` is aborted.
 
 import { h, show } from "../common/dom.js";
+import { note } from "../common/icons.js";
 import { explain, loadTexts, t } from "../common/text.js";
 import { announceFlips } from "./flips.js";
 import { home } from "./home.js";
-import { note } from "./parts.js";
 import { amount, choosePayee, confirm } from "./pay.js";
 import { payment } from "./payment.js";
 import { limit, request, till } from "./request.js";

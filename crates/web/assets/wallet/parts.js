@@ -1,7 +1,7 @@
 // Pieces that several screens use.
 
 import { h, show } from "../common/dom.js";
-import { face, icon, shorten } from "../common/icons.js";
+import { face, icon, note, shorten } from "../common/icons.js";
 import { t, toCents } from "../common/text.js";
 import { recall, state } from "./state.js";
 
@@ -13,8 +13,6 @@ export function to(screen, parameters = {}) {
 
 export const heading = (title, back = to("")) =>
   h("header.row", {}, h("a.button.back", { href: back, "aria-label": t("back") }, icon("back")), h("h1", {}, title));
-
-export const note = (tone, picture, text) => h(`p.note.${tone}`, {}, icon(picture), h("span", {}, text));
 
 export const stage = (name) => h(`span.stage.${name}`, {}, icon(name), t(`stage-${name}`));
 

@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
-import { amountForm, faceOf, heading, nameOf, note, person, to } from "./parts.js";
+import { amountForm, faceOf, heading, nameOf, person, to } from "./parts.js";
 import { oneAtATime, recall, remember, state } from "./state.js";
 
 // The second tap of a double tap on the screen before must not land on "Pay".

@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { explain, money, t, when } from "../common/text.js";
-import { heading, note, person, reason, stage, to } from "./parts.js";
+import { heading, person, reason, stage, to } from "./parts.js";
 import { gauge } from "./request.js";
 import { oneAtATime, recall, remember, state } from "./state.js";
 

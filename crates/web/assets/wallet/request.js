@@ -2,9 +2,9 @@
 
 import { call } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { explain, money, t } from "../common/text.js";
-import { amountForm, heading, note, person, to } from "./parts.js";
+import { amountForm, heading, person, to } from "./parts.js";
 import { oneAtATime, state } from "./state.js";
 
 // The standard asks for four blank modules around a code.

@@ -5,9 +5,9 @@
 
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
-import { icon } from "../common/icons.js";
+import { icon, note } from "../common/icons.js";
 import { explain, t } from "../common/text.js";
-import { heading, note, to } from "./parts.js";
+import { heading, to } from "./parts.js";
 import { takeRequest } from "./pay.js";
 
 const FRAME_EVERY_MS = 250;
