@@ -4,6 +4,7 @@ mod agency;
 mod client;
 mod config;
 mod dump;
+mod folder;
 mod forge;
 mod key;
 mod ledger;

@@ -22,7 +22,7 @@ impl Mesh {
     }
 
     /// Asks for a payment once.
-    pub async fn pay_once(&self, node: usize, order: &Order) -> Call<Paid> {
+    pub(crate) async fn pay_once(&self, node: usize, order: &Order) -> Call<Paid> {
         let request = self.http.post(self.url(node, "payments")).header("Idempotency-Key", &order.key);
         let call = self.call(node, request.json(&serde_json::json!({ "to": order.to, "amount": order.amount }))).await;
         self.record(node, Event::Pay(Pay { order: order.clone(), call: call.clone() }));

@@ -28,7 +28,7 @@ pub struct Branch {
 
 impl Mesh {
     /// Pays, and fails unless the payment is saved.
-    pub async fn pay_saved(&self, payer: usize, payee: usize, amount: u64) -> Result<Paid> {
+    pub(crate) async fn pay_saved(&self, payer: usize, payee: usize, amount: u64) -> Result<Paid> {
         let paid = self.pay(payer, &self.order(payee, amount), STEP_SECONDS).await.filter(|paid| paid.saved);
         paid.with_context(|| format!("{}'s payment of {amount} was not saved", self.name(payer)))
     }
@@ -75,7 +75,7 @@ impl Mesh {
 
     /// Has the payee of a double spend pass half of it on, with all of their own money, so that the payment stands or
     /// falls with the branch. Does nothing if the money has not shown within these seconds.
-    pub async fn spend_onward(&self, branch: &Branch, seconds: f64) -> Result<Option<Branch>> {
+    pub(crate) async fn spend_onward(&self, branch: &Branch, seconds: f64) -> Result<Option<Branch>> {
         let phone = branch.payee;
         let rich = || async {
             let is_paid = self.payment(phone, &branch.paid.id).await?.verdict == Verdict::Applied;
@@ -92,7 +92,7 @@ impl Mesh {
     }
 
     /// Stages a double spend across a cut, and lets only the higher hash reach the ledger before all is healed.
-    pub async fn anchor_higher(&self, cheat: usize) -> Result<()> {
+    pub(crate) async fn anchor_higher(&self, cheat: usize) -> Result<()> {
         let valley = |node: usize| self.plan.nodes[node].valley;
         let ridges = self.cut(|from, to| valley(from) != valley(to) && from != Plan::LEDGER && to != Plan::LEDGER);
         let uplinks = self.cut_off(&[Plan::LEDGER]);
@@ -118,7 +118,7 @@ impl Mesh {
     /// Leaves a phone with one witness, pays, and the moment after "saved" kills both and destroys one's disk.
     ///
     /// The one that lost its disk stays down until the payment is final on the other, which alone could carry it.
-    pub async fn lose_after_saved(&self, sender: usize, lose_sender: bool) -> Result<()> {
+    pub(crate) async fn lose_after_saved(&self, sender: usize, lose_sender: bool) -> Result<()> {
         let witness = self.honest_neighbour(sender)?;
         let (victim, survivor) = if lose_sender { (sender, witness) } else { (witness, sender) };
         let cut = self.cut_off(&[sender, witness]);
@@ -140,7 +140,7 @@ impl Mesh {
     /// Leaves a phone with one witness for these seconds, pays, gives it an empty or old disk, heals all and pays again.
     ///
     /// Every neighbour is in reach, and only the witness knows of the first payment. To believe another is to fork.
-    pub async fn return_in_haste(&self, phone: usize, seconds: f64, old: Option<&Path>) -> Result<()> {
+    pub(crate) async fn return_in_haste(&self, phone: usize, seconds: f64, old: Option<&Path>) -> Result<()> {
         let witness = self.honest_neighbour(phone)?;
         let cut = self.cut_off(&[phone, witness]);
         sleep(seconds).await;
@@ -152,7 +152,7 @@ impl Mesh {
     }
 
     /// Cuts a phone off, and pays on it for these seconds. The check sees to it that it never says "saved".
-    pub async fn pay_alone(&self, phone: usize, seconds: f64) -> Result<()> {
+    pub(crate) async fn pay_alone(&self, phone: usize, seconds: f64) -> Result<()> {
         let order = self.order(self.honest_neighbour(phone)?, 1313);
         let cut = self.cut_off(&[phone]);
         tokio::join!(self.pay(phone, &order, seconds), sleep(seconds));

@@ -12,6 +12,7 @@ use kestrel_node::files;
 use reqwest::Method;
 
 use crate::client::words::money;
+use crate::folder;
 use crate::spinner::busy;
 
 const EVIDENCE: &str = "evidence.bin";
@@ -40,7 +41,7 @@ pub struct Audit {
 
 /// The two tables are worked out from the copy, so that all three files are of one moment while the node goes on.
 pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
-    super::require_empty(dir)?;
+    folder::require_empty(dir)?;
     let api = node.api()?;
     let mut answer = super::patiently(|| api.open(api.request(Method::GET, "export/evidence.bin")))?;
     fs::create_dir_all(dir).with_context(|| dir.display().to_string())?;

@@ -11,7 +11,7 @@ use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log};
 use kestrel_wallet::Identity;
 
-use crate::key;
+use crate::{folder, key};
 
 #[derive(clap::Args)]
 pub struct Create {
@@ -42,7 +42,7 @@ pub struct Certify {
 
 pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Result<()> {
     let name = dir.display();
-    super::require_empty(dir)?;
+    folder::require_empty(dir)?;
     let passphrase = key::new_passphrase(passphrase_file.as_deref(), *lock)?;
     let [agency, ledger] = [(); 2].map(|()| SecretKey::from_seed(rand::random()));
     let network = Network::new(agency.public(), ledger.public());

@@ -4,10 +4,10 @@ mod export;
 mod founding;
 mod grants;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use kestrel_agency::paper::Paper;
 use kestrel_lattice::Amount;
 use reqwest::Method;
@@ -112,9 +112,4 @@ fn mint(api: &Api, amount: Amount, name: &str, even_if_doubtful: bool) -> Result
 
 fn patiently<T>(call: impl FnMut() -> Result<T>) -> Result<T> {
     api::when_ready(WAIT_UNTIL_READY, "waiting for the node to catch up with the ledger or a peer", call)
-}
-
-fn require_empty(dir: &Path) -> Result<()> {
-    ensure!(dir.read_dir().map_or(true, |mut entries| entries.next().is_none()), "{} is not empty", dir.display());
-    Ok(())
 }

@@ -17,6 +17,8 @@ use kestrel_wallet::Identity;
 use rayon::prelude::*;
 use trace::{Row, Trace};
 
+use crate::folder;
+
 const AGENCY: u64 = 0;
 /// Rows are hashed in order, and then this many are signed on all cores.
 const CHUNK: usize = 1 << 15;
@@ -38,7 +40,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let (trace, dir) = (Trace::read(&args.trace)?, &args.dir);
     let money = money_needed(&trace)?;
-    ensure!(fs::read_dir(dir).map_or(true, |mut entries| entries.next().is_none()), "{} is not empty", dir.display());
+    folder::require_empty(dir)?;
     fs::create_dir_all(dir.join("keys")).with_context(|| dir.display().to_string())?;
 
     let fixture = Fixture::new(rand::random());
@@ -72,7 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let heads = forge.play(shared, &trace.shared)?;
     trace.sides.par_iter().try_for_each(|(side, rows)| {
-        copy_folder(&dir.join("all"), &dir.join(side))?;
+        folder::copy(&dir.join("all"), &dir.join(side))?;
         forge.play(forge.open(&dir.join(side), heads.clone())?, rows).map(drop)
     })?;
     forge.progress.finish_and_clear();
@@ -172,15 +174,6 @@ fn write_keys(dir: &Path, fixture: &Fixture, accounts: &[u64]) -> Result<()> {
     for &n in accounts {
         let identity = Identity { key: fixture.key(n), enrolment: Some(fixture.enrolment(n)) };
         KeyFile::new(&identity, None).write(&dir.join(format!("keys/{n}.key")))?;
-    }
-    Ok(())
-}
-
-fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    fs::create_dir(to)?;
-    for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        fs::copy(entry.path(), to.join(entry.file_name()))?;
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ pub(crate) const MOST_WRECKS: usize = 24;
 
 /// Which of a node's disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Disk {
+pub(crate) enum Disk {
     /// Its data folder.
     Main,
     /// The ledger's second copy of its log.
@@ -45,7 +45,7 @@ impl Mesh {
     }
 
     /// Copies a disk as it is at one instant, for [`Self::replace_disk`].
-    pub fn back_up(&self, node: usize, disk: Disk) -> Result<PathBuf> {
+    pub(crate) fn back_up(&self, node: usize, disk: Disk) -> Result<PathBuf> {
         let process = locked(&self.devices[node].process);
         let running = process.as_ref().filter(|_| self.reach(node) != Reach::Down);
         running.map(|child| signal(child, Signal::STOP)).transpose()?;
@@ -57,7 +57,7 @@ impl Mesh {
     }
 
     /// Kills the node, and gives it an old copy of its disk, or an empty one.
-    pub fn replace_disk(&self, node: usize, disk: Disk, old: Option<&Path>) -> Result<()> {
+    pub(crate) fn replace_disk(&self, node: usize, disk: Disk, old: Option<&Path>) -> Result<()> {
         let process = &mut *locked(&self.devices[node].process);
         self.crash(node, process)?;
         self.note_lost_disk(node, old.is_none());

@@ -17,8 +17,7 @@ use std::sync::atomic::AtomicUsize;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-pub use self::disks::Disk;
-pub(crate) use self::disks::{MOST_WRECKS, Wreck};
+pub(crate) use self::disks::{Disk, MOST_WRECKS, Wreck};
 pub(crate) use self::forge::forge;
 pub use self::network::Cut;
 use self::network::Network;

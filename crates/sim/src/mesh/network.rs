@@ -44,7 +44,7 @@ impl Mesh {
     }
 
     /// Cuts these nodes off from all others, both ways.
-    pub fn cut_off(&self, nodes: &[usize]) -> Cut {
+    pub(crate) fn cut_off(&self, nodes: &[usize]) -> Cut {
         self.cut(|from, to| nodes.contains(&from) != nodes.contains(&to))
     }
 
