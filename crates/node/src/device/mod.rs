@@ -170,6 +170,7 @@ impl<D: Disk> Device<D> {
         let key = neighbour.key;
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
+        tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
         let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
         self.lattice.settle();
         if let Err(offence) = handled {
