@@ -124,7 +124,7 @@ impl Feed {
                 let counted = lattice.last_checkpoint().0;
                 let is_ours = |source: &&mut Source| source.peer == peer && delivery.after <= counted;
                 let Some(source) = self.source.as_mut().filter(is_ours) else { return };
-                let admitted = bundle::admit_settled(lattice, &delivery.bundle);
+                let admitted = bundle::admit_small(lattice, &delivery.bundle, 0);
                 if lattice.last_checkpoint().0 > counted {
                     (neighbour.failed_at, self.fed_at) = (None, Some(now));
                 }

@@ -85,7 +85,7 @@ pub fn bundle(bytes: &[u8]) {
         Ok(Checked::Doubted(doubted)) => _ = doubted.plea(),
         Err(_) => {}
     }
-    _ = bundle::admit_settled(&mut lattice, bytes);
+    _ = bundle::admit_small(&mut lattice, bytes, 64);
     if lattice.len() as usize > WORLD.shared {
         WORLD.check(&lattice, &[]);
     }

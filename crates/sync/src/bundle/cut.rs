@@ -24,7 +24,7 @@ impl Lack {
         let weight = |at: &Ref| if lattice.record(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
         let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
         let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
-        (all - lacked <= lacked / TRIFLE).then(|| Self { blocks, checkpoint: 0, ..self.clone() })
+        (all - lacked <= lacked / TRIFLE).then(|| Self { checkpoint: 0, ..self.with(blocks) })
     }
 
     /// The older part of this lack, of at most `most` blocks. A later round finds the rest.
@@ -58,9 +58,15 @@ impl Lack {
                 }
             }
         }
+        let mark = self.blocks.get(kept).map_or(self.mark, |first_left_out| first_left_out.0);
+        Self { mark, ..self.with(self.blocks[..kept].to_vec()) }
+    }
+
+    /// The same, with other blocks.
+    pub(crate) fn with(&self, blocks: Vec<Ref>) -> Self {
         Self {
-            mark: self.blocks.get(kept).map_or(self.mark, |first_left_out| first_left_out.0),
-            blocks: self.blocks[..kept].to_vec(),
+            mark: self.mark,
+            blocks,
             forked: self.forked.clone(),
             strangers: self.strangers.clone(),
             checkpoint: self.checkpoint,

@@ -37,14 +37,15 @@ pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle.
 pub const MOST_BLOCKS: usize = 1 << 23;
-/// The most vouchers and checkpoints that [`admit_settled`] will check.
+/// The most vouchers and checkpoints that [`admit_small`] will check.
 const MOST_SIGNED: usize = 256;
 
-/// All the stages at once, for a small bundle whose checkpoints vouch for all its blocks. Any other is refused, so
-/// this is brief whoever sent it.
-pub fn admit_settled(lattice: &mut Lattice<impl Shelf>, bytes: &[u8]) -> Result<Admitted, Error> {
+/// All the stages at once, for a small bundle with no seal, where checkpoints vouch for all but `most_heads` lanes.
+/// Any other is refused, so this is brief whoever sent it.
+pub fn admit_small(lattice: &mut Lattice<impl Shelf>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
     let contents = format::decode(bytes, RECENTLY_ANCHORED)?;
-    if !contents.proofs.is_empty() || contents.roster.opens.len() + contents.checkpoints.len() > MOST_SIGNED {
+    let signed = contents.roster.opens.len() + contents.checkpoints.len();
+    if !contents.seals.is_empty() || contents.proofs.len() > most_heads || signed > MOST_SIGNED {
         return Err(Error::TooLarge);
     }
     match Decoded(contents).resolve(lattice)?.verify()? {

@@ -24,6 +24,8 @@ const COST_BELOW: u64 = 30;
 /// The bytes that it costs to list a newcomer, and for the rateless table to find an account.
 const COST_LISTED: u64 = 8;
 const COST_FOUND: u64 = 25;
+/// Up to this many changed accounts, telling of them all takes less time than the trip that it saves.
+const FEW_CHANGED: u32 = 4096;
 
 /// Where to cut, and what to expect there.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +36,8 @@ pub(super) struct Cut {
     /// The *newcomers*, accounts opened above the cut, are listed instead of having their `open` in the base. That is
     /// cheaper if they are mostly at one end only.
     pub lists_newcomers: bool,
+    /// The end that chose it has changed so few accounts that it tells of them all at once, heights included.
+    pub is_brief: bool,
 }
 
 /// A count sketch: each block adds 1 or -1 to one counter.
@@ -75,9 +79,15 @@ const OPENS: u8 = 1 << 6;
 /// Nothing later in the log is in its account.
 const LAST: u8 = 1 << 7;
 
-/// The leader's cuts. Nothing is known yet, so they lie at doubling distances from the end of its log.
+/// The leader's cuts. Nothing is known yet, so they lie at doubling distances from the end of its log. Where they are
+/// close enough to need no finer ladder, there is one more between each two.
 pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
-    let inner = (7..u32::BITS).rev().filter_map(|power| mark.checked_sub(1 << power)).filter(|cut| *cut > 0);
+    let further = |back: &u32| match back.is_power_of_two() {
+        true if (128..4 * CLOSE_ENOUGH).contains(back) => Some(back + back / 2),
+        _ => (back + 1).checked_next_power_of_two(),
+    };
+    let distances: Vec<u32> = std::iter::successors(Some(32), further).take_while(|back| *back < mark).collect();
+    let inner = distances.into_iter().rev().map(|back| mark - back);
     std::iter::once(0).chain(inner).chain([u32::MAX]).collect()
 }
 
@@ -143,7 +153,8 @@ impl Log {
         let newcomers = self.slots.max(peer.slots).saturating_sub(self.between(0, cut).opens);
         let lists_newcomers = COST_LISTED * u64::from(newcomers) < COST_FOUND * strangers;
         let distance = (distance + if lists_newcomers { 0 } else { strangers }).try_into().unwrap_or(u32::MAX);
-        Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers }))
+        let is_brief = self.between(cut, mark).lasts <= FEW_CHANGED;
+        Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers, is_brief }))
     }
 
     fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {

@@ -3,6 +3,9 @@
 //! Each end asks about half of the accounts, so that both directions of the link carry half of the bytes. It sends a
 //! flag for each. The *answer* says which of the flagged ones the other end changed too, and to what height. The
 //! *reply* gives the asker's own heights for those.
+//!
+//! When little has changed, trips cost more than bytes. Then one end asks about all accounts, and gives its heights
+//! with its flags. An answer or a reply that would be about no account is not sent.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
 use kestrel_lattice::{Lattice, Ref, Shelf};
@@ -16,16 +19,25 @@ use super::rateless::Found;
 use super::snapshot::{Part, Snapshot};
 
 pub(super) struct Heights {
-    leads: bool,
+    asks: Asks,
     cut: u32,
     slots: Vec<Slot>,
     strangers: Vec<u64>,
 }
 
+/// Which accounts an end asks about. The peer asks about the others.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Asks {
+    All,
+    Nothing,
+    /// Those whose prefix is even, or those whose prefix is odd.
+    Half(bool),
+}
+
 /// What an end has above the cut.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Changed {
-    /// For its half of its own roster, which the peer will know by the time it reads them.
+    /// For its share of its own roster, which the peer will know by the time it reads them.
     flags: Vec<u8>,
     newcomers: Vec<Prefix>,
 }
@@ -34,7 +46,7 @@ pub(super) struct Changed {
 struct Slot {
     base: Base,
     we_changed: bool,
-    /// Known only in the peer's half, and for suspects.
+    /// Known only in the peer's share, and for suspects.
     they_changed: bool,
     /// The height of the base, if that is the same at both ends, or else 0.
     floor: u32,
@@ -52,12 +64,7 @@ enum Base {
 
 impl Heights {
     /// Also returns the prefix and the print of each slot in the base.
-    pub fn above<S: Shelf>(
-        lattice: &Lattice<S>,
-        snapshot: &Snapshot,
-        leads: bool,
-        cut: Cut,
-    ) -> (Self, Vec<(u64, u64)>) {
+    pub fn above<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
         let (mut slots, mut base) = (Vec::with_capacity(snapshot.len()), Vec::with_capacity(snapshot.len()));
         for slot in 0..snapshot.len() {
             let ours = snapshot.height(lattice, slot);
@@ -69,21 +76,26 @@ impl Heights {
                 base.push((snapshot.prefix(slot), print));
             }
         }
-        (Self { leads, cut: cut.blocks, slots, strangers: Vec::new() }, base)
+        (Self { asks, cut: cut.blocks, slots, strangers: Vec::new() }, base)
     }
 
     /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
     pub fn without_base<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, leads: bool, found: Found) -> Self {
         let slot = |slot| Slot::new(Base::Different, snapshot.height(lattice, slot));
-        let mut heights = Self { leads, cut: 0, slots: (0..snapshot.len()).map(slot).collect(), strangers: Vec::new() };
+        let mut heights = Self {
+            asks: Asks::Half(leads),
+            cut: 0,
+            slots: (0..snapshot.len()).map(slot).collect(),
+            strangers: Vec::new(),
+        };
         heights.note(snapshot, found);
         heights
     }
 
     pub fn changed(&self, snapshot: &Snapshot) -> Changed {
-        let (mut writer, mut odds) = (Writer::new(), Bit::default());
-        for slot in half(snapshot, self.leads) {
-            odds.code(&mut writer, self.slots[slot].we_changed);
+        let (mut writer, mut flags) = (Writer::new(), Flags::of(self.asks));
+        for slot in self.asks.slots(snapshot).map(|slot| &self.slots[slot]) {
+            flags.code(&mut writer, slot.we_changed.then(|| (slot.ours - slot.floor).into()));
         }
         let newcomers = (0..snapshot.len()).filter(|slot| self.slots[*slot].base == Base::OnlyOurs);
         let newcomers = newcomers.map(|slot| snapshot.prefix(slot).to_be_bytes()).collect();
@@ -94,21 +106,33 @@ impl Heights {
     pub fn learn(&mut self, snapshot: &Snapshot, mut found: Found, theirs: &Changed) -> Result<(), Error> {
         found.only_theirs.extend(theirs.newcomers.iter().copied().map(u64::from_be_bytes));
         self.note(snapshot, found);
-        let (mut reader, mut odds) = (Reader::new(&theirs.flags), Bit::default());
-        let mut strangers = self.strangers.iter().filter(|prefix| is_leaders(**prefix) != self.leads).peekable();
-        for index in half(snapshot, !self.leads) {
+        let (mut reader, mut flags) = (Reader::new(&theirs.flags), Flags::of(self.asks.other()));
+        let mut strangers = self.strangers.iter().filter(|prefix| !self.asks.about(**prefix)).peekable();
+        for index in self.asks.other().slots(snapshot) {
             while strangers.next_if(|prefix| **prefix < snapshot.prefix(index)).is_some() {
-                odds.code(&mut reader, false);
+                flags.code(&mut reader, None);
             }
             let slot = &mut self.slots[index];
-            slot.they_changed = slot.base != Base::OnlyOurs && odds.code(&mut reader, false);
+            let growth = if slot.base == Base::OnlyOurs { None } else { flags.code(&mut reader, None) };
+            slot.they_changed = growth.is_some();
+            if let Some(growth) = growth.filter(|_| slot.base == Base::Same) {
+                slot.theirs = height(i128::from(slot.floor) + i128::from(growth))?;
+            }
         }
         Ok(reader.check()?)
     }
 
-    pub fn answer(&self, snapshot: &Snapshot) -> Vec<u8> {
+    pub fn awaits_answer(&self) -> bool {
+        self.asks != Asks::Nothing
+    }
+
+    pub fn awaits_reply(&self, snapshot: &Snapshot) -> bool {
+        self.asks.other().slots(snapshot).any(|slot| self.slots[slot].needs_reply(self.asks.other()))
+    }
+
+    pub fn answer(&self, snapshot: &Snapshot) -> Option<Vec<u8>> {
         let (mut writer, mut odds, mut growth) = (Writer::new(), Bit::default(), Growth::default());
-        for slot in half(snapshot, !self.leads).map(|slot| &self.slots[slot]) {
+        for slot in self.asks.other().slots(snapshot).map(|slot| &self.slots[slot]) {
             if slot.base == Base::Same && slot.they_changed {
                 odds.code(&mut writer, slot.we_changed);
             }
@@ -116,32 +140,34 @@ impl Heights {
                 growth.code(&mut writer, slot, slot.ours);
             }
         }
-        writer.finish()
+        (self.asks != Asks::All).then(|| writer.finish())
     }
 
-    /// Reads the peer's answer, and writes our reply.
-    pub fn reply(&mut self, snapshot: &Snapshot, answer: &[u8]) -> Result<Vec<u8>, Error> {
+    /// Reads the peer's answer, and writes our reply if it needs one.
+    pub fn reply(&mut self, snapshot: &Snapshot, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let (mut reader, mut odds, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
-        let (mut writer, mut lead) = (Writer::new(), Number::default());
-        for slot in half(snapshot, self.leads) {
+        let (mut writer, mut lead) = (None, Number::default());
+        for slot in self.asks.slots(snapshot) {
             let slot = &mut self.slots[slot];
             if slot.base == Base::Same && slot.we_changed {
                 slot.they_changed = odds.code(&mut reader, false);
             }
             if slot.is_suspect() {
                 slot.theirs = height(growth.code(&mut reader, slot, slot.floor))?;
-                lead.code_signed(&mut writer, i64::from(slot.ours) - i64::from(slot.theirs));
+            }
+            if slot.needs_reply(self.asks) {
+                lead.code_signed(writer.get_or_insert_with(Writer::new), i64::from(slot.ours) - i64::from(slot.theirs));
             }
         }
         reader.check()?;
-        Ok(writer.finish())
+        Ok(writer.map(Writer::finish))
     }
 
     pub fn read_reply(&mut self, snapshot: &Snapshot, reply: &[u8]) -> Result<(), Error> {
         let (mut reader, mut lead) = (Reader::new(reply), Number::default());
-        for slot in half(snapshot, !self.leads) {
+        for slot in self.asks.other().slots(snapshot) {
             let slot = &mut self.slots[slot];
-            if slot.is_suspect() {
+            if slot.needs_reply(self.asks.other()) {
                 slot.theirs = height(i128::from(slot.ours) + i128::from(lead.code_signed(&mut reader, 0)))?;
             }
         }
@@ -193,6 +219,46 @@ impl Slot {
     fn is_suspect(&self) -> bool {
         self.base == Base::Different || self.base == Base::Same && self.we_changed && self.they_changed
     }
+
+    /// Whether it is a suspect whose height the asker has yet to give.
+    fn needs_reply(&self, asker: Asks) -> bool {
+        if asker == Asks::All { self.base == Base::Different } else { self.is_suspect() }
+    }
+}
+
+impl Asks {
+    fn other(self) -> Self {
+        match self {
+            Self::All => Self::Nothing,
+            Self::Nothing => Self::All,
+            Self::Half(even) => Self::Half(!even),
+        }
+    }
+
+    fn about(self, prefix: u64) -> bool {
+        self == Self::All || self == Self::Half(prefix & 1 == 0)
+    }
+
+    fn slots(self, snapshot: &Snapshot) -> impl Iterator<Item = usize> {
+        (0..snapshot.len()).filter(move |slot| self.about(snapshot.prefix(*slot)))
+    }
+}
+
+/// Codes whether an account has changed. An end that asks about all also says how much it grew; any other says 0.
+struct Flags {
+    odds: Bit,
+    growth: Option<Number>,
+}
+
+impl Flags {
+    fn of(asker: Asks) -> Self {
+        Self { odds: Bit::default(), growth: (asker == Asks::All).then(Number::default) }
+    }
+
+    fn code(&mut self, coder: &mut impl Coder, growth: Option<u64>) -> Option<u64> {
+        let has_changed = self.odds.code(coder, growth.is_some());
+        has_changed.then(|| self.growth.as_mut().map_or(0, |model| model.code(coder, growth.unwrap_or(0))))
+    }
 }
 
 /// Codes a height by how far it is above the floor. Accounts that were busy before tend to be busy since.
@@ -214,13 +280,4 @@ fn height(read: i128) -> Result<u32, Error> {
 /// Whether a block is outside the base.
 pub(super) fn is_above(cut: u32, (seq, at): (u32, Ref)) -> bool {
     seq > 0 && at.0 >= cut
-}
-
-fn is_leaders(prefix: u64) -> bool {
-    prefix & 1 == 0
-}
-
-/// The slots that the leader asks about, or those that the follower does.
-fn half(snapshot: &Snapshot, leaders: bool) -> impl Iterator<Item = usize> {
-    (0..snapshot.len()).filter(move |slot| is_leaders(snapshot.prefix(*slot)) == leaders)
 }

@@ -140,6 +140,18 @@ impl Round {
         &self.fork_points
     }
 
+    /// What [`Outcome::wanted`] will be, unless the round fails. It is known half a round trip before the outcome.
+    pub fn wanted(&self) -> Option<u32> {
+        match &self.stage {
+            Stage::Busy(talk, awaited) => match &**awaited {
+                Awaited::Confirm(_, ours) => Some(talk.wanted(ours)),
+                _ => None,
+            },
+            Stage::Done(outcome) => Some(outcome.wanted),
+            Stage::Idle | Stage::Over => None,
+        }
+    }
+
     /// The outcome, once, when the round is done.
     pub fn take_outcome(&mut self) -> Option<Outcome> {
         match std::mem::replace(&mut self.stage, Stage::Over) {

@@ -5,7 +5,7 @@ use kestrel_lattice::{Lattice, Shelf};
 use super::cut::{Choice, Cut, Ladder, Log, first_cuts};
 use super::findings::Shared;
 use super::frame::Frame;
-use super::heights::{Changed, Heights};
+use super::heights::{Asks, Changed, Heights};
 use super::note::{Confirm, Hello, Note};
 use super::rateless::Rateless;
 use super::rows::Search;
@@ -69,22 +69,22 @@ impl Talk {
                 self.without_a_cut(digest == Some(ours)).unwrap_or(Awaited::Ladder(log))
             }
             (Awaited::Ladder(log), Note::Ladder(ladder)) => self.climb(lattice, log, &ladder)?,
-            (Awaited::Ladder(log), Note::Cut(cut)) => self.cut_at(lattice, log, cut),
+            (Awaited::Ladder(log), Note::Cut(cut)) => self.cut_at(lattice, log, cut, Asks::Nothing),
             (Awaited::Roster, Note::Roster(roster)) => {
                 let (overlap, strangers) = roster::compare(&self.snapshot, &roster)?;
                 self.out.push(Note::Strangers(strangers));
-                self.answer(Heights::without_base(lattice, &self.snapshot, self.leads, overlap))
+                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.leads, overlap))?
             }
             (Awaited::Strangers, Note::Strangers(strangers)) => {
                 let overlap = roster::read(&self.snapshot, &strangers)?;
-                self.answer(Heights::without_base(lattice, &self.snapshot, self.leads, overlap))
+                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.leads, overlap))?
             }
             (Awaited::Changed(heights, rateless), Note::Changed(changed)) => Awaited::Base(heights, rateless, changed),
             (Awaited::Base(mut heights, mut rateless, changed), Note::Cells(cells)) => {
                 match rateless.receive(&cells)? {
                     Some(found) => {
                         heights.learn(&self.snapshot, found, &changed)?;
-                        self.answer(heights)
+                        self.answer(lattice, heights)?
                     }
                     None if rateless.cells() > 2 * (self.snapshot.len() + self.peer.slots as usize) + 1024 => {
                         return Err(Error::TooLong);
@@ -96,19 +96,12 @@ impl Talk {
                 }
             }
             (Awaited::Answer(mut heights), Note::Answer(answer)) => {
-                self.out.push(Note::Reply(heights.reply(&self.snapshot, &answer)?));
-                Awaited::Reply(heights)
+                self.out.extend(heights.reply(&self.snapshot, &answer)?.map(Note::Reply));
+                self.await_reply(lattice, heights)?
             }
             (Awaited::Reply(mut heights), Note::Reply(reply)) => {
                 heights.read_reply(&self.snapshot, &reply)?;
-                let search = Search::new(heights.conclude(lattice, &self.snapshot));
-                match search.sieve(lattice, &self.snapshot) {
-                    Some(mut rateless) => {
-                        self.out.push(Note::Cells(rateless.more()));
-                        Awaited::Sift(search, rateless)
-                    }
-                    None => self.begin_search(lattice, search, None)?,
-                }
+                self.sift(lattice, heights)?
             }
             (Awaited::Sift(search, mut rateless), Note::Cells(cells)) => match rateless.receive(&cells)? {
                 None if search.is_worth_sifting(rateless.cells()) => {
@@ -133,6 +126,11 @@ impl Talk {
             (Awaited::Confirm(search, ours), Note::Confirm(theirs)) => self.conclude(lattice, search, ours, &theirs)?,
             _ => return Err(Error::OutOfTurn),
         })
+    }
+
+    /// How many of the peer's blocks we lack, if it agrees with what we believe that both hold.
+    pub fn wanted(&self, ours: &Shared) -> u32 {
+        self.peer.blocks.saturating_sub(ours.confirm.blocks)
     }
 
     fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, leads: bool) -> Box<Self> {
@@ -175,24 +173,39 @@ impl Talk {
             }
             Choice::Cut(cut) => {
                 self.out.push(Note::Cut(cut));
-                self.cut_at(lattice, log, cut)
+                self.cut_at(lattice, log, cut, Asks::All)
             }
         })
     }
 
-    fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut) -> Awaited {
+    /// `if_brief` is what we ask about if the cut is brief.
+    fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut, if_brief: Asks) -> Awaited {
         // It is a byte a block, and memory is about to peak.
         drop(log);
         let cut = Cut { blocks: self.snapshot.frame.place(cut.blocks), ..cut };
-        let (heights, base) = Heights::above(lattice, &self.snapshot, self.leads, cut);
+        let asks = if cut.is_brief { if_brief } else { Asks::Half(self.leads) };
+        let (heights, base) = Heights::above(lattice, &self.snapshot, asks, cut);
         let mut rateless = Rateless::new(self.snapshot.salt(), base, cut.distance);
         self.out.extend([Note::Changed(heights.changed(&self.snapshot)), Note::Cells(rateless.more())]);
         Awaited::Changed(heights, rateless)
     }
 
-    fn answer(&mut self, heights: Heights) -> Awaited {
-        self.out.push(Note::Answer(heights.answer(&self.snapshot)));
-        Awaited::Answer(heights)
+    fn answer<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+        self.out.extend(heights.answer(&self.snapshot).map(Note::Answer));
+        if heights.awaits_answer() { Ok(Awaited::Answer(heights)) } else { self.await_reply(lattice, heights) }
+    }
+
+    fn await_reply<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+        if heights.awaits_reply(&self.snapshot) { Ok(Awaited::Reply(heights)) } else { self.sift(lattice, heights) }
+    }
+
+    fn sift<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+        let search = Search::new(heights.conclude(lattice, &self.snapshot));
+        let Some(mut rateless) = search.sieve(lattice, &self.snapshot) else {
+            return self.begin_search(lattice, search, None);
+        };
+        self.out.push(Note::Cells(rateless.more()));
+        Ok(Awaited::Sift(search, rateless))
     }
 
     fn begin_search<S: Shelf>(

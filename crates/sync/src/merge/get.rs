@@ -26,12 +26,12 @@ pub(super) struct Turn {
 }
 
 impl<D: Depot> Merge<D> {
-    /// After a round, tells the peer whether to send what we lack.
+    /// As a round ends, tells the peer whether to send what we lack.
     pub(super) fn request<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let grown = lattice.len() - neighbour.talk.mark;
-        let Stage::Trading(_, getting @ Getting::Undecided(_)) = &mut neighbour.talk.stage else { return };
-        let Getting::Undecided(blocks) = *getting else { return };
+        let (Stage::Comparing(_) | Stage::Trading(_)) = neighbour.talk.stage else { return };
+        let Getting::Undecided(blocks) = neighbour.talk.getting else { return };
         let is_much = blocks > self.packer.scale.few / 4;
         let is_alike = |turn: &Turn| now < turn.until && turn.blocks.abs_diff(blocks) < blocks / 4;
         // So many will come by the swarm, which fetches alike bundles once, and the same one over all links together.
@@ -44,7 +44,7 @@ impl<D: Depot> Merge<D> {
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
         let wants = self.has_room && has_budget && (asks_all || !is_stale && !self.swarm.is_bringing(now, peer));
-        *getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
+        neighbour.talk.getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
         if wants && is_much {
             self.turns.insert(peer, Turn { blocks, until: now + TURN });
@@ -62,8 +62,10 @@ impl<D: Depot> Merge<D> {
         bundle: Delivery,
     ) -> bool {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
-        let Stage::Trading(_, getting) = &mut neighbour.talk.stage else { return false };
-        let Getting::Asked(blocks) = std::mem::replace(getting, Getting::Done) else { return false };
+        let Stage::Trading(_) = neighbour.talk.stage else { return false };
+        let Getting::Asked(blocks) = std::mem::replace(&mut neighbour.talk.getting, Getting::Done) else {
+            return false;
+        };
         let (promise, errand) = (
             Promise { blocks, caught_up },
             Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false },

@@ -2,29 +2,24 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{Lattice, Shelf};
 
 use super::Merge;
 use super::job::{Errand, Job, Packed, Work};
-use super::message::{Delivery, Message, Word};
+use super::message::{Delivery, Word};
 use super::talk::{Giving, Offer, Stage};
+use crate::Peer;
 use crate::bundle::{Draft, MOST_BLOCKS};
 use crate::swarm::{Depot, Sample};
-use crate::{Peer, Run};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
-/// A fork point takes 50 times the bytes of a block in a bundle. With one for so many blocks, that adds at most 5%.
-const BLOCKS_A_FORK: usize = 1000;
-pub(super) const FORKS_A_MESSAGE: usize = 64;
-/// How far beyond a fork point a signature is looked for.
-const NEAREST_SIGNATURE: usize = 16;
 
 impl<D: Depot> Merge<D> {
     /// Starts packing for a peer that has asked, if there is room for that.
     pub(super) fn give<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        let Stage::Trading(giving @ Giving::Asked(_), _) = &mut neighbour.talk.stage else { return };
+        let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
         let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > self.packer.scale.heavy);
         if is_heavy && self.is_labouring {
             return;
@@ -75,27 +70,9 @@ impl<D: Depot> Merge<D> {
     fn answer(&mut self, errand: Errand, bundle: Delivery) {
         let talk = self.neighbours.get_mut(&errand.peer).map(|neighbour| &mut neighbour.talk);
         let Some(talk) = talk.filter(|talk| talk.id == errand.talk) else { return };
-        if let Stage::Trading(giving, _) = &mut talk.stage {
+        if let Stage::Trading(giving) = &mut talk.stage {
             *giving = Giving::Done;
             self.out.push((errand.peer, talk.say(Word::Answer { caught_up: talk.caught_up, bundle })));
         }
     }
-}
-
-/// Shows the peer the double spends at once, if the rest will take a while. They cross while it is being packed.
-pub(super) fn forks<S: Shelf>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> Vec<Message> {
-    let blocks = offer.lack.blocks.len();
-    let most = if blocks > heavy { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
-    let runs: Vec<Run> = offer.fork_points.iter().filter_map(|at| evidence(lattice, *at)).take(most).collect();
-    runs.chunks(FORKS_A_MESSAGE).map(|runs| Message::Forks(runs.to_vec())).collect()
-}
-
-/// A block, and as few of those after it as will bring a signature.
-fn evidence<S: Shelf>(lattice: &Lattice<S>, point: Ref) -> Option<Run> {
-    let next = |at: &Ref| {
-        let record = lattice.record(*at);
-        lattice.at_seq(record.account, record.seq + 1).find(|next| lattice.record(*next).prev == Some(*at))
-    };
-    let mut branch = std::iter::successors(Some(point), next).take(NEAREST_SIGNATURE);
-    Run::towards(lattice, branch.find(|at| lattice.signed(*at).is_some())?, lattice.record(point).seq)
 }

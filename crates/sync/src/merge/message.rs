@@ -3,7 +3,6 @@
 use kestrel_lattice::Stamp;
 use serde::{Deserialize, Serialize};
 
-use super::give::FORKS_A_MESSAGE;
 use super::strays::STRAYS_A_MESSAGE;
 use crate::bounded::at_most;
 use crate::gossip::Item;
@@ -26,8 +25,8 @@ pub enum Message {
     },
     /// Your pulse shows that I have missed this word of that talk.
     Again(u32, u32),
-    /// Blocks that rival some of yours, ahead of the large bundle that has them too.
-    Forks(#[serde(deserialize_with = "at_most::<_, _, FORKS_A_MESSAGE>")] Vec<Run>),
+    /// A small bundle of blocks that rival some of yours, ahead of the large one that has them too.
+    Forks(Vec<u8>),
     /// About large bundles.
     Swarm(swarm::Message),
     /// Some seals of a bundle do not hold. The number tells this plea from others.

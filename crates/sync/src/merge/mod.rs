@@ -9,11 +9,13 @@
 //! | `neighbour` | when to begin a talk |
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
+//! | `forks` | the double spends, which go ahead of a large bundle |
 //! | `plead` | what follows when a seal does not hold |
 //! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
 //! | `strays` | dead branches that rounds leave out |
 //! | `job` | what runs on other threads |
 
+mod forks;
 mod get;
 mod give;
 mod job;
@@ -41,7 +43,7 @@ use crate::bundle::Checked;
 use crate::difference::{self, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
-use crate::{BadRun, Budgets, Peer, Run, Scale, bundle};
+use crate::{BadRun, Budgets, Peer, Scale, bundle};
 
 /// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
 const SWAMPED: usize = 1024;
@@ -209,7 +211,7 @@ impl<D: Depot> Merge<D> {
                 self.out.extend(talk.repeat(number).map(|word| (peer, word)))
             }
             Message::Word { .. } | Message::Again(..) => {}
-            Message::Forks(runs) if self.has_room => take_forks(lattice, gossip, peer, &runs)?,
+            Message::Forks(bytes) if self.has_room => forks::take(lattice, gossip, peer, &bytes)?,
             Message::Forks(_) => {}
             Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
             Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
@@ -412,18 +414,7 @@ impl<D: Depot> Merge<D> {
                         true
                     })
                 }
-                (Stage::Trading(giving, _), Word::Want(wants)) => match std::mem::replace(giving, Giving::Done) {
-                    Giving::Unasked(offer) if wants => {
-                        self.out.extend(
-                            give::forks(lattice, &offer, self.packer.scale.heavy)
-                                .into_iter()
-                                .map(|forks| (peer, forks)),
-                        );
-                        *giving = Giving::Asked(offer);
-                        true
-                    }
-                    before => matches!(before, Giving::Unasked(_)),
-                },
+                (_, Word::Want(wants)) => talk.is_wanted.replace(wants).is_none(),
                 (_, Word::Answer { caught_up, bundle }) => self.take_answer(now, lattice, peer, caught_up, bundle),
                 _ => false,
             };
@@ -436,8 +427,12 @@ impl<D: Depot> Merge<D> {
         if !made_sense {
             self.out.push((peer, neighbour.talk.say(Word::Stop)));
             neighbour.talk.stage = Stage::Over;
-            neighbour.miss();
-        } else if let Stage::Comparing(round) = &mut neighbour.talk.stage
+            return neighbour.miss();
+        }
+        if let (Stage::Comparing(round), Getting::Unknown) = (&neighbour.talk.stage, neighbour.talk.getting) {
+            neighbour.talk.getting = round.wanted().map_or(Getting::Unknown, Getting::Undecided);
+        }
+        if let Stage::Comparing(round) = &mut neighbour.talk.stage
             && let Some(difference::Outcome { lack, wanted, fork_points }) = round.take_outcome()
         {
             self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
@@ -445,24 +440,19 @@ impl<D: Depot> Merge<D> {
             let keeps_all = neighbour.reach().is_none_or(|reach| reach.floor == 0);
             self.out.extend(strays::offer(lattice, &lack, keeps_all).into_iter().map(|offer| (peer, offer)));
             let offer = Box::new(Offer { lack, fork_points });
-            neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer), Getting::Undecided(wanted));
+            neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
+        }
+        if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wants)) =
+            (&mut neighbour.talk.stage, neighbour.talk.is_wanted)
+            && let Giving::Unasked(offer) = std::mem::replace(giving, Giving::Done)
+            && wants
+        {
+            self.out.extend(forks::show(lattice, &offer, self.packer.scale.heavy).map(|forks| (peer, forks)));
+            *giving = Giving::Asked(offer);
         }
     }
 
     fn collect_swarm(&mut self) {
         self.out.extend(self.swarm.take_messages().into_iter().map(|(peer, message)| (peer, Message::Swarm(message))));
     }
-}
-
-fn take_forks<S: Shelf>(lattice: &mut Lattice<S>, gossip: &mut Gossip, peer: Peer, runs: &[Run]) -> Result<(), BadRun> {
-    let known = lattice.len();
-    let mut outcome = Ok(());
-    for admitted in Run::admit(lattice, runs.iter()) {
-        match admitted {
-            Ok(last) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
-            Ok(_) | Err(BadRun::Unrooted | BadRun::Unchecked) => {}
-            Err(bad) => outcome = Err(bad),
-        }
-    }
-    outcome
 }

@@ -18,6 +18,9 @@ pub(super) struct Talk {
     /// Grows with each talk on a link. When both ends begin one at once, the higher goes on.
     pub id: u32,
     pub stage: Stage,
+    /// Both of these can be settled just before the round ends, which saves half a round trip.
+    pub getting: Getting,
+    pub is_wanted: Option<bool>,
     /// How many blocks were held when the round began, how many of them it speaks of, and whether that is all that
     /// a device held which was caught up.
     pub mark: u32,
@@ -39,7 +42,7 @@ pub(super) enum Stage {
     /// The peer has begun it, and we have yet to look.
     Invited,
     Comparing(Box<Round>),
-    Trading(Giving, Getting),
+    Trading(Giving),
     #[default]
     Over,
 }
@@ -58,8 +61,10 @@ pub(super) struct Offer {
 }
 
 /// How far we are with the blocks that we lack, and how many they are.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Getting {
+    #[default]
+    Unknown,
     Undecided(u32),
     Asked(u32),
     Done,
@@ -71,7 +76,7 @@ impl Talk {
     }
 
     pub fn is_over(&self) -> bool {
-        matches!(self.stage, Stage::Over | Stage::Trading(Giving::Done, Getting::Done))
+        matches!((&self.stage, self.getting), (Stage::Over, _) | (Stage::Trading(Giving::Done), Getting::Done))
     }
 
     pub fn is_stuck(&self, now: Duration) -> bool {

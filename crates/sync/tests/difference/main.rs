@@ -241,3 +241,19 @@ fn new_enrolments_cost_about_a_prefix_each() {
     let wire = reconcile(&ends, &mut world.rng, None);
     assert!(wire.bytes[0] < 16 * 2000, "{:?}", wire.bytes);
 }
+
+#[test]
+fn a_small_difference_is_found_in_two_and_a_half_round_trips() {
+    let (mut world, past) = town(2000, 10_000);
+    let valleys = [world.trade(0..1000, 300, 0.0), world.trade(1000..2000, 200, 0.0)];
+    let ends = valleys.map(|valley| world.device([&past[..], &valley].concat()));
+    let (mut wire, mut crossings) = (Wire::new(&ends, [0; 16], None), 0);
+    while let Some(end) = wire.ready(&mut world.rng) {
+        while !wire.queues[end].is_empty() {
+            wire.deliver(&ends, end).unwrap();
+        }
+        crossings += 1;
+        assert!(crossings < 4 || wire.rounds.iter().all(|round| round.wanted().is_some()));
+    }
+    assert_eq!((crossings, wire.rounds.map(|round| round.wanted())), (5, [Some(200), Some(300)]));
+}
