@@ -11,9 +11,12 @@ peak     230 payments a second, from one phone behind each gateway; one payment 
 Enrolments and grants are settled beforehand. "One copy" is what a lone gateway with the whole backlog uploads over a
 quick link that loses nothing. Bytes are counted on the wire, headers and acknowledgements included, until every
 gateway holds everything as final. Prints one line of JSON a case; exits 1 on a wrong answer.
+
+At scale 1 a gateway's folder takes up to 2.5 GB, so use --shares. The check then takes about 20 GB of memory.
 """
 import argparse
 import csv
+import itertools
 import json
 import random
 import shutil
@@ -22,18 +25,19 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import busy
 import economy
 import rig
 import rule
+from gateways import Office, Share, fingerprint
 
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
 RADIO = {"rate": 20_000, "delay_s": 0.025}
 PEAK, FOLLOWED, PATIENCE_S = 230, 20, 120
-DOWN_S = 3  # how long a crashed gateway stays dead
 CASES = ("same", "valleys", "history", "peak")
 
 
@@ -70,21 +74,36 @@ def trade(args, case):
 
 
 class Run:
-    """One case, in a folder of its own."""
+    """One case, in a folder of its own. The forged network that an earlier run left there is used again."""
 
     def __init__(self, args, case, folder):
-        self.args, self.case, self.folder, self.nodes = args, case, folder, []
+        self.args, self.case, self.folder, self.nodes, self.gateways = args, case, folder / "run", [], []
+        self.trace, self.forged, self.paid = folder / "trace.csv", folder / "forged", []
         self.uplink = {"rate": args.rate, "delay_s": 0.7, "loss": args.loss}
-        grants, sides = trade(args, case)
-        with open(folder / "trace.csv", "w", newline="") as file:
+        self.keys, self.payers = range(args.accounts + 1, args.accounts + 1 + args.gateways), range(1, 1 + args.gateways)
+        shutil.rmtree(self.folder, ignore_errors=True)
+        self.folder.mkdir(parents=True)
+        if not self.forged.exists():
+            self.write_trace()
+            flags = ["--settled"] if case in ("history", "peak") else []
+            rig.forge(args.kestrel, self.trace, folder / "forging", [*self.keys, *self.payers], flags)
+            (folder / "forging").rename(self.forged)
+        self.addresses = rig.addresses(self.forged)
+        self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else ["whole"]
+        claims = Counter(row[3] for row in self.rows("whole"))
+        self.payments, self.new_blocks = claims[0] + claims[1], claims[0] + 2 * claims[1]
+
+    def write_trace(self):
+        grants, sides = trade(self.args, self.case)
+        with open(self.trace, "w", newline="") as file:
             out = csv.writer(file, lineterminator="\n")
             out.writerows([("time", "side", "payer", "payee", "amount", "received"), *grants])
             out.writerows((row[0], name, *row[2:]) for name, rows in sides.items() for row in rows)
-        self.forged, self.keys = folder / "forged", range(args.accounts + 1, args.accounts + 1 + args.gateways)
-        self.payers, flags = range(1, 1 + args.gateways), ["--settled"] if case in ("history", "peak") else []
-        self.addresses = rig.forge(args.kestrel, folder / "trace.csv", self.forged, [*self.keys, *self.payers], flags)
-        self.rows, self.sides = grants + sides["whole"], sorted(sides.keys() - {"whole"}) or ["whole"]
-        self.payments, self.new_blocks = len(sides["whole"]), sum(1 + row[5] for row in sides["whole"])
+
+    def rows(self, *sides):
+        """Each payment's payer, payee, amount, and whether it was received."""
+        with open(self.trace) as file:
+            yield from (tuple(map(int, row[2:])) for row in csv.reader(file) if row[1] in sides)
 
     def start(self, name, source, key, role="node", flags=()):
         node = rig.Node(self.args.kestrel, self.forged, shutil.copytree(source, self.folder / name), key, role)
@@ -106,36 +125,14 @@ class Run:
         rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", 600, "signing ledger")
         return ledger, gateways, links
 
-    def drain(self, ledger, gateways, links, blocks, crash_every=None):
+    def drain(self, ledger, gateways, links, blocks):
         """Raises the links, and waits until so many blocks are final everywhere."""
-        rng, began, figures, dead = random.Random(self.args.seed), time.monotonic(), {"crashes": 0}, {}
-        crash_at, behind, heap_mb, shown_at = crash_every, list(gateways), 0, 0
+        began = time.monotonic()
         for link in links:
             link.up = True
-        while behind:
-            now = time.monotonic() - began
-            rule.require(now < self.args.limit, f"no settlement in {now:.0f} s")
-            rule.require(all(node in dead or node.process.poll() is None for node in [ledger, *gateways]), "a node died")
-            status, heap_mb = ledger.status(), max(heap_mb, ledger.heap_mb())
-            if "drained_s" not in figures and is_settled(status, blocks):
-                figures |= {"drained_s": round(now, 1), "up_when_drained": carried(links, "far")}
-            if crash_every and now >= crash_at and "drained_s" not in figures:
-                victim = rng.choice([node for node in gateways if node not in dead])
-                victim.kill()
-                dead[victim], crash_at = now + DOWN_S, now + crash_every
-                figures["crashes"] += 1
-            for node in [node for node, until in dead.items() if now >= until]:
-                del dead[node]
-                node.start()
-            while "drained_s" in figures and behind and is_settled(behind[-1].status(), blocks):
-                behind.pop()
-            if self.args.watch and status and now >= shown_at:
-                shown_at, held = now + 5, {key: status[key] for key in ("blocks", "provisional", "merge")}
-                print(round(now), held, carried(links, "far"), carried(links, "near"), file=sys.stderr)
-            time.sleep(0.1)
-        figures |= {"all_final_s": round(time.monotonic() - began, 1)}
-        figures |= {"up": carried(links, "far"), "down": carried(links, "near"), "ledger_heard": status["heard_bytes"]}
-        return figures | {"ledger_heap_mb": round(heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
+        for node in (ledger, *gateways):
+            rig.wait_for(lambda: rig.is_settled(node.status(), blocks), self.args.limit, "settlement")
+        return {"all_final_s": round(time.monotonic() - began, 1), "up": carried(links, "far"), "down": carried(links, "near")}
 
     def settle(self, name, books, side):
         """One gateway and a quick link. Returns the stopped ledger, how many blocks it holds, and the bytes up."""
@@ -149,21 +146,73 @@ class Run:
 
     def books_of(self, side):
         """A ledger's folder with this side's log, from which it fills its books."""
-        return shutil.copytree(self.forged / side, self.forged / "ledger", dirs_exist_ok=True)
+        books = shutil.copytree(self.forged / "ledger", self.folder / "books")
+        return shutil.copytree(self.forged / side, books, dirs_exist_ok=True)
 
     def backlog(self):
-        before, _, _ = self.settle("before", self.forged / "ledger", "all")
-        _, blocks, one_copy = self.settle("lone", before.data, "whole")
-        sides = [self.sides[i % len(self.sides)] for i in range(self.args.gateways)]
-        ledger, gateways, links = self.star("ledger", before.data, sides, self.uplink)
-        figures = self.drain(ledger, gateways, links, blocks, self.args.crash_every)
-        copies = {"copies_up": figures["up"] / one_copy, "copies_up_when_drained": figures["up_when_drained"] / one_copy}
-        return ledger, gateways, figures | {"one_copy": one_copy} | {k: round(v, 2) for k, v in copies.items()}
+        args, (host, port) = self.args, self.args.office.split(":")
+        before, blocks, _ = self.settle("before", self.forged / "ledger", "all")
+        ledger, office = self.start("ledger", before.data, "ledger", "ledger"), Office((host, int(port)), self.forged)
+        links = [rig.Link(ledger, **self.uplink, seed=args.seed + i, host=host) for i in range(args.gateways)]
+        office.plan = {
+            "gateways": [(self.sides[i % len(self.sides)], self.keys[i], link.address) for i, link in enumerate(links)],
+            "files": [file.name for file in (self.forged / "all").iterdir()],
+            "listen": rig.HOST if host == rig.HOST else "0.0.0.0",
+            "blocks": blocks + self.new_blocks,
+        } | {"shares": args.shares or 1, "seed": args.seed, "crash_every": args.crash_every}
+        if not args.shares:
+            share = Share(args.kestrel, "%s:%d" % office.server_address, 0, self.folder / "gateways")
+            share.nodes = self.gateways
+            threading.Thread(target=share.run, daemon=True).start()
+        rig.wait_for(lambda: office.all("started"), args.limit, "start")
+        rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", 600, "signing ledger")
+        figures = self.watch(ledger, office, links, until=lambda status: rig.is_settled(status, office.plan["blocks"]))
+        lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, "whole")
+        figures |= self.watch(ledger, office, links, until=lambda _: office.all("digest"))
+        rule.require(set(office.all("digest")) == {ledger.status()["digest"]}, "the digests differ")
+        office.phase = "over"
+        dumps, one_copy = rig.wait_for(lambda: office.all("dump"), args.limit, "dumps"), lone.result()[2]
+        for way in ("up", "up_when_drained"):
+            figures[f"copies_{way}"] = round(figures[way] / one_copy, 2)
+        figures |= {"crashes": sum(office.all("crashes")), "gateway_heap_mb": max(office.all("heap_mb"))}
+        return ledger, dumps, figures | {"one_copy": one_copy}
+
+    def watch(self, ledger, office, links, until):
+        """Takes a backlog's run into its next phase, and to the end of that."""
+        if office.phase == "starting":
+            office.phase, self.began, self.heap_mb = "draining", time.monotonic(), 0
+            for link in links:
+                link.up = True
+        else:
+            office.phase = "drained"
+        shown_at = 0
+        while not until(status := ledger.status()) or not status:
+            now, self.heap_mb = time.monotonic() - self.began, max(self.heap_mb, ledger.heap_mb())
+            rule.require(now < self.args.limit, f"no settlement in {now:.0f} s")
+            has_died = any(report.get("died") for report in list(office.reports.values()))
+            rule.require(ledger.process.poll() is None and not has_died, "a node died")
+            if self.args.watch and status and now >= shown_at:
+                shown_at, held = now + 10, [status[key] for key in ("blocks", "provisional", "heard_bytes")]
+                packets = sum(link.packets[link.far] for link in links)
+                print(round(now), *held, carried(links, "far"), packets, carried(links, "near"), file=sys.stderr, flush=True)
+            time.sleep(0.1)
+        took, up = round(time.monotonic() - self.began, 1), carried(links, "far")
+        if office.phase == "draining":
+            return {"drained_s": took, "up_when_drained": up}
+        figures = {"all_final_s": took, "up": up, "down": carried(links, "near"), "ledger_heard": status["heard_bytes"]}
+        return figures | {"ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
+
+    def close(self, ledger, gateways):
+        """Stops the gateways once all agree, and returns what `check` needs of them."""
+        rig.wait_for(lambda: rig.agreed([ledger, *gateways]), 60, "agreement")
+        for node in gateways:
+            node.stop()
+        return [fingerprint(gateways[-1].export("dump"))]
 
     def history(self):
         ledger, gateways, links = self.star("ledger", self.books_of("whole"), ["all"], self.uplink)
         figures = self.drain(ledger, gateways, links, ledger.status()["blocks"])
-        return ledger, gateways, {key: figures[key] for key in ("all_final_s", "up", "down")}
+        return ledger, self.close(ledger, gateways), figures
 
     def peak(self):
         sides, loss = ["all"] * self.args.gateways, {"loss": self.args.loss}
@@ -184,7 +233,7 @@ class Run:
             time.sleep(max(0, due - time.monotonic()))
             (i,), amount = rng.choices(range(len(phones)), weights), rng.randint(1, 15)
             payee = rng.choice([who for who in self.payers if who != self.payers[i]])
-            self.rows.append((0, "", self.payers[i], payee, amount, 1))
+            self.paid.append((self.payers[i], payee, amount, 1))
             order, followed = {"to": self.addresses[payee], "amount": amount}, len(calls) % FOLLOWED == 0
             arguments = (phones[i], gateways[i], order, str(len(calls)), due, waits if followed else None)
             calls.append(threading.Thread(target=pay, args=arguments, daemon=True))
@@ -196,29 +245,33 @@ class Run:
         figures = {"up": drained["up"] - before["far"], "down": drained["down"] - before["near"], "followed": len(waits)}
         for name, values in zip(("gateway_to_final_s", "pay_to_final_s"), zip(*waits)):
             figures[name] = {"p50": busy.quantile(values, 0.5), "p99": busy.quantile(values, 0.99), "max": busy.quantile(values, 1)}
-        return ledger, gateways, figures | {"processes": len(self.nodes), "ledger_heard": drained["ledger_heard"]}
+        figures |= {"processes": len(self.nodes), "ledger_heard": ledger.status()["heard_bytes"]}
+        return ledger, self.close(ledger, gateways), figures
 
     def measure(self):
-        ledger, gateways, figures = {"history": self.history, "peak": self.peak}.get(self.case, self.backlog)()
-        rig.wait_for(lambda: rig.agreed([ledger, *gateways]), 60, "agreement")
-        for node in (ledger, *gateways):
-            node.stop()
+        ledger, dumps, figures = {"history": self.history, "peak": self.peak}.get(self.case, self.backlog)()
+        ledger.stop()
+        gateways = 1 if self.case == "history" else self.args.gateways
         for way in ("up", "down"):
             figures[f"{way}_a_payment"] = round(figures[way] / self.payments, 2)
-        figures["down_a_payment_a_gateway"] = round(figures["down"] / self.payments / len(gateways), 2)
-        size = {"accounts": len(self.addresses), "processes": 1 + len(gateways), "payments": self.payments}
-        return {"case": self.case} | size | {"blocks": self.new_blocks} | figures | self.check(ledger, gateways[-1])
+        figures["down_a_payment_a_gateway"] = round(figures["down"] / self.payments / gateways, 2)
+        size = {"accounts": len(self.addresses), "processes": 1 + gateways, "payments": self.payments}
+        figures = {"case": self.case} | size | {"blocks": self.new_blocks} | figures
+        if self.args.watch:
+            print("not yet checked:", json.dumps(figures), file=sys.stderr, flush=True)
+        return figures | self.check(ledger, dumps)
 
-    def check(self, ledger, gateway):
+    def check(self, ledger, dumps):
+        rule.require(set(dumps) == {fingerprint(ledger.export("dump"))}, "the dumps differ")
         blocks = rule.read(ledger.export("dump"))
         rule.check_postings(blocks, rule.check(blocks), ledger.export("postings"))
         rule.require(all(block.anchored and block.verdict == "applied" for block in blocks.values()), "not all settled")
-        for kind, rows in (("send", self.rows), ("receive", [row for row in self.rows if row[5]])):
+        for kind in ("send", "receive"):
             sends = (blocks[block.source or block.id] for block in blocks.values() if block.kind == kind)
-            paid = Counter((self.addresses[row[2]], self.addresses[row[3]], row[4]) for row in rows)
+            rows = (row for row in itertools.chain(self.rows("all", "whole"), self.paid) if kind == "send" or row[3])
+            paid = Counter((self.addresses[row[0]], self.addresses[row[1]], row[2]) for row in rows)
             held = Counter((send.account, send.to, send.amount) for send in sends)
             rule.require(held == paid, f"the {kind} blocks are not the trace's")
-        rule.require(rule.read(gateway.export("dump")) == blocks, "the dumps differ")
         return {"checkpoints": max(block.anchored for block in blocks.values())}
 
 
@@ -234,10 +287,6 @@ def pay(phone, gateway, order, key, due, waits):
     if waits is not None:
         there, here = (until(lambda: saved and node.call(f"payments/{saved['id']}"), "final")[1] for node in (gateway, phone))
         waits.append((there - saved_at + RADIO["delay_s"] if saved and saved["saved"] else PATIENCE_S, here - due))
-
-
-def is_settled(status, blocks):
-    return status and (status["blocks"], status["provisional"]) == (blocks, 0)
 
 
 def carried(links, way):
@@ -258,18 +307,21 @@ if __name__ == "__main__":
     cli.add_argument("--seed", type=int, default=1)
     cli.add_argument("--limit", type=float, default=3600, help="give up on any step after this many seconds")
     cli.add_argument("--watch", action="store_true", help="show the ledger's progress")
-    cli.add_argument("--keep", type=Path, help="leave the folders and logs here")
+    cli.add_argument("--keep", type=Path, help="leave the folders and logs here, and forge only if that was not done")
+    cli.add_argument("--forge-only", action="store_true", help="with --keep")
+    cli.add_argument("--shares", type=int, help="the backlog's gateways are on so many machines, which run gateways.py")
+    cli.add_argument("--office", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
     args = cli.parse_args()
     args.accounts = max(240, int(RESIDENTS * args.scale))
     for case in args.cases:
         with tempfile.TemporaryDirectory() as scratch:
-            folder = (args.keep or Path(scratch)) / case
-            folder.mkdir(parents=True)
-            run = Run(args, case, folder)
+            run = Run(args, case, (args.keep or Path(scratch)) / case)
+            if args.forge_only:
+                continue
             try:
                 print(json.dumps(run.measure()), flush=True)
             except rule.Wrong as wrong:
                 sys.exit(f"wrong: {wrong}")
             finally:
-                for node in run.nodes:
+                for node in run.nodes + run.gateways:
                     node.kill()
