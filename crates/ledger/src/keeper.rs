@@ -72,10 +72,7 @@ impl Keeper {
         let now = self.started.elapsed();
         let (mut settlement, errand) = self.handle.blocking_with(move |device| {
             let errand = settlement.prepare(device.lattice(), now);
-            device.set_settlement(settlement.state().name());
-            if settlement.state() == State::Signing {
-                device.admit(|lattice| lattice.shelf_mut().set_caught_up(true));
-            }
+            device.set_settlement(settlement.state());
             (settlement, errand)
         })?;
         let Some(errand) = errand else { return Ok((settlement, false)) };

@@ -20,4 +20,5 @@ pub use books::{Books, BooksError, Mirrored, Postgres, Replication, Sqlite, Tip,
 pub use entry::Entry;
 pub use errand::{Errand, Outcome, catch_up};
 pub use keeper::run;
-pub use settlement::{Pace, Settlement, State};
+pub use kestrel_node::SettlementState as State;
+pub use settlement::{Pace, Settlement};

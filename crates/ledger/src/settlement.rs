@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Checkpoint, Lattice, Ref, SecretKey, Shelf};
+use kestrel_node::SettlementState as State;
 
 use crate::entry::Content;
 use crate::errand::{Done, Task, restore};
@@ -26,37 +27,6 @@ impl Pace {
     pub const REDUNDANT: Self = Self { interval: Duration::from_secs(1), most: 20_000, listen: Duration::ZERO };
     /// For a single copy. A gateway finds a restored link within five seconds.
     pub const ALONE: Self = Self { listen: Duration::from_secs(6), ..Self::REDUNDANT };
-}
-
-/// Whether the ledger is signing, and if not, why.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum State {
-    /// It has only just started.
-    Listening,
-    /// It anchors whatever wins.
-    Signing,
-    /// It is reading checkpoints from its books, which an earlier process or a second one wrote.
-    Restoring,
-    /// It has been shown checkpoints, and has since read its books and not found them.
-    Behind,
-    /// Its books do not answer.
-    Unavailable,
-    /// Two different checkpoints have this number. Only people can put that right.
-    Schism(u64),
-}
-
-impl State {
-    /// Its name in the log and over HTTP.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Listening => "listening",
-            Self::Signing => "signing",
-            Self::Restoring => "restoring",
-            Self::Behind => "behind",
-            Self::Unavailable => "unavailable",
-            Self::Schism(_) => "schism",
-        }
-    }
 }
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the outcome of each errand to

@@ -18,6 +18,7 @@ mod handshake;
 mod hub;
 mod lanes;
 mod link;
+mod lull;
 mod pacer;
 mod quic;
 mod report;

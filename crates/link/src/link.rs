@@ -7,6 +7,7 @@ use quinn_proto::{Connection, ConnectionError, ConnectionEvent, TransportErrorCo
 
 use crate::handshake::Flight;
 use crate::lanes::{Inbox, Outbox};
+use crate::lull::{self, Lull};
 use crate::pacer::Pacer;
 use crate::report::{Report, Reporter};
 use crate::{Event, Gate, Lane, LinkId, Route, Stats, quic, report, tls};
@@ -82,8 +83,15 @@ struct Up {
     inbox: Inbox,
     pacer: Pacer,
     reporter: Reporter,
-    /// Whether it was the pacer, and not a lack of things to send, that last stopped us.
+    lull: Lull,
+    /// Whether it was the pacer or a lull, and not a lack of things to send, that last stopped us.
     held: bool,
+}
+
+impl Up {
+    fn ready_at(&self) -> Instant {
+        self.lull.until().into_iter().fold(self.pacer.ready_at(), Ord::max)
+    }
 }
 
 impl Link {
@@ -168,7 +176,14 @@ impl Link {
             return None;
         };
         let pacer = Pacer::new(now, self.connection.rtt());
-        self.up = Some(Up { outbox, inbox: Inbox::default(), pacer, reporter: Reporter::new(now), held: false });
+        self.up = Some(Up {
+            outbox,
+            inbox: Inbox::default(),
+            pacer,
+            reporter: Reporter::new(now),
+            lull: Lull::new(now),
+            held: false,
+        });
         Some(Event::Up { link: self.id, peer, dial: self.dial })
     }
 
@@ -183,7 +198,10 @@ impl Link {
             return Some(route);
         }
         if let Some(up) = self.up.as_mut().filter(|_| self.end.is_none()) {
-            up.held = up.pacer.ready_at() > now;
+            if self.dial.is_some() && self.connection.min_rtt() >= lull::SATELLITE {
+                up.lull.observe(now, self.received, self.sent, self.connection.stats().frame_rx.ping);
+            }
+            up.held = up.ready_at() > now;
             if up.held {
                 return None;
             }
@@ -195,7 +213,10 @@ impl Link {
                 self.close(now, End::Refused);
             }
         }
-        let transmit = self.connection.poll_transmit(now, 1, buffer)?;
+        let Some(transmit) = self.connection.poll_transmit(now, 1, buffer) else {
+            self.up.iter_mut().for_each(|up| up.lull.fall_silent());
+            return None;
+        };
         self.count(now, buffer);
         Some(Route::of(&transmit))
     }
@@ -221,7 +242,7 @@ impl Link {
     }
 
     pub(crate) fn deadline(&mut self) -> Instant {
-        let paced = self.up.as_ref().filter(|up| up.held).map(|up| up.pacer.ready_at());
+        let paced = self.up.as_ref().filter(|up| up.held).map(Up::ready_at);
         let repeat = self.flight.as_ref().and_then(Flight::deadline);
         [self.connection.poll_timeout(), self.ping_at(), paced, repeat]
             .into_iter()

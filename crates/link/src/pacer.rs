@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::lull;
 use crate::report::{self, Report};
 
 const FULL: f64 = 1500.0;
@@ -106,7 +107,8 @@ impl Pacer {
     pub(crate) fn flight(&self) -> u64 {
         // A report waits for more datagrams and for its turn in the other queue, and a few in a row may be lost.
         let unripe = self.rate.clamp(4.0 * FULL, 48.0 * FULL);
-        (self.rate * (2.5 * self.round_trip + self.target()) + unripe) as u64
+        let lull = if self.round_trip >= lull::SATELLITE.as_secs_f64() { lull::SPELL.as_secs_f64() } else { 0.0 };
+        (self.rate * (2.5 * self.round_trip + lull + self.target()) + unripe) as u64
     }
 
     /// When the next datagram may go.

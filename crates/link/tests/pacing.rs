@@ -2,6 +2,7 @@
 
 mod rig;
 
+use kestrel_link::Lane;
 use rig::*;
 
 /// Runs bulk both ways, and requires most of what the slower direction can carry, and a short queue.
@@ -92,4 +93,30 @@ fn light_traffic_does_not_spoil_the_rate() {
         load.run(&mut rig, 0, 120.0);
         require(&mut rig, &mut load, 20.0, 0.85, 0.4);
     }
+}
+
+/// Side 1 sends as fast as it can. Returns the share of the link that it got, and the share of that which went back.
+fn download(rig: &mut Rig, seconds: u32) -> (f64, f64) {
+    let (before, mut got) = (rig.ways[0].carried, 0);
+    (0..8).for_each(|_| rig.send(1, Lane::Bulk, &[0; BULK]));
+    for _ in 0..seconds {
+        rig.run(1.0);
+        while rig.sides[0].inbox.pop_front().is_some() {
+            got += BULK;
+            rig.send(1, Lane::Bulk, &[0; BULK]);
+        }
+    }
+    (got as f64 / f64::from(seconds) / SATELLITE.rate, (rig.ways[0].carried - before) as f64 / got as f64)
+}
+
+#[test]
+fn a_long_download_over_a_satellite_is_seldom_answered_and_outlives_heavy_loss() {
+    let mut rig = Rig::connected(SATELLITE, 110);
+    let (share, back) = download(&mut rig, 1000);
+    assert!(share > 0.9 && back < 0.005, "a share of {share:.3}, and {back:.4} of it back");
+    rig.send(0, Lane::Urgent, b"a payment");
+    assert!(rig.until(4.0, |rig| !rig.sides[1].inbox.is_empty()).is_some());
+    change(&mut rig, Profile { loss: 0.2, ..SATELLITE });
+    download(&mut rig, 1000);
+    assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
 }

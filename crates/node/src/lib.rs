@@ -8,6 +8,6 @@ mod device;
 pub mod files;
 mod shell;
 
-pub use device::{Action, Device, Evidence, Message, Uplink};
+pub use device::{Action, Device, Evidence, Message, SettlementState, Uplink};
 pub use kestrel_sync::merge::Retention;
 pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};

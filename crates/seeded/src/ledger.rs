@@ -88,9 +88,7 @@ impl World {
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
         keeper.errand = keeper.settlement.prepare(life.device.lattice(), now);
         let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
-        if state == State::Signing {
-            life.device.admit(|lattice| lattice.shelf_mut().set_caught_up(true));
-        }
+        life.device.set_settlement(state);
         if keeper.errand.is_some() {
             self.take_step(host, move |world| world.commit(host));
         } else {

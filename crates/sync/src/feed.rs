@@ -11,7 +11,7 @@ use kestrel_lattice::{Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{self, Draft};
-use crate::{Lack, Peer};
+use crate::{Lack, Peer, Policy};
 
 /// How long the neighbour that we follow may bring nothing while somebody is known to be ahead.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -57,8 +57,8 @@ pub struct Delivery {
 /// One node's part in the spread of checkpoints.
 #[derive(Default)]
 pub struct Feed {
-    /// The ledger does not gossip what it is about to anchor.
-    is_ledger: bool,
+    /// Followers have been offered the live blocks that came here.
+    relays_blocks: bool,
     peers: BTreeMap<Peer, Neighbour>,
     source: Option<Source>,
     /// Our count when we were first seen to be behind, and the time then.
@@ -98,9 +98,9 @@ impl Source {
 }
 
 impl Feed {
-    /// The feed of the ledger, or of any other node.
-    pub fn new(is_ledger: bool) -> Self {
-        Self { is_ledger, ..Self::default() }
+    /// A feed with no peers.
+    pub fn new(policy: Policy) -> Self {
+        Self { relays_blocks: policy.relays_blocks, ..Self::default() }
     }
 
     /// A link has come up.
@@ -187,7 +187,7 @@ impl Feed {
         self.packed.retain(|(reach, _)| *reach == ours);
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));
         let delivery = known.map(|(_, delivery)| delivery.clone()).unwrap_or_else(|| {
-            let heard_below = if form == Form::Lean && !self.is_ledger { self.marks.0 } else { 0 };
+            let heard_below = if form == Form::Lean && self.relays_blocks { self.marks.0 } else { 0 };
             let mut blocks = unheard(lattice, anchored.collect(), heard_below);
             blocks.sort_unstable();
             let lack = Lack { mark: lattice.len(), blocks, checkpoint: after, ..Lack::default() };

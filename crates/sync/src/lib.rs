@@ -12,6 +12,7 @@ pub mod gossip;
 mod lack;
 pub mod merge;
 mod meter;
+mod policy;
 mod run;
 mod scale;
 pub mod swarm;
@@ -19,6 +20,7 @@ pub mod swarm;
 pub use budget::Budgets;
 pub use lack::Lack;
 pub use meter::Meter;
+pub use policy::Policy;
 pub use run::{BadRun, Run};
 pub use scale::Scale;
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, Lattice, MemoryShelf, Ref};
-use kestrel_sync::Peer;
 use kestrel_sync::swarm::{Message, Name, PIECE, Parcel, Sample, Swarm};
+use kestrel_sync::{Peer, Policy};
 
 const SLOW: (f64, f64) = (20_000.0, 0.15);
 const FAST: (f64, f64) = (20_000_000.0, 0.001);
@@ -50,7 +50,7 @@ impl Mesh {
         let phone = |seed| {
             let lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
             Phone {
-                swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, false),
+                swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, Policy::MESH),
                 lattice,
                 unpacked: Vec::new(),
             }
@@ -105,8 +105,10 @@ impl Mesh {
         let Phone { lattice, swarm, unpacked } = self.phones.remove(index);
         let mut depot = swarm.close();
         depot.values_mut().for_each(damage);
-        self.phones
-            .insert(index, Phone { swarm: Swarm::open(self.now, &lattice, depot, 99, false), lattice, unpacked });
+        self.phones.insert(
+            index,
+            Phone { swarm: Swarm::open(self.now, &lattice, depot, 99, Policy::MESH), lattice, unpacked },
+        );
     }
 
     /// Runs until every phone has the news, or for `seconds`. Returns how long it ran.
@@ -306,7 +308,7 @@ fn a_flood_of_manifests_is_bounded_and_displaces_nobody_elses() {
 #[test]
 fn a_thrifty_swarm_takes_each_piece_once_over_sixty_links() {
     let mut mesh = Mesh::new(61);
-    mesh.phones[0].swarm = Swarm::open(Duration::ZERO, &mesh.phones[0].lattice, BTreeMap::new(), 0, true);
+    mesh.phones[0].swarm = Swarm::open(Duration::ZERO, &mesh.phones[0].lattice, BTreeMap::new(), 0, Policy::LEDGER);
     for gateway in 1..=60 {
         let link = mesh.join(gateway, 0, (10_000.0, 0.7));
         mesh.pack(gateway, link, 1010, 0);

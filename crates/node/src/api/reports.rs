@@ -94,7 +94,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
                 bytes_total: progress.total,
                 seconds_left: progress.left.map(|left| left.as_secs()),
             }),
-            settlement: device.settlement(),
+            settlement: device.settlement().map(|state| state.name()),
         }
     });
     Ok(Json(status.await?))

@@ -69,6 +69,7 @@ impl<D: Disk> Device<D> {
         }
         let health = Health {
             caught_up: self.lattice.shelf().is_caught_up(),
+            vouches: self.vouches(),
             has_room: !self.storage_full,
             is_fed: self.feed.is_flowing(self.now),
         };

@@ -9,6 +9,7 @@ mod message;
 mod paying;
 mod pruning;
 mod recall;
+mod settlement;
 mod uplink;
 mod witness;
 
@@ -21,9 +22,10 @@ use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::merge::{Job, Merge};
-use kestrel_sync::{Meter, Peer};
+use kestrel_sync::{Meter, Peer, Policy};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Message};
+pub use settlement::SettlementState;
 pub use uplink::Uplink;
 
 /// What the world is to do for a device.
@@ -66,7 +68,8 @@ pub struct Device<D: Disk> {
     storage_full: bool,
     alarmed: bool,
     heard: BTreeMap<&'static str, u64>,
-    settlement: Option<&'static str>,
+    /// Only the ledger has them.
+    books: Option<settlement::Books>,
     /// Last, so that the folder stays locked until its files are closed.
     disk: D,
 }
@@ -113,16 +116,17 @@ impl<D: Disk> Device<D> {
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
-        let is_ledger = identity.key.public() == *network.ledger();
+        let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
+        let policy = Policy::of(network, &identity.address());
         Ok(Self {
             pruner: pruning::Pruner::new(lattice.shelf().size()),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
-            gossip: Gossip::new(is_ledger),
+            gossip: Gossip::new(policy),
             identity,
             lattice,
             owner,
             neighbours: BTreeMap::new(),
-            feed: Feed::new(is_ledger),
+            feed: Feed::new(policy),
             knocks: door::knocks(),
             jobs: Vec::new(),
             jobs_out: 0,
@@ -135,7 +139,7 @@ impl<D: Disk> Device<D> {
             storage_full: false,
             alarmed: false,
             heard: BTreeMap::new(),
-            settlement: None,
+            books,
             disk,
         })
     }
@@ -149,7 +153,7 @@ impl<D: Disk> Device<D> {
             peer,
             Neighbour { key, recall: Default::default(), witness: Default::default(), uplink: Default::default() },
         );
-        self.gossip.meet(peer, key == *self.lattice.network().ledger());
+        self.gossip.meet(peer, Policy::of(self.lattice.network(), &key.address()));
         self.feed.meet(peer);
         self.merge.meet(self.now, peer, key.address());
     }
@@ -218,16 +222,6 @@ impl<D: Disk> Device<D> {
         let inserted = insert(&mut self.lattice);
         self.lattice.settle();
         inserted
-    }
-
-    /// On a ledger, what its settlement is doing.
-    pub fn settlement(&self) -> Option<&'static str> {
-        self.settlement
-    }
-
-    /// Changes that.
-    pub fn set_settlement(&mut self, state: &'static str) {
-        self.settlement = Some(state);
     }
 
     /// All that it holds, settled.

@@ -111,7 +111,7 @@ impl<D: Disk> Device<D> {
             lattice.stamp().filter(|_| is_beyond).map(Evidence::Pruned)
         };
         let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
-        let (caught_up, head) = (lattice.shelf().is_caught_up(), head.map(|at| Item::head(lattice, at)));
+        let (caught_up, head) = (self.vouches(), head.map(|at| Item::head(lattice, at)));
         // The wallet will wait until it has that block, so a power cut here must not lose the last copy.
         if evidence.is_some()
             && !self.keep_all()

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod rig;
+mod uplinks;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

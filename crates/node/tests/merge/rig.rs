@@ -161,6 +161,12 @@ impl Mesh {
         self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
     }
 
+    /// Starts a phone with no links again, under the ledger's key.
+    pub fn make_ledger(&mut self, phone: usize) {
+        let identity = Identity { key: self.fixture.ledger.clone(), enrolment: None };
+        self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
+    }
+
     pub fn pay(&mut self, phone: usize) -> Result<BlockId, Refusal> {
         self.orders += 1;
         let request = Hash(blake3::hash(&self.orders.to_le_bytes()).into());

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use untold::Untold;
 
 use crate::bounded::at_most;
-use crate::{BadRun, Peer, Run};
+use crate::{BadRun, Peer, Policy, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
 const TELL_EVERY: Duration = Duration::from_millis(300);
@@ -79,8 +79,7 @@ pub enum Offence {
 
 /// One node's gossip with all its peers.
 pub struct Gossip {
-    /// The ledger's news is its checkpoints, and it must see any that it has forgotten.
-    is_ledger: bool,
+    policy: Policy,
     peers: BTreeMap<Peer, Neighbour>,
     /// What is being fetched, the hops that it will have made, and who else has it.
     fetching: BTreeMap<Item, (u8, Vec<Peer>)>,
@@ -89,7 +88,7 @@ pub struct Gossip {
 
 #[derive(Default)]
 struct Neighbour {
-    is_ledger: bool,
+    seals: bool,
     untold: Untold,
     told_at: Option<Duration>,
     is_on_hold: bool,
@@ -102,14 +101,14 @@ struct Neighbour {
 }
 
 impl Gossip {
-    /// The gossip of the ledger, or of any other node.
-    pub fn new(is_ledger: bool) -> Self {
-        Self { is_ledger, peers: BTreeMap::new(), fetching: BTreeMap::new(), outbox: Vec::new() }
+    /// Gossip with no peers.
+    pub fn new(policy: Policy) -> Self {
+        Self { policy, peers: BTreeMap::new(), fetching: BTreeMap::new(), outbox: Vec::new() }
     }
 
     /// A link has come up.
-    pub fn meet(&mut self, peer: Peer, is_ledger: bool) {
-        self.peers.insert(peer, Neighbour { is_ledger, ..Neighbour::default() });
+    pub fn meet(&mut self, peer: Peer, theirs: Policy) {
+        self.peers.insert(peer, Neighbour { seals: theirs.seals, ..Neighbour::default() });
     }
 
     /// A link has gone down.
@@ -152,7 +151,10 @@ impl Gossip {
             neighbour.untold.remove(&item);
             // The feed brings the checkpoints ahead far more cheaply. One that is not ahead may be a rival.
             let is_fed = matches!(item, Item::Checkpoint { number, .. } if number > lattice.last_checkpoint().0);
-            if neighbour.offered.len() < BACKLOG && (self.is_ledger || !is_fed) && !item.is_held(lattice) {
+            if neighbour.offered.len() < BACKLOG
+                && (self.policy.chases_checkpoints || !is_fed)
+                && !item.is_held(lattice)
+            {
                 neighbour.offered.push_back((item, hops.saturating_add(1), None));
             }
         }
@@ -231,7 +233,7 @@ impl Gossip {
             let may_tell = !neighbour.is_on_hold && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
             if may_tell && neighbour.untold.len() > 0 {
                 neighbour.told_at = Some(now);
-                let news = neighbour.untold.take(lattice, self.is_ledger, is_fed);
+                let news = neighbour.untold.take(lattice, self.policy.relays_blocks, is_fed);
                 self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
             }
             if neighbour.asked.is_empty() {
@@ -267,7 +269,7 @@ impl Gossip {
     }
 
     fn answer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, wants: &[(Item, Wish)]) {
-        let is_ledger = self.peers.get(&peer).is_some_and(|neighbour| neighbour.is_ledger);
+        let seals = self.peers.get(&peer).is_some_and(|neighbour| neighbour.seals);
         let mut wants: Vec<_> =
             wants.iter().take(WINDOW).map(|(item, wish)| (item.find_block(lattice), item, wish)).collect();
         // In order of arrival, so that a brief can name the blocks of those before it.
@@ -283,8 +285,7 @@ impl Gossip {
                 runs.push((*item, Answer::Nothing));
                 continue;
             };
-            if let (Some(Warrant::Signed(signed)), true) = (&mut run.warrant, is_ledger) {
-                // Satellite bytes cost money, and what the ledger anchors is never sealed.
+            if let (Some(Warrant::Signed(signed)), false) = (&mut run.warrant, seals) {
                 signed.share = None;
             }
             size += run.bodies.len();

@@ -35,7 +35,7 @@ impl<D: Depot> Merge<D> {
         let is_much = blocks > self.packer.scale.few / 4;
         let is_alike = |turn: &Turn| now < turn.until && turn.blocks.abs_diff(blocks) < blocks / 4;
         // So many will come by the swarm, which fetches alike bundles once, and the same one over all links together.
-        let asks_all = self.is_ledger && blocks as usize > self.packer.scale.heavy;
+        let asks_all = self.desk.is_some() && blocks as usize > self.packer.scale.heavy;
         if is_much && !asks_all && self.turns.iter().any(|(other, turn)| *other != peer && is_alike(turn)) {
             return;
         }
@@ -68,7 +68,7 @@ impl<D: Depot> Merge<D> {
         };
         let (promise, errand) = (
             Promise { blocks, caught_up },
-            Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false },
+            Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false, question: None },
         );
         let strays = neighbour.talk.strays;
         match bundle {
@@ -143,8 +143,7 @@ impl<D: Depot> Merge<D> {
             let heads = new.filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0);
             heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(errand.peer)));
         } else {
-            let others = self.neighbours.iter_mut().filter(|(peer, _)| **peer != errand.peer);
-            others.for_each(|(_, neighbour)| neighbour.is_owed = true);
+            self.owe_all_but(Some(errand.peer));
         }
         self.note_admitted(lattice, admitted);
         self.conclude(errand, promise, Some(blocks));
@@ -185,7 +184,10 @@ impl<D: Depot> Merge<D> {
         };
         (self.is_labouring, self.merged_at) = (false, Some(now));
         self.to_charge.take().into_iter().for_each(|(key, since)| self.budgets.charge(now, lattice, key, since));
-        self.neighbours.values_mut().for_each(|neighbour| neighbour.is_owed = true);
+        self.owe_all_but(None);
+        if let Some(desk) = &mut self.desk {
+            desk.earn(now, admitted.blocks as usize / self.packer.scale.heavy.max(1));
+        }
         self.note_admitted(lattice, admitted);
         self.events.push(Event::WorthSyncing);
         self.swarm.admitted(now, lattice, name);
@@ -193,6 +195,12 @@ impl<D: Depot> Merge<D> {
             self.neighbours.entry(peer).and_modify(|neighbour| neighbour.misses = 0);
             self.events.extend((promise.caught_up && blocks >= promise.blocks as usize).then_some(Event::CaughtUp));
         }
+    }
+
+    /// A bundle has brought more than the live gossip should pass on.
+    fn owe_all_but(&mut self, giver: Option<Peer>) {
+        let others = self.neighbours.iter_mut().filter(|(peer, _)| self.policy.relays_blocks && Some(**peer) != giver);
+        others.for_each(|(_, neighbour)| neighbour.is_owed = true);
     }
 
     fn note_admitted<S: Shelf>(&mut self, lattice: &Lattice<S>, admitted: Admitted) {

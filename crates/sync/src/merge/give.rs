@@ -8,9 +8,9 @@ use super::Merge;
 use super::job::{Errand, Job, Packed, Work};
 use super::message::{Delivery, Word};
 use super::talk::{Giving, Offer, Stage};
-use crate::Peer;
 use crate::bundle::{Draft, MOST_BLOCKS};
 use crate::swarm::{Depot, Sample};
+use crate::{Peer, Policy};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
@@ -21,12 +21,22 @@ impl<D: Depot> Merge<D> {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
         let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > self.packer.scale.heavy);
+        let question = if let Giving::Asked(offer) = giving { offer.question } else { None };
+        let errand = Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy, question };
+        if let Some((desk, question)) = self.desk.as_ref().zip(question) {
+            if desk.is_holding() {
+                return self.answer(errand, Delivery::Refused);
+            }
+            if let Some(name) = desk.recall(question).filter(|name| self.swarm.offer(peer, *name)) {
+                self.collect_swarm();
+                return self.answer(errand, Delivery::Swarm(name));
+            }
+        }
         if is_heavy && self.is_labouring {
             return;
         }
         let Giving::Asked(offer) = std::mem::replace(giving, Giving::Packing) else { return };
         let Offer { mut lack, .. } = *offer;
-        let errand = Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy };
         let mut widened = None;
         if is_heavy {
             if now < neighbour.packed.1 && 2 * lack.blocks.len() > neighbour.packed.0 {
@@ -42,14 +52,15 @@ impl<D: Depot> Merge<D> {
         }
         let draft = Draft::extract(lattice, &lack);
         // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
-        neighbour.talk.caught_up &= widened.is_none_or(|all| draft.blocks() == all);
+        let is_honest_count = widened.is_none_or(|all| draft.blocks() == all);
+        neighbour.talk.caught_up &= is_honest_count;
+        let errand = Errand { question: question.filter(|_| is_honest_count), ..errand };
         if draft.is_empty() {
             return self.answer(errand, Delivery::Empty);
         }
         self.is_labouring |= is_heavy;
         let (sample, mut packer) = (Sample::of(lattice, &lack.blocks), Box::new(self.packer.clone()));
-        if is_heavy && errand.key == lattice.network().ledger().address() {
-            // Other gateways may have the same blocks, and the ledger can tell that from a manifest.
+        if is_heavy && Policy::of(lattice.network(), &errand.key).keeps_desk {
             packer.scale.inline = 0;
         }
         self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));
@@ -63,6 +74,9 @@ impl<D: Depot> Merge<D> {
             Packed::Large(parcel) if self.swarm.add(now, errand.peer, &parcel) => Delivery::Swarm(parcel.name()),
             Packed::Large(_) | Packed::TooLarge => Delivery::Refused,
         };
+        if let (Some(desk), Some(question), Delivery::Swarm(name)) = (&mut self.desk, errand.question, &delivery) {
+            desk.remember(question, *name);
+        }
         self.collect_swarm();
         self.answer(errand, delivery);
     }

@@ -29,6 +29,7 @@ pub(super) struct Errand {
     pub key: Address,
     pub talk: u32,
     pub is_heavy: bool,
+    pub question: Option<blake3::Hash>,
 }
 
 /// Where a bundle came from.

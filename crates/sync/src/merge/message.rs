@@ -57,6 +57,8 @@ pub struct Pulse {
     pub(super) caught_up: bool,
     /// I am catching up with you in bulk, so hold your live news.
     pub(super) hush: bool,
+    /// I have you in mind, so begin no talk, and do not give up on this one.
+    pub(super) later: bool,
     /// The latest talk, and how many words I have said and heard in it.
     pub(super) talk: u32,
     pub(super) said: u32,

@@ -7,6 +7,7 @@
 //! | File | Idea |
 //! |---|---|
 //! | `neighbour` | when to begin a talk |
+//! | `desk` | the ledger's say in that |
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
 //! | `forks` | the double spends, which go ahead of a large bundle |
@@ -15,6 +16,7 @@
 //! | `strays` | dead branches that rounds leave out |
 //! | `job` | what runs on other threads |
 
+mod desk;
 mod forks;
 mod get;
 mod give;
@@ -43,7 +45,7 @@ use crate::bundle::Checked;
 use crate::difference::{self, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
-use crate::{BadRun, Budgets, Peer, Scale, bundle};
+use crate::{BadRun, Budgets, Peer, Policy, Scale, bundle};
 
 /// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
 const SWAMPED: usize = 1024;
@@ -78,6 +80,8 @@ pub enum Event {
 pub struct Health {
     /// It has once had all that a peer had.
     pub caught_up: bool,
+    /// Peers may be told so.
+    pub vouches: bool,
     /// Its disk can take more blocks.
     pub has_room: bool,
     /// The feed is bringing it checkpoints.
@@ -93,8 +97,8 @@ pub struct Merge<D> {
     /// The large bundle that each peer last answered with.
     promised: BTreeMap<Peer, (Name, Promise)>,
     turns: BTreeMap<Peer, get::Turn>,
-    /// Its links are many, and paid for by the byte.
-    is_ledger: bool,
+    policy: Policy,
+    desk: Option<desk::Desk>,
     pleas: Pleas,
     budgets: Budgets,
     snapshots: Snapshots,
@@ -128,15 +132,16 @@ impl<D: Depot> Merge<D> {
     ) -> Self {
         let (mut keys, mut dice) = (blake3::Hasher::new_keyed(seed).update(b"merge").finalize_xof(), [0; 8]);
         keys.fill(&mut dice);
-        let is_ledger = key.public() == *lattice.network().ledger();
+        let policy = Policy::of(lattice.network(), &key.public().address());
         Self {
             packer: Packer { network: lattice.network().clone(), key, enrolment, scale: Scale::REAL },
             keys,
             neighbours: BTreeMap::new(),
-            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice), is_ledger),
+            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice), policy),
             promised: BTreeMap::new(),
             turns: BTreeMap::new(),
-            is_ledger,
+            policy,
+            desk: policy.keeps_desk.then(Default::default),
             pleas: Pleas::default(),
             budgets: Budgets::default(),
             snapshots: Snapshots::new(lattice),
@@ -201,7 +206,7 @@ impl<D: Depot> Merge<D> {
                 if pulse.talk == talk.id {
                     self.out.extend(talk.compare(&pulse).into_iter().map(|again| (peer, again)));
                 }
-                neighbour.hear(pulse);
+                neighbour.hear(now, pulse);
             }
             Message::Word { talk: id, number, word } if id == talk.id => {
                 talk.hear(now, number, word);
@@ -282,11 +287,17 @@ impl<D: Depot> Merge<D> {
         self.collect_swarm();
         self.unpack(now);
         self.plead(now, lattice);
+        self.keep_desk(now, lattice);
         self.gather_stamps(now, lattice, health.caught_up);
         let checksum = (lattice.checksum() << 32).to_le_bytes();
         let digest = lattice.digest().0.into_iter().zip(checksum).map(|(a, b)| a ^ b);
-        let mut us =
-            Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up, reach: self.reach(lattice) };
+        let mut us = Us {
+            digest: [0; 8],
+            blocks: lattice.len(),
+            caught_up: health.caught_up,
+            vouches: health.vouches,
+            reach: self.reach(lattice),
+        };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
             self.tend(now, lattice, gossip, us, peer);
@@ -355,6 +366,10 @@ impl<D: Depot> Merge<D> {
     /// Begins, joins or gives up a talk.
     fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
         let floor = self.common_floor(now, lattice, peer);
+        let must_wait = match self.desk {
+            Some(_) => self.is_kept_waiting(lattice, peer),
+            None => self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER),
+        };
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let is_bringing = self.swarm.is_bringing(now, peer);
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
@@ -365,11 +380,7 @@ impl<D: Depot> Merge<D> {
             neighbour.talk.stage = Stage::Over;
             neighbour.miss();
         }
-        // What a gateway has to settle does not wait for what it has to fetch.
-        let is_awaited = self.is_ledger && neighbour.hush;
-        let straggles =
-            !is_awaited && self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER);
-        let blocked = is_bringing || straggles || !self.has_room || self.swarm.is_unexplained(now, peer);
+        let blocked = is_bringing || must_wait || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
         let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none());
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
@@ -439,7 +450,9 @@ impl<D: Depot> Merge<D> {
             neighbour.talk.strays = lack.strays.len();
             let keeps_all = neighbour.reach().is_none_or(|reach| reach.floor == 0);
             self.out.extend(strays::offer(lattice, &lack, keeps_all).into_iter().map(|offer| (peer, offer)));
-            let offer = Box::new(Offer { lack, fork_points });
+            let is_heavy = lack.blocks.len() > self.packer.scale.heavy;
+            let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
+            let offer = Box::new(Offer { lack, fork_points, question });
             neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
         }
         if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wants)) =

@@ -31,6 +31,8 @@ pub(super) struct Neighbour {
     goes_first: bool,
     /// We are catching up with it in bulk. That ends when a round finds little enough to be answered inline.
     pub hush: bool,
+    /// It is told "later": see [`super::desk`].
+    pub is_put_off: bool,
     /// Its last answer is not in the lattice yet, so a round would only find those blocks again.
     pub is_unpacking: bool,
     /// There is reason to think that it lacks something of ours, or we of its.
@@ -61,6 +63,7 @@ pub(super) struct Us {
     pub digest: [u8; 8],
     pub blocks: u32,
     pub caught_up: bool,
+    pub vouches: bool,
     pub reach: Reach,
 }
 
@@ -71,6 +74,7 @@ impl Neighbour {
             talk: Talk::default(),
             goes_first,
             hush: true,
+            is_put_off: false,
             is_unpacking: false,
             is_owed: true,
             misses: 0,
@@ -88,7 +92,10 @@ impl Neighbour {
         }
     }
 
-    pub fn hear(&mut self, pulse: Pulse) {
+    pub fn hear(&mut self, now: Duration, pulse: Pulse) {
+        if pulse.later {
+            self.talk.bear_with(now);
+        }
         self.theirs = Some(pulse);
     }
 
@@ -106,8 +113,9 @@ impl Neighbour {
         let (said, heard) = self.talk.counts();
         let pulse = Pulse {
             digest: us.digest,
-            caught_up: us.caught_up,
+            caught_up: us.vouches,
             hush: self.hush,
+            later: self.is_put_off,
             talk: self.talk.id,
             said,
             heard,
@@ -115,7 +123,7 @@ impl Neighbour {
         };
         let is_due = self.ours.is_none_or(|(last, at)| {
             let gap = if last != pulse || self.talk.is_lively() { PULSE_GAP } else { HEARTBEAT };
-            last.hush != pulse.hush || now >= at + gap
+            (last.hush, last.later) != (pulse.hush, pulse.later) || now >= at + gap
         });
         is_due.then(|| self.ours.insert((pulse, now)).0)
     }
@@ -143,7 +151,7 @@ impl Neighbour {
             || theirs.caught_up && !us.caught_up
             || !theirs.hush && (self.is_owed || differs)
             || self.talked_at.is_some_and(|at| now >= at + AT_THE_LEAST);
-        if blocked || !has_reason || !self.talk.is_over() || !self.has_rested(now, us, self.misses) {
+        if blocked || theirs.later || !has_reason || !self.talk.is_over() || !self.has_rested(now, us, self.misses) {
             self.due_since = None;
             return false;
         }
@@ -172,7 +180,7 @@ impl Neighbour {
         (self.talk.stage, self.led) = (Stage::Comparing(Box::new(round)), led);
         (self.talk.mark, self.talk.round_mark) = (us.blocks, mark);
         self.has_rewound |= mark < us.blocks;
-        self.talk.caught_up = us.caught_up && mark == us.blocks;
+        self.talk.caught_up = us.vouches && mark == us.blocks;
         (self.talked_at, self.level_at, self.still_since, self.is_owed) = (Some(now), now, None, false);
     }
 

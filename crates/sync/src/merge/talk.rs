@@ -58,6 +58,8 @@ pub(super) enum Giving {
 pub(super) struct Offer {
     pub lack: Lack,
     pub fork_points: Vec<kestrel_lattice::Ref>,
+    /// Its name at the desk, if it is a heavy one.
+    pub question: Option<blake3::Hash>,
 }
 
 /// How far we are with the blocks that we lack, and how many they are.
@@ -81,6 +83,11 @@ impl Talk {
 
     pub fn is_stuck(&self, now: Duration) -> bool {
         !self.is_over() && (now > self.heard_at + SILENCE || now > self.began + LONGEST)
+    }
+
+    /// The wait is not the peer's silence.
+    pub fn bear_with(&mut self, now: Duration) {
+        self.heard_at = now;
     }
 
     /// Whether pulses should be frequent, because they are how a lost word is noticed.

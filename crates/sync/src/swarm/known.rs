@@ -12,7 +12,6 @@ use super::transfer::Transfer;
 use super::{Depot, EXPLANATION, Manifest, Message, Name, REMEMBERED, Swarm};
 use crate::Peer;
 
-const MOST_BUNDLES: usize = 32;
 /// How many bundles of one packer are taken on hearsay.
 const MOST_A_PACKER: usize = 4;
 
@@ -47,7 +46,7 @@ impl<D: Depot> Swarm<D> {
         let is_declined = packer.is_some_and(|packer| self.declined.left(now, &packer) == 0);
         let is_new = !self.transfers.contains_key(&name) && !is_declined && !self.is_refused(now, name);
         // Or else, with more bundles about than can be known, each would push out another for ever.
-        let is_worth_a_place = self.transfers.len() < self.most_bundles() || manifest.sample.lacking(lattice) > 0;
+        let is_worth_a_place = self.transfers.len() < self.policy.most_bundles || manifest.sample.lacking(lattice) > 0;
         if is_new && (insisted || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {
             self.know(now, Stock::empty(manifest.clone()));
         }
@@ -55,20 +54,15 @@ impl<D: Depot> Swarm<D> {
         name
     }
 
-    /// The ledger has bundles going both ways on every link at once.
-    fn most_bundles(&self) -> usize {
-        MOST_BUNDLES * if self.is_thrifty { 4 } else { 1 }
-    }
-
     fn is_refused(&self, now: Duration, name: Name) -> bool {
         self.failures.iter().any(|(failed, _, at)| *failed == Some(name) && now < *at + REMEMBERED)
     }
 
     pub(super) fn know(&mut self, now: Duration, stock: Stock) {
-        if self.transfers.len() == self.most_bundles() {
+        if self.transfers.len() == self.policy.most_bundles {
             self.evict(now, |_| 1);
         }
-        let mut transfer = Transfer::new(now, stock, self.seed, self.is_thrifty);
+        let mut transfer = Transfer::new(now, stock, self.seed, self.policy);
         transfer.neighbours.extend(self.peers.keys().map(|link| (*link, Default::default())));
         self.transfers.insert(transfer.stock.name, transfer);
     }

@@ -36,11 +36,10 @@ pub use stock::Depot;
 use stock::{Memo, Stock};
 use transfer::Transfer;
 
-use crate::{Meter, Peer};
+use crate::{Meter, Peer, Policy};
 
 type Outbox = Vec<(Peer, Message)>;
 
-const MOST_PIECES: u32 = (2 * LARGEST / PIECE) as u32;
 /// How long pieces are kept after any last moved, and how long a bundle of which we hold none is remembered.
 const KEPT: Duration = Duration::from_secs(24 * 3600);
 const REMEMBERED: Duration = Duration::from_secs(600);
@@ -58,8 +57,7 @@ const RECENT: Duration = Duration::from_secs(20);
 pub struct Swarm<D> {
     depot: D,
     seed: u64,
-    /// Bytes cost more than time does, so nothing is fetched twice for the sake of speed.
-    is_thrifty: bool,
+    policy: Policy,
     transfers: BTreeMap<Name, Transfer>,
     peers: BTreeMap<Peer, Contact>,
     /// Bundles that did not unpack (unless a round has asked for one since), who packed them, and when that was found.
@@ -81,11 +79,11 @@ struct Contact {
 
 impl<D: Depot> Swarm<D> {
     /// Takes up whatever an earlier run left in `depot`. Neighbours should have different seeds.
-    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, is_thrifty: bool) -> Self {
+    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, policy: Policy) -> Self {
         let mut swarm = Self {
             depot,
             seed,
-            is_thrifty,
+            policy,
             transfers: BTreeMap::new(),
             peers: BTreeMap::new(),
             failures: VecDeque::new(),
@@ -178,7 +176,8 @@ impl<D: Depot> Swarm<D> {
         while let Some(name) = self.transfers.iter().find(|(_, transfer)| is_stale(transfer)).map(|(name, _)| *name) {
             self.forget(name);
         }
-        while self.transfers.values().map(|transfer| transfer.stock.held.count()).sum::<u32>() > MOST_PIECES {
+        let most_pieces = (self.policy.room * (LARGEST / PIECE)) as u32;
+        while self.transfers.values().map(|transfer| transfer.stock.held.count()).sum::<u32>() > most_pieces {
             self.evict(now, |transfer| transfer.stock.held.count());
         }
         self.review(now, lattice);

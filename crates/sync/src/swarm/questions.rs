@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kestrel_lattice::{Lattice, Shelf};
+
 use super::message::Role;
 use super::transfer::Transfer;
 use super::{Depot, Name, PIECE, Swarm};
@@ -60,6 +62,12 @@ impl<D: Depot> Swarm<D> {
     pub fn is_behind(&self, link: Peer) -> bool {
         let fetches = |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);
         self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
+    }
+
+    /// Whether this peer has whole bundles, and the blocks of them all seem to be held.
+    pub fn has_given_all<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> bool {
+        let theirs = || self.transfers.values().filter(|one| one.is_whole_at(link));
+        theirs().next().is_some() && theirs().all(|one| one.is_held(lattice))
     }
 
     /// The peers who say that they have this bundle's blocks.

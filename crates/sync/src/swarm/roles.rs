@@ -19,10 +19,12 @@ impl<D: Depot> Swarm<D> {
         let mut fetched: Vec<Name> = Vec::new();
         for (_, name) in ranked {
             let transfer = &self.transfers[&name];
+            let has_stand_in = || fetched.iter().any(|better| self.stands_in(now, &self.transfers[better], transfer));
+            // What is left of it is best asked for once, when all that overlaps it has come.
+            let has_rest = || self.policy.shuns_overlap && !transfer.is_held(lattice);
             let role = match judge(transfer, lattice) {
-                Role::Fetch if fetched.iter().any(|better| self.stands_in(now, &self.transfers[better], transfer)) => {
-                    Role::Wait
-                }
+                Role::Fetch if has_stand_in() => Role::Wait,
+                Role::Serve if has_rest() && has_stand_in() => Role::Wait,
                 role => role,
             };
             fetched.extend((role == Role::Fetch).then_some(name));
@@ -41,12 +43,11 @@ impl<D: Depot> Swarm<D> {
 
     /// Whether `other` need not be fetched while `better` is.
     fn stands_in(&self, now: Duration, better: &Transfer, other: &Transfer) -> bool {
-        let is_whole_at = |one: &Transfer, link| one.stance_of(link).is_some_and(|stance| stance.distance == Some(0));
-        let mut holders = other.neighbours.keys().copied().filter(|link| is_whole_at(other, *link));
+        let mut holders = other.neighbours.keys().copied().filter(|link| other.is_whole_at(*link));
         let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
         // On a link too slow ever to be brisk, the two would only take turns.
-        let same_links = holders.clone().next().is_some() && holders.all(|link| is_whole_at(better, link));
-        (ours.sample.covers(&theirs.sample) || self.is_thrifty && ours.sample.overlaps(&theirs.sample))
+        let same_links = holders.clone().next().is_some() && holders.all(|link| better.is_whole_at(link));
+        (ours.sample.covers(&theirs.sample) || self.policy.shuns_overlap && ours.sample.overlaps(&theirs.sample))
             && ours.size / 4 <= theirs.size
             && (self.is_relied_on(now, better) || same_links)
     }

@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use kestrel_lattice::{Lattice, Shelf};
+
 use super::message::{Message, Role, Stance};
 use super::pieces::Pieces;
 use super::stock::{Depot, Stock, Unkept};
 use super::{Name, Outbox};
-use crate::Peer;
+use crate::{Peer, Policy};
 
 /// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
 /// repair of a lost packet, so it never idles, and yet little is tied to a link that stops.
 const LOOKAHEAD: Duration = Duration::from_secs(3);
+/// Over a satellite both of those take longer, and requests leave only every few seconds.
+const LONGEST_LOOKAHEAD: Duration = Duration::from_secs(8);
 /// The least time after which a request is given up.
 const PATIENCE: Duration = Duration::from_secs(15);
 /// An answer that took longer met a sleeping device, and says nothing of the link.
@@ -44,7 +48,7 @@ pub(super) struct Transfer {
     /// When we were last fetching it.
     fetched_at: Option<Duration>,
     spare: Option<Spare>,
-    is_thrifty: bool,
+    policy: Policy,
     dice: u64,
 }
 
@@ -58,6 +62,8 @@ pub(super) struct Neighbour {
     asked: BTreeMap<u32, Duration>,
     arrivals: VecDeque<Duration>,
     latency: Duration,
+    /// The least time that a full piece has taken.
+    quickest: Option<Duration>,
     forges: bool,
     /// Pieces that it asked for, and that we have to get first.
     owed: BTreeSet<u32>,
@@ -80,7 +86,7 @@ struct Spare {
 }
 
 impl Transfer {
-    pub fn new(now: Duration, stock: Stock, seed: u64, is_thrifty: bool) -> Self {
+    pub fn new(now: Duration, stock: Stock, seed: u64, policy: Policy) -> Self {
         Self {
             stock,
             role: Role::Ignore,
@@ -92,7 +98,7 @@ impl Transfer {
             coming: BTreeMap::new(),
             fetched_at: None,
             spare: None,
-            is_thrifty,
+            policy,
             dice: seed,
         }
     }
@@ -112,6 +118,15 @@ impl Transfer {
     pub fn is_within_reach(&self) -> bool {
         let helps = |stance: Stance| stance.role == Role::Fetch || stance.distance.is_some_and(|far| far <= NEAR);
         self.progress() > 0 || self.neighbours.keys().filter_map(|link| self.stance_of(*link)).any(helps)
+    }
+
+    /// Whether its blocks seem to be here.
+    pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
+        self.admitted || self.stock.manifest.sample.lacking(lattice) == 0
+    }
+
+    pub fn is_whole_at(&self, link: Peer) -> bool {
+        self.stance_of(link).is_some_and(|stance| stance.distance == Some(0))
     }
 
     pub fn stance_of(&self, link: Peer) -> Option<Stance> {
@@ -189,6 +204,9 @@ impl Transfer {
         if let Some(asked_at) = asked_at {
             them.asked.remove(&piece);
             them.latency = (3 * them.latency + (now - asked_at).min(SLOWEST)) / 4;
+            if piece > 0 && piece + 1 < self.stock.manifest.pieces() {
+                them.quickest = Some((now - asked_at).min(them.quickest.unwrap_or(SLOWEST)));
+            }
             them.arrivals.push_back(now);
         }
         them.held.insert(piece);
@@ -272,7 +290,8 @@ impl Transfer {
         };
         for link in self.neighbours.keys().copied().collect::<Vec<_>>() {
             let (stance, them) = (self.stance_towards(link), &self.neighbours[&link]);
-            if them.told != Some(stance) && (topical || them.told.is_some() || them.stance.is_some()) {
+            let is_news = topical && self.policy.advertises;
+            if them.told != Some(stance) && (is_news || them.told.is_some() || them.stance.is_some()) {
                 out.push((link, Message::Stance(self.stock.name, stance, self.listed())));
                 self.neighbours.entry(link).or_default().told = Some(stance);
             }
@@ -304,14 +323,14 @@ impl Transfer {
     fn ask(&mut self, now: Duration, link: Peer, out: &mut Outbox) {
         let Some(mut free) = self.wanted_from(link) else { return };
         // A piece is asked of a second link only when the first is taking far longer than this one would.
-        let soonest = if self.is_thrifty { PATIENCE } else { Duration::from_secs(2) };
-        let overdue = soonest.max(4 * self.neighbours[&link].latency);
+        let overdue = self.policy.second_ask.max(4 * self.neighbours[&link].latency);
         for (other, them) in &self.neighbours {
             let pending = them.asked.iter().filter(|(_, asked_at)| *other == link || now - **asked_at < overdue);
             pending.for_each(|(piece, _)| free.remove(*piece));
         }
         let them = self.neighbours.entry(link).or_default();
-        while them.arrivals.len() > WIDEST_WINDOW || them.arrivals.front().is_some_and(|at| now - *at > LOOKAHEAD) {
+        let lookahead = (them.quickest.unwrap_or_default() * 5 / 2).clamp(LOOKAHEAD, LONGEST_LOOKAHEAD);
+        while them.arrivals.len() > WIDEST_WINDOW || them.arrivals.front().is_some_and(|at| now - *at > lookahead) {
             them.arrivals.pop_front();
         }
         let (window, is_source) = ((2 + them.arrivals.len()).min(WIDEST_WINDOW), !them.is_fellow());

@@ -129,7 +129,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             schism: lattice.schism().is_some(),
-            settlement: device.settlement(),
+            settlement: device.settlement().map(|state| state.name()),
             gateways,
             now: now(),
         }

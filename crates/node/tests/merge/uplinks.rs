@@ -1,0 +1,103 @@
+//! Gateways that bring the ledger a backlog.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_lattice::Checkpoint;
+use kestrel_node::{Message, SettlementState};
+use kestrel_sync::merge::{self, Delivery, Word};
+use kestrel_sync::{Scale, swarm};
+
+use crate::SHARED;
+use crate::rig::{History, Mesh, SLOW};
+
+const LEDGER: usize = 0;
+
+/// Plays the books' part.
+fn anchor(mesh: &mut Mesh) {
+    let fixture = &mesh.fixture;
+    mesh.phones[LEDGER].admit(|lattice| {
+        let (heads, (number, hash)) = (lattice.propose(20_000).heads, lattice.last_checkpoint());
+        if !heads.is_empty() {
+            lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, hash, heads));
+        }
+    });
+}
+
+/// The ledger, and two gateways for each of three valleys. The second valley's also hold most of the first.
+fn star() -> Mesh {
+    let first = SHARED.trade(0..130, 6000);
+    let valleys: [History; 3] = [first, SHARED.trade(0..130, 4000).trade(130..260, 6000), SHARED.trade(260..400, 6000)];
+    let mut histories = vec![Some(&*SHARED)];
+    histories.extend(valleys.iter().flat_map(|valley| [Some(valley); 2]));
+    let mut mesh = Mesh::new(&histories);
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    let scale = Scale { heavy: 400, inline: 2000, piece: 2000, ..Scale::REAL };
+    mesh.phones.iter_mut().for_each(|phone| phone.set_scale(scale));
+    (1..=6).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh
+}
+
+#[test]
+fn a_backlog_goes_up_once_and_comes_down_in_one_bundle_that_a_valley_shares() {
+    let (mut mesh, pieces_up, names_down) = (star(), Rc::new(Cell::new(0)), Rc::new(Cell::new(Vec::new())));
+    let (up, down) = (pieces_up.clone(), names_down.clone());
+    mesh.meddler = Box::new(move |from, message| {
+        match &message {
+            Message::Merge(merge::Message::Swarm(swarm::Message::Piece(.., bytes))) if from != LEDGER => {
+                up.set(up.get() + bytes.len())
+            }
+            Message::Merge(merge::Message::Word {
+                word: Word::Answer { bundle: Delivery::Swarm(name), .. }, ..
+            }) if from == LEDGER => down.set([down.take(), vec![*name]].concat()),
+            _ => {}
+        }
+        vec![message]
+    });
+    mesh.until(|mesh| {
+        anchor(mesh);
+        mesh.agrees() && mesh.phones[LEDGER].lattice().provisional() == 0
+    });
+    // These payments take about 8 bytes each, and there is a signature for each of 390 accounts, or twice for some.
+    assert!(pieces_up.get() < 18_000 * 9 + 520 * 64, "{} bytes", pieces_up.get());
+    let mut names = names_down.take();
+    assert_eq!(names.len(), 6);
+    names.sort();
+    names.dedup();
+    assert_eq!(names.len(), 3);
+}
+
+#[test]
+fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
+    let mut mesh = star();
+    mesh.meddler = Box::new(|from, message| {
+        let is_piece = matches!(message, Message::Merge(merge::Message::Swarm(swarm::Message::Piece(..))));
+        if from > 4 && is_piece { vec![] } else { vec![message] }
+    });
+    let took = mesh.until(|mesh| {
+        anchor(mesh);
+        let is_settled = |phone: usize| {
+            let lattice = mesh.phones[phone].lattice();
+            lattice.len() as usize >= SHARED.blocks.len() + 24_000 && lattice.provisional() == 0
+        };
+        (0..=4).all(is_settled)
+    });
+    // At this scale 24,000 blocks earn 36 s.
+    assert!(took < 70.0, "{took} s");
+}
+
+#[test]
+fn a_ledger_that_has_not_read_its_books_tells_nobody_that_it_is_caught_up() {
+    // Its log is whole, and says that it was caught up. But it may be an old one.
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED), None]);
+    mesh.make_ledger(LEDGER);
+    (1..=2).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    for (state, seconds) in [(SettlementState::Restoring, 20), (SettlementState::Unavailable, 40)] {
+        mesh.phones[LEDGER].set_settlement(state);
+        mesh.until(|mesh| mesh.now.as_secs() > seconds);
+        assert!(mesh.agrees() && !mesh.phones[1].may_sign() && !mesh.phones[2].lattice().shelf().is_caught_up());
+    }
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    assert!(mesh.until(|mesh| mesh.phones[1].may_sign() && mesh.phones[2].may_sign()) < 50.0);
+}

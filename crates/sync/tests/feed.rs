@@ -1,0 +1,33 @@
+//! The feed pushes only what is small. It once filled uplinks with enrolments, so that no round could end.
+
+use std::time::Duration;
+
+use kestrel_lattice::fixture::Fixture;
+use kestrel_lattice::{Checkpoint, Lattice, MemoryShelf};
+use kestrel_sync::feed::{Feed, Form, Message};
+use kestrel_sync::{Peer, Policy};
+
+/// Whether a follower is pushed a checkpoint of so many enrolments, and whether it is left to a merge.
+fn fate_of(enrolments: u64) -> (bool, bool) {
+    let (fixture, follower) = (Fixture::new(1), Peer(0));
+    let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+    for open in (0..enrolments).map(|account| fixture.open(account)) {
+        lattice.insert(&fixture.network.id(&open), &open, None);
+    }
+    lattice.settle();
+    let (heads, prev) = (lattice.propose(1000).heads, lattice.last_checkpoint().1);
+    lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, prev, heads));
+    lattice.settle();
+
+    let mut feed = Feed::new(Policy::LEDGER);
+    feed.meet(follower);
+    feed.receive(&mut lattice, follower, Message::Follow(Some(Form::Full)), Duration::ZERO);
+    let is_pushed = feed.poll(&lattice, Duration::ZERO).iter().any(|(_, said)| matches!(said, Message::Settled(_)));
+    (is_pushed, feed.take_left_behind() == [follower])
+}
+
+#[test]
+fn a_delivery_that_would_hold_up_the_link_is_left_to_a_merge() {
+    // An enrolment takes about 190 bytes.
+    assert_eq!([100, 250].map(fate_of), [(true, false), (false, true)]);
+}
