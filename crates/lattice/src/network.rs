@@ -64,6 +64,11 @@ impl Network {
         BlockId { account: block.account, seq: block.seq, hash: Hash(hasher.finalize().into()) }
     }
 
+    /// The id of an account's `open`, which needs only the address: that covers the key.
+    pub fn open_id(&self, account: Address) -> BlockId {
+        self.id(&Block { account, seq: 0, prev: Hash::default(), body: Body::Open(Box::default()) })
+    }
+
     /// What is signed in order to vouch for `bytes` (an address, a link's key) in this network only.
     pub fn subject(&self, bytes: &[u8]) -> Hash {
         Hash(self.hasher(b's').update(bytes).finalize().into())

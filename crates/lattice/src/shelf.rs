@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, Seal, Stamp};
+use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, PublicKey, Seal, Stamp};
 
 /// A held block, numbered in order of arrival. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub enum Deed {
         /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
         offered: u64,
     },
-    /// Not known: this is an account's head in a snapshot, which gives only its id.
+    /// Not known: this is an account's `open` or head in a snapshot, which gives only its id.
     Pruned,
 }
 
@@ -73,12 +73,14 @@ pub struct Floor {
     pub unclaimed: Vec<Ref>,
 }
 
-/// Append-only storage for a lattice. Addresses, blocks, checkpoints and seals are each numbered from 0.
+/// Append-only storage for a lattice. Addresses, keys, blocks, checkpoints and seals are each numbered from 0.
 ///
 /// Pushing cannot fail: a shelf on a disk holds back what it cannot write yet, and tells its owner.
 pub trait Shelf {
     /// Adds an address.
     fn push_address(&mut self, address: &Address);
+    /// Adds the key of an account whose `open` is not held whole.
+    fn push_key(&mut self, account: Acct, key: &PublicKey);
     /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
     /// one that is not held.
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>);
@@ -91,6 +93,8 @@ pub trait Shelf {
 
     /// How many addresses there are.
     fn addresses(&self) -> u32;
+    /// How many keys there are.
+    fn keys(&self) -> u32;
     /// How many blocks there are.
     fn blocks(&self) -> u32;
     /// How many checkpoints there are.
@@ -98,6 +102,8 @@ pub trait Shelf {
 
     /// Reads an address.
     fn address(&self, account: Acct) -> Address;
+    /// Reads a key, and whose it is.
+    fn key(&self, index: u32) -> (Acct, PublicKey);
     /// Reads a block's record.
     fn record(&self, at: Ref) -> Record;
     /// Reads the whole block, if it was pushed with one.
@@ -118,6 +124,7 @@ pub trait Shelf {
 #[derive(Debug, Clone, Default)]
 pub struct MemoryShelf {
     addresses: Vec<Address>,
+    keys: Vec<(Acct, PublicKey)>,
     blocks: Vec<(Record, Option<Box<Block>>, Option<Proof>)>,
     checkpoints: Vec<(Checkpoint, u32)>,
     seals: Vec<Seal>,
@@ -127,6 +134,10 @@ pub struct MemoryShelf {
 impl Shelf for MemoryShelf {
     fn push_address(&mut self, address: &Address) {
         self.addresses.push(*address);
+    }
+
+    fn push_key(&mut self, account: Acct, key: &PublicKey) {
+        self.keys.push((account, *key));
     }
 
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>) {
@@ -150,6 +161,10 @@ impl Shelf for MemoryShelf {
         self.addresses.len() as u32
     }
 
+    fn keys(&self) -> u32 {
+        self.keys.len() as u32
+    }
+
     fn blocks(&self) -> u32 {
         self.blocks.len() as u32
     }
@@ -160,6 +175,10 @@ impl Shelf for MemoryShelf {
 
     fn address(&self, account: Acct) -> Address {
         self.addresses[account.0 as usize]
+    }
+
+    fn key(&self, index: u32) -> (Acct, PublicKey) {
+        self.keys[index as usize]
     }
 
     fn record(&self, at: Ref) -> Record {

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Amount, Block, Body, Domain, Hash, Lattice, Network, PublicKey, SecretKey, Shelf, Signature};
+use crate::{Address, Amount, Block, Body, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
 
 /// The ledger's signature on a snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,10 +30,11 @@ pub struct Snapshot {
     start: usize,
 }
 
-/// One account in a snapshot. It has no voucher: the stamp stands for that, and two devices may hold different ones.
+/// One account in a snapshot: about 71 bytes. The stamp stands for its voucher, and its key, which would take 128 more,
+/// is fetched when a proof needs it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Holding {
-    pub key: PublicKey,
+    pub address: Address,
     /// Its last anchored block, unless that is its `open`.
     pub head: Option<(u32, Hash)>,
     pub balance: u64,

@@ -84,6 +84,7 @@ kinds! {
     Recomputed: "comparisons with the plain rule",
     Pruned: "phones that pruned their own history",
     Adopted: "phones that started from a peer's snapshot",
+    Keys: "answers with keys that a snapshot left out",
     Stray: "dead branches sent without their past",
     RecomputedPruned: "comparisons of a pruned phone with the plain rule",
     Outlived: "saved payments settled after the payer's disk lost them",

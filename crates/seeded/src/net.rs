@@ -172,6 +172,7 @@ fn path_of(message: &Message) -> Option<Seen> {
         merge::Message::Again(..) => Some(Seen::Again),
         merge::Message::Forks(_) => Some(Seen::ForksFirst),
         merge::Message::StrayRuns(_) => Some(Seen::Stray),
+        merge::Message::Keys(..) => Some(Seen::Keys),
         merge::Message::Plea(..) => Some(Seen::Plea),
         merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,

@@ -35,12 +35,17 @@ pub enum Tag {
     Pruned,
     /// One part of the floor of a pruned log.
     Floor,
+    /// The key of an account that a snapshot only names.
+    Key,
 }
 
 impl Tag {
-    const ALL: [Self; 14] = {
+    const ALL: [Self; 15] = {
         use Tag::*;
-        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal, Pruned, Floor]
+        [
+            Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal, Pruned, Floor,
+            Key,
+        ]
     };
 }
 

@@ -45,6 +45,7 @@ pub struct Log<F> {
 #[derive(Default)]
 struct Index {
     addresses: Vec<u32>,
+    keys: Vec<u32>,
     blocks: Vec<u32>,
     checkpoints: Vec<u32>,
     seals: Vec<u32>,
@@ -225,6 +226,7 @@ impl<F: File> Log<F> {
                 }
                 Tag::CaughtUp => caught_up = entry.value() == Some(true),
                 Tag::Address => index.addresses.push(units(at)),
+                Tag::Key => index.keys.push(units(at)),
                 Tag::Checkpoint => index.checkpoints.push(units(at)),
                 Tag::Floor => index.floor.push(units(at)),
                 Tag::Seal => index.seals.push(units(at)),
@@ -233,9 +235,14 @@ impl<F: File> Log<F> {
             }
             at += entry.bytes.len();
         }
-        for list in
-            [&mut index.addresses, &mut index.blocks, &mut index.checkpoints, &mut index.seals, &mut index.floor]
-        {
+        for list in [
+            &mut index.addresses,
+            &mut index.keys,
+            &mut index.blocks,
+            &mut index.checkpoints,
+            &mut index.seals,
+            &mut index.floor,
+        ] {
             list.truncate(list.partition_point(|start| *start < units(committed.0)));
         }
         let dropped = bytes.len() - committed.0;
@@ -312,6 +319,12 @@ impl<F: File> Shelf for Log<F> {
         entry::write(&mut self.tail, Tag::Address, &[&address.0]);
     }
 
+    fn push_key(&mut self, account: Acct, key: &PublicKey) {
+        let start = self.next_entry();
+        self.index.keys.push(start);
+        entry::write_value(&mut self.tail, Tag::Key, &(account, key));
+    }
+
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>) {
         let start = self.next_entry();
         self.index.blocks.push(start);
@@ -355,6 +368,10 @@ impl<F: File> Shelf for Log<F> {
         self.index.addresses.len() as u32
     }
 
+    fn keys(&self) -> u32 {
+        self.index.keys.len() as u32
+    }
+
     fn blocks(&self) -> u32 {
         self.index.blocks.len() as u32
     }
@@ -365,6 +382,10 @@ impl<F: File> Shelf for Log<F> {
 
     fn address(&self, account: Acct) -> Address {
         Address(self.entry(self.index.addresses[account.0 as usize]).array().expect(ROT))
+    }
+
+    fn key(&self, index: u32) -> (Acct, PublicKey) {
+        self.entry(self.index.keys[index as usize]).value().expect(ROT)
     }
 
     #[inline]

@@ -24,7 +24,7 @@ pub enum BadRun {
     #[error("the block before it is not held")]
     Unrooted,
     /// See the message.
-    #[error("it ends where history is pruned, or its seal names an unknown account or came with too many others")]
+    #[error("it ends where history is pruned, needs a key that is not held, or came with too many seals")]
     Unchecked,
     /// See the message.
     #[error("it is empty or too long")]
@@ -173,6 +173,12 @@ impl Run {
         self.blocks(lattice).ok()?.pop().map(|(id, _)| id)
     }
 
+    /// The accounts whose keys it takes to check.
+    pub fn signers(&self) -> impl Iterator<Item = Address> {
+        let sealed = if let Some(Warrant::Sealed(seal)) = &self.warrant { &seal.heads[..] } else { &[] };
+        std::iter::once(self.account).chain(sealed.iter().take(Seal::MOST_HEADS).map(|head| head.account))
+    }
+
     /// Where to ask for this run to start instead, when it is unrooted: where our copy of the account ends, or if
     /// it has forked, twice as far back each time.
     pub fn earlier_start(&self, lattice: &Lattice<impl Shelf>) -> u32 {
@@ -199,13 +205,7 @@ impl Run {
         }
         let key = match &first.body {
             Body::Open(enrolment) => enrolment.key,
-            _ => {
-                lattice
-                    .account(&self.account)
-                    .and_then(|account| lattice.enrolment(account))
-                    .ok_or(BadRun::Unrooted)?
-                    .key
-            }
+            _ => lattice.account(&self.account).and_then(|account| lattice.key(account)).ok_or(BadRun::Unchecked)?,
         };
         Ok(Unsigned { claim: Some((key, last.hash, self.warrant.as_ref().ok_or(BadRun::Signature)?)), blocks })
     }
@@ -231,7 +231,7 @@ fn seals(lattice: &Lattice<impl Shelf>, seal: &Seal, head: &BlockId, key: &Publi
     if seal.heads.len() > Seal::MOST_HEADS || !seal.heads.contains(head) {
         return Ok(false);
     }
-    let enrolled = |other: &BlockId| Some(lattice.enrolment(lattice.account(&other.account)?)?.key);
+    let enrolled = |other: &BlockId| lattice.key(lattice.account(&other.account)?);
     let keys = seal.heads.iter().map(|other| if other == head { Some(*key) } else { enrolled(other) });
     Ok(seal.holds(&keys.collect::<Option<Vec<_>>>().ok_or(BadRun::Unchecked)?))
 }

@@ -35,6 +35,9 @@ pub struct Args {
     /// Anchor each second of the trace with a checkpoint. With more than one side beside `all`, that is a schism
     #[arg(long)]
     settled: bool,
+    /// Anchor the side `all` in that way, and leave the others unsettled
+    #[arg(long, conflicts_with = "settled")]
+    settled_all: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -57,11 +60,11 @@ pub fn run(args: &Args) -> Result<()> {
     fs::write(dir.join("accounts.csv"), accounts)?;
 
     let style = ProgressStyle::with_template("signing {wide_bar} {human_pos}/{human_len} payments, {eta} left")?;
-    let forge = Forge {
+    let mut forge = Forge {
         network: &fixture.network,
         places: numbers.into_iter().zip(0..).collect(),
         keys,
-        ledger: args.settled.then_some(&fixture.ledger),
+        ledger: (args.settled || args.settled_all).then_some(&fixture.ledger),
         progress: ProgressBar::new(trace.rows().count() as u64).with_style(style),
     };
     let mut shared = forge.open(&dir.join("all"), Vec::new())?;
@@ -73,6 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
         forge.extend(&mut shared, AGENCY, Body::Mint { amount });
     }
     let heads = forge.play(shared, &trace.shared)?;
+    forge.ledger.take_if(|_| args.settled_all);
     trace.sides.par_iter().try_for_each(|(side, rows)| {
         folder::copy(&dir.join("all"), &dir.join(side))?;
         forge.play(forge.open(&dir.join(side), heads.clone())?, rows).map(drop)

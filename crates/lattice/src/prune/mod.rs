@@ -29,6 +29,9 @@ pub struct Pruning<T> {
     relics: Relics,
     copied: Renumbering,
     stretch_end: u32,
+    /// How many blocks the old lattice held at the start.
+    began_with: u32,
+    keys: u32,
     checkpoints: u32,
     seals: BTreeMap<u32, u32>,
 }
@@ -53,6 +56,8 @@ impl<T: Shelf> Pruning<T> {
             relics: Relics::new(stamp, owner),
             copied: Renumbering::default(),
             stretch_end: 0,
+            began_with: old.len(),
+            keys: 0,
             checkpoints: 0,
             seals: BTreeMap::new(),
         }
@@ -74,7 +79,13 @@ impl<T: Shelf> Pruning<T> {
         self.copy_addresses(old);
         for _ in 0..work {
             let shelf = old.shelf();
-            if self.checkpoints < shelf.checkpoints() && shelf.blocks_before(self.checkpoints) <= self.copied.seen {
+            if self.keys < shelf.keys() {
+                let (account, key) = shelf.key(self.keys);
+                self.keys += 1;
+                self.shelf.push_key(account, &key);
+            } else if self.checkpoints < shelf.checkpoints()
+                && shelf.blocks_before(self.checkpoints) <= self.copied.seen
+            {
                 let checkpoint = shelf.checkpoint(self.checkpoints);
                 self.checkpoints += 1;
                 if checkpoint.number > self.floor {
@@ -111,6 +122,9 @@ impl<T: Shelf> Pruning<T> {
         let root = self.relics.root(record.account);
         let is_root = |(seq, root): (u32, Ref), of: &Record| of.seq == seq && self.shelf.record(root).hash == of.hash;
         if !root.is_none_or(|root| !is_root(root, &record) && (record.seq >= root.0 || self.relics.has_lost(old, at))) {
+            // An `open` may have come after its account was laid, and the blocks above the root need its key.
+            let late = (record.seq == 0 && at.0 >= self.began_with).then(|| old.key(record.account)).flatten();
+            late.into_iter().for_each(|key| self.shelf.push_key(record.account, &key));
             return self.copied.push(None);
         }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::snapshot::Holding;
-use crate::{Acct, Block, BlockId, Body, Deed, Enrolment, Floor, Lattice, Record, Ref, Shelf, Stamp, Verdict};
+use crate::{Acct, Block, BlockId, Body, Deed, Floor, Lattice, Record, Ref, Shelf, Stamp, Verdict};
 
 const UNWRITTEN: Ref = Ref(u32::MAX);
 
@@ -38,9 +38,10 @@ impl Relics {
 
     /// Writes what only the snapshot knows of one account, and notes what to keep of it in `old`.
     pub fn lay<S: Shelf>(&mut self, old: &mut Lattice<S>, holding: Holding, shelf: &mut impl Shelf) {
-        let open = Block::open(Enrolment { key: holding.key, ..Enrolment::default() });
-        let (address, account) = (open.account, old.intern(&open.account));
-        let (seq, hash) = holding.head.unwrap_or_else(|| (0, old.network().id(&open).hash));
+        let (address, account) = (holding.address, old.intern(&holding.address));
+        let open =
+            Record { hash: old.network().open_id(address).hash, account, seq: 0, prev: None, deed: Deed::Pruned };
+        let (seq, hash) = holding.head.unwrap_or((0, open.hash));
         let (index, root) = (account.0 as usize, old.find_in(account, seq, &hash));
         self.roots.resize(self.roots.len().max(index + 1), None);
         self.roots[index] = Some((seq, UNWRITTEN));
@@ -48,8 +49,13 @@ impl Relics {
         self.floor.balances[index] = holding.balance;
         self.rejected.extend(holding.rejected.iter().map(|(seq, kind)| ((account, *seq), *kind)));
 
-        // One that is held has its voucher, which whoever restores that key will ask for.
-        self.write(old, &old.winner(account, 0).map_or(open, |at| old.block(at)), 0, shelf);
+        match old.enrolment(account) {
+            // Whoever restores that key will ask for its voucher.
+            Some(enrolment) => self.write(old, &Block::open(enrolment), 0, shelf),
+            None if seq > 0 => shelf.push_block(&open, None, None),
+            // It is the root, and is named below.
+            None => {}
+        }
         for send in holding.unclaimed.iter().map(|send| send.block(address)) {
             let id = old.network().id(&send);
             if matches!(send.body, Body::Send { to, .. } if self.owner.is_some_and(|owner| old.address(owner) == to)) {

@@ -1,7 +1,7 @@
 //! A lattice that starts from a snapshot, and what it knows of the blocks below that.
 
 use super::{Checkpoints, Lattice, Verdict};
-use crate::{Acct, BlockId, Deed, Enrolment, Floor, Ref, Shelf, Signature, Stamp};
+use crate::{Acct, BlockId, Deed, Floor, Ref, Shelf, Stamp};
 
 impl<S: Shelf> Lattice<S> {
     /// The stamp of the snapshot that stands for all older history, if any is pruned.
@@ -31,16 +31,9 @@ impl<S: Shelf> Lattice<S> {
             && self.find(id).is_none()
     }
 
-    /// Whether all of a block is known, so that it can be passed on. A snapshot has no vouchers and no heads' bodies.
+    /// Whether all of a block is known, so that it can be passed on. A snapshot only names each `open` and each head.
     pub fn is_whole(&self, at: Ref) -> bool {
-        let record = self.record(at);
-        record.deed != Deed::Pruned
-            && (record.seq > 0 || self.stamp.is_none() || self.voucher(record.account).is_some())
-    }
-
-    /// [`Lattice::enrolment`], unless only a snapshot told of it.
-    pub fn voucher(&self, account: Acct) -> Option<Enrolment> {
-        self.enrolment(account).filter(|enrolment| enrolment.voucher != Signature::default())
+        self.record(at).deed != Deed::Pruned
     }
 
     /// Whether each block before this one in its account is held or anchored. A dead branch may have lost its start.
@@ -52,8 +45,8 @@ impl<S: Shelf> Lattice<S> {
     /// All of an account's winners whose deeds are known, in order.
     pub fn history(&self, account: Acct) -> impl DoubleEndedIterator<Item = Ref> {
         let relics = self.relics.range((account, 0)..=(account, u32::MAX)).map(|(_, at)| at);
-        let unknown = self.winners(account).first().is_some_and(|root| self.record(*root).deed == Deed::Pruned);
-        relics.chain(&self.winners(account)[usize::from(unknown)..]).copied()
+        let unknown = self.winners(account).first().is_some_and(|root| !self.is_whole(*root));
+        relics.filter(|at| self.is_whole(**at)).chain(&self.winners(account)[usize::from(unknown)..]).copied()
     }
 
     /// Takes up the relics, which the rule has judged for good.

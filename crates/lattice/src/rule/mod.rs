@@ -7,6 +7,7 @@ mod anchor;
 mod connect;
 mod effect;
 mod floor;
+mod keyring;
 mod propose;
 mod read;
 mod settled;
@@ -73,6 +74,8 @@ struct Account {
     balance: u128,
     final_balance: u64,
     forked: bool,
+    /// Where its key is on the shelf, if that came without its `open`.
+    key: Option<u32>,
 }
 
 impl Account {
@@ -126,6 +129,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     fn replay(&mut self) {
+        self.replay_keys();
         if let Some(floor) = self.shelf.floor() {
             self.lay_floor(floor);
         }
@@ -142,6 +146,9 @@ impl<S: Shelf> Lattice<S> {
     pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
+            if let Body::Open(enrolment) = &block.body {
+                self.learn_key(&enrolment.key);
+            }
             self.repeats += 1;
             return held;
         }

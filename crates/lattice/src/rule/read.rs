@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use super::{Lattice, Standing, Verdict};
-use crate::{
-    Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Proof, Record, Ref, Shelf, Signed, Warrant,
-};
+use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Shelf, Signed, Warrant};
 
 /// About the whole set.
 impl<S: Shelf> Lattice<S> {
@@ -97,14 +95,6 @@ impl<S: Shelf> Lattice<S> {
     /// An account's address.
     pub fn address(&self, account: Acct) -> Address {
         self.shelf.address(account)
-    }
-
-    /// An account's key and voucher, if its `open` is held. A snapshot gives no voucher.
-    pub fn enrolment(&self, account: Acct) -> Option<Enrolment> {
-        match self.block(self.winner(account, 0)?).body {
-            Body::Open(enrolment) => Some(*enrolment),
-            _ => None,
-        }
     }
 
     /// An account's winners in order, from [`Lattice::root`] on.

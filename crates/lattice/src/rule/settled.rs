@@ -84,7 +84,7 @@ impl<S: Shelf> Lattice<S> {
             let winner = |seq| self.winner(account, seq).expect("heads and unclaimed sends are never pruned");
             let send = |(_, seq): &(Acct, u32)| Unclaimed::of(&self.block(winner(*seq)));
             Holding {
-                key: self.enrolment(account).expect("an anchored account is open").key,
+                address: self.address(account),
                 head: (seq > 0).then(|| (seq, self.record(winner(seq)).hash)),
                 balance: balances[account.0 as usize],
                 rejected: self.settled.rejected.range(below.clone()).map(|((_, seq), kind)| (*seq, *kind)).collect(),

@@ -99,9 +99,43 @@ proptest! {
             items.iter().for_each(|item| offer(&mut stale, item));
             stale.settle();
             agree(&stale, &full)?;
+            let key = |lattice: &Small, address| lattice.key(lattice.account(&address)?);
+            prop_assert!((0..3).map(|who| fixture.address(who)).all(|address| key(&stale, address) == key(&full, address)));
 
             *bytes.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..8);
             prop_assert!(Snapshot::read(&fixture.network, bytes).is_none());
         }
     }
+}
+
+#[test]
+fn keys_outlive_a_pruning_whenever_they_came() {
+    let (fixture, people) = (Fixture::new(1), 4);
+    let mut full = empty(&fixture);
+    let mut heads = Vec::new();
+    for open in (0..people).map(|who| fixture.open(who)) {
+        let pay = Block::after(&fixture.network.id(&open), send(open.account, 1));
+        heads.push(fixture.network.id(&pay));
+        [open, pay].into_iter().for_each(|block| insert(&mut full, &Item::Block(block)));
+    }
+    heads.sort_unstable();
+    full.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
+    full.settle();
+    let stamp = Stamp::sign(&full, &fixture.ledger, 1).unwrap();
+
+    // Each time, a key comes after the accounts have been laid: first with its `open`, and then alone.
+    let mut phone = empty(&fixture);
+    for who in 0..3 {
+        let mut pruning = Pruning::begin(&phone, Snapshot::take(&full, &stamp).unwrap(), None, MemoryShelf::default());
+        pruning.step(&mut phone, 1000);
+        match who {
+            0 => insert(&mut phone, &Item::Block(fixture.open(who))),
+            _ => assert!(phone.learn_key(&fixture.key(who).public())),
+        }
+        while !pruning.step(&mut phone, 1) {}
+        phone.start_over(pruning.into_shelf());
+    }
+    assert!(!phone.learn_key(&fixture.key(people).public()), "it is not enrolled");
+    let key = |who| phone.key(phone.account(&fixture.address(who)).unwrap());
+    assert!((0..people).all(|who| key(who) == (who < 3).then(|| fixture.key(who).public())));
 }

@@ -82,7 +82,7 @@ pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Re
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| {
         let lattice = device.lattice();
-        let may_be_send = |at| matches!(lattice.record(at).deed, Deed::Send { .. } | Deed::Pruned);
+        let may_be_send = |at| id.seq > 0 && matches!(lattice.record(at).deed, Deed::Send { .. } | Deed::Pruned);
         (lattice.find(&id).is_some_and(may_be_send) || lattice.is_pruned(&id)).then(|| describe(device, &id))
     });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))

@@ -27,6 +27,8 @@ pub struct Status {
     checkpoint: u64,
     /// The checkpoint up to which a snapshot stands for history, or 0.
     pruned: u64,
+    /// The last checkpoint whose snapshot it can give to a new phone, or 0.
+    stamped: u64,
     /// The size of the log of blocks.
     log_bytes: u64,
     /// Links that are up.
@@ -80,6 +82,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
             pruned: lattice.floor(),
+            stamped: device.stamped(),
             log_bytes: lattice.shelf().size(),
             peers: device.peers().len(),
             caught_up: lattice.shelf().is_caught_up(),

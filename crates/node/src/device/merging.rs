@@ -49,6 +49,11 @@ impl<D: Disk> Device<D> {
         self.merge.progress(self.now)
     }
 
+    /// The last milestone whose stamp is known here, or 0.
+    pub fn stamped(&self) -> u64 {
+        self.merge.stamps().next_back().map_or(0, |stamp| stamp.number)
+    }
+
     fn sync_merge(&mut self) {
         self.commit();
         self.sync_log();
@@ -72,6 +77,7 @@ impl<D: Disk> Device<D> {
             vouches: self.vouches(),
             has_room: !self.storage_full,
             is_fed: self.feed.is_flowing(self.now),
+            is_new: self.is_new(),
         };
         for (peer, message) in self.merge.poll(self.now, &self.lattice, &mut self.gossip, health) {
             self.send(peer, Message::Merge(message));

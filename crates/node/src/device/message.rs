@@ -72,6 +72,7 @@ impl Message {
             Self::Gossip(_) => "runs",
             Self::Feed(_) => "feed",
             Self::Merge(merge::Message::Swarm(_)) => "swarm",
+            Self::Merge(merge::Message::WantKeys(..) | merge::Message::Keys(..)) => "keys",
             Self::Merge(_) => "rounds",
             _ => "wallet",
         }
@@ -96,8 +97,8 @@ impl Message {
             Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
             Self::Feed(feed::Message::Settled(_)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
-            Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
-            Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..)) | merge::Message::WantKeys(..)) => Lane::Urgent,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..)) | merge::Message::Keys(..)) => Lane::Bulk,
             // On a full link these pile up, and the round that would put an end to that must not wait behind them.
             Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Merge(_) => Lane::News,

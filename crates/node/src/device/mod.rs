@@ -21,7 +21,7 @@ use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
-use kestrel_sync::merge::{Job, Merge};
+use kestrel_sync::merge::{self, Job, Merge};
 use kestrel_sync::{Meter, Peer, Policy};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Message};
@@ -206,8 +206,14 @@ impl<D: Disk> Device<D> {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
-        let gossip = self.gossip.poll(&self.lattice, now, self.feed.is_flowing(now)).into_iter();
-        self.actions.extend(gossip.map(|(peer, message)| Action::Send(peer, Message::Gossip(message))));
+        for (peer, message) in self.gossip.poll(&self.lattice, now, self.feed.is_flowing(now)) {
+            if let gossip::Message::Want(wants) = &message
+                && let Some(keys) = merge::want_keys(&self.lattice, wants.iter().map(|(item, _)| item))
+            {
+                self.send(peer, Message::Merge(keys));
+            }
+            self.send(peer, Message::Gossip(message));
+        }
         Ok(std::mem::take(&mut self.actions))
     }
 

@@ -93,9 +93,17 @@ impl<D: Disk> Device<D> {
         owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
+    /// Whether the owner has never signed a block, as far as anybody knows. None until a peer has answered.
+    pub(super) fn is_new(&self) -> Option<bool> {
+        let talks = || self.neighbours.values().map(|neighbour| &neighbour.recall);
+        let has_signed = self.owner.as_ref().is_none_or(|owner| self.lattice.height(owner.wallet.account()) > 1)
+            || talks().any(|talk| matches!(talk.head, Some(Item::Head { seq: 1.., .. })));
+        (has_signed || talks().any(|talk| talk.has_answered)).then_some(!has_signed)
+    }
+
     pub(super) fn return_voucher(&mut self, peer: Peer) {
         let account = self.lattice.account(&self.neighbours[&peer].key.address());
-        if let Some(enrolment) = account.and_then(|account| self.lattice.voucher(account)) {
+        if let Some(enrolment) = account.and_then(|account| self.lattice.enrolment(account)) {
             self.send(peer, Message::Voucher(enrolment.into()));
         }
     }
@@ -214,6 +222,6 @@ fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evi
     };
     let run = Run::towards(lattice, proved, u32::MAX)?;
     let Some(Warrant::Sealed(seal)) = &run.warrant else { return Some(Evidence::Signed(run)) };
-    let keys = seal.heads.iter().map(|head| Some(lattice.enrolment(lattice.account(&head.account)?)?.key));
+    let keys = seal.heads.iter().map(|head| lattice.key(lattice.account(&head.account)?));
     keys.collect::<Option<_>>().map(|keys| Evidence::Sealed(run, keys))
 }

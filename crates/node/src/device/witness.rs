@@ -79,6 +79,7 @@ impl<D: Disk> Device<D> {
         if run.account != self.neighbours[&peer].key.address() {
             return Err(Offence::NotItsOwn);
         }
+        self.lattice.learn_key(&self.neighbours[&peer].key);
         let known = self.lattice.len();
         match Run::admit(&mut self.lattice, [run].into_iter())[0] {
             // It came in part of a large bundle, and the run's signature cannot be added to it now.

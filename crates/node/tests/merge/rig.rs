@@ -24,7 +24,7 @@ const STEP: Duration = Duration::from_millis(50);
 pub struct History {
     fixture: Fixture,
     pub blocks: Vec<(u64, BlockId, Block)>,
-    heads: BTreeMap<u64, BlockId>,
+    pub heads: BTreeMap<u64, BlockId>,
     /// If set, heads carry shares, and these people's are garbled.
     pub garbled: Option<Vec<u64>>,
 }
@@ -32,10 +32,15 @@ pub struct History {
 impl History {
     /// Everybody is enrolled and rich.
     pub fn shared() -> Self {
+        Self::granting(1)
+    }
+
+    /// Everybody is enrolled, and those from `first` on are rich.
+    pub fn granting(first: u64) -> Self {
         let mut history = Self { fixture: Fixture::new(1), blocks: Vec::new(), heads: BTreeMap::new(), garbled: None };
         (0..PEOPLE).for_each(|who| _ = history.push(who, history.fixture.open(who)));
         history.sign(0, mint(1 << 62));
-        (1..PEOPLE).for_each(|who| history.pay(0, who, 1 << 52));
+        (first..PEOPLE).for_each(|who| history.pay(0, who, 1 << 52));
         history
     }
 
@@ -153,12 +158,16 @@ impl Mesh {
 
     /// Kills a phone, and starts it again with no links.
     pub fn restart(&mut self, phone: usize) {
+        self.cut_off(phone);
+        let identity = self.phones[phone].identity().clone();
+        self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
+    }
+
+    fn cut_off(&mut self, phone: usize) {
         for (wire, peer) in self.wires.iter_mut().zip((0..).map(Peer)).filter(|(wire, _)| wire.ends.contains(&phone)) {
             wire.ends.iter().for_each(|end| self.phones[*end].link_down(peer));
             wire.ways = wire.ways.each_ref().map(|way| Way { bytes: way.bytes, ..Way::default() });
         }
-        let identity = self.phones[phone].identity().clone();
-        self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
     }
 
     /// Starts a phone with no links again, under the ledger's key.
@@ -216,12 +225,14 @@ impl Mesh {
             }
         }
         for from in 0..self.phones.len() {
+            let era = self.phones[from].lattice().era();
             for action in self.phones[from].flush(AWAKE + self.now).unwrap() {
                 match action {
                     Action::Send(peer, message) => self.send(from, peer, message),
                     Action::Saved(id) => {
                         self.longest_wait = self.longest_wait.max(self.now - self.unsaved.remove(&id).unwrap())
                     }
+                    Action::Close(_) if self.phones[from].lattice().era() > era => self.cut_off(from),
                     other => panic!("nobody here gives cause for {other:?}"),
                 }
             }

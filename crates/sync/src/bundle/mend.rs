@@ -134,7 +134,7 @@ impl Doubt {
             return None;
         }
         let suspect = |(&head, &id): (&Ref, &BlockId)| {
-            Some(Suspect { id, key: lattice.enrolment(lattice.record(head).account)?.key, proof: lattice.proof(head)? })
+            Some(Suspect { id, key: lattice.key(lattice.record(head).account)?, proof: lattice.proof(head)? })
         };
         let mut suspects: Vec<Suspect> = heads.iter().zip(&ids).map(suspect).collect::<Option<_>>()?;
 

@@ -8,7 +8,7 @@ use super::job::{Errand, Job, Origin, Promise, Work};
 use super::message::{Delivery, Word};
 use super::talk::{Getting, Stage};
 use super::{Event, Merge};
-use crate::bundle::{Admission, Admitted, Error, Verified};
+use crate::bundle::{Admission, Admitted, Decoded, Error, Verified};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name};
 use crate::{Peer, Scale};
@@ -28,6 +28,7 @@ pub(super) struct Turn {
 impl<D: Depot> Merge<D> {
     /// As a round ends, tells the peer whether to send what we lack.
     pub(super) fn request<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
+        let is_bringing = self.is_bringing(now, peer);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let grown = lattice.len() - neighbour.talk.mark;
         let (Stage::Comparing(_) | Stage::Trading(_)) = neighbour.talk.stage else { return };
@@ -43,7 +44,7 @@ impl<D: Depot> Merge<D> {
         let is_stale =
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
-        let wants = self.has_room && has_budget && (asks_all || !is_stale && !self.swarm.is_bringing(now, peer));
+        let wants = self.has_room && has_budget && (asks_all || !is_stale && !is_bringing);
         neighbour.talk.getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
         if wants && is_much {
@@ -99,8 +100,10 @@ impl<D: Depot> Merge<D> {
     /// Starts on a large bundle that has all arrived, if no other heavy work is going on.
     pub(super) fn unpack(&mut self, now: Duration) {
         let key = |packer: Option<Address>| packer.unwrap_or_else(|| self.packer.network.ledger().address());
-        let has_budget = |packer| self.budgets.bundles.left(now, &key(packer)) > 0;
-        let ripe = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now, has_budget)).flatten();
+        let has_turn = |name, packer| {
+            self.budgets.bundles.left(now, &key(packer)) > 0 && self.searches.names().all(|waiting| waiting != name)
+        };
+        let ripe = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now, has_turn)).flatten();
         if let Some((name, packer, bytes)) = ripe {
             self.is_labouring = true;
             self.budgets.bundles.spend(now, key(packer), 1);
@@ -109,6 +112,18 @@ impl<D: Depot> Merge<D> {
             } else {
                 Work::Decode(Origin::Swarm(name, key(packer)), bytes)
             })));
+        }
+    }
+
+    /// A bundle has been decoded, and its keys are here.
+    pub(super) fn resolve<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, decoded: Decoded) {
+        let blocks = decoded.blocks();
+        match decoded.resolve(lattice) {
+            Ok(resolved) if !self.budgets.affords(now, lattice, &origin.key(), resolved.load(&origin.key())) => {
+                self.refuse(now, lattice, origin, Error::OverBudget)
+            }
+            Ok(resolved) => self.jobs.push(Job(Box::new(Work::Verify(origin, blocks, resolved)))),
+            Err(error) => self.refuse(now, lattice, origin, error),
         }
     }
 

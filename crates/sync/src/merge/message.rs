@@ -1,8 +1,9 @@
 //! What two devices say to each other in order to merge.
 
-use kestrel_lattice::Stamp;
+use kestrel_lattice::{PublicKey, Stamp};
 use serde::{Deserialize, Serialize};
 
+use super::keys::KEYS_A_MESSAGE;
 use super::strays::STRAYS_A_MESSAGE;
 use crate::bounded::at_most;
 use crate::gossip::Item;
@@ -47,6 +48,10 @@ pub enum Message {
     WantStrays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
     /// Blocks towards each.
     StrayRuns(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, Run)>),
+    /// Send me the keys of the accounts whose addresses start so. The number tells this question from others.
+    WantKeys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<[u8; 8]>),
+    /// Those that are held here.
+    Keys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<PublicKey>),
 }
 
 /// Sent when it changes, and now and then.

@@ -13,6 +13,7 @@
 //! | `forks` | the double spends, which go ahead of a large bundle |
 //! | `plead` | what follows when a seal does not hold |
 //! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
+//! | `keys` | fetching the keys that a snapshot leaves out |
 //! | `strays` | dead branches that rounds leave out |
 //! | `job` | what runs on other threads |
 
@@ -21,6 +22,7 @@ mod forks;
 mod get;
 mod give;
 mod job;
+mod keys;
 mod message;
 mod neighbour;
 mod plead;
@@ -32,8 +34,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use job::{Finished, Job};
-use job::{Packer, Product, Promise, Work};
+use job::{Packer, Product, Promise};
 use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
+use keys::Searches;
+pub use keys::want_keys;
 pub use message::{Delivery, Message, Pulse, Word};
 use neighbour::{Neighbour, Us};
 use plead::{Case, Pleas};
@@ -86,6 +90,8 @@ pub struct Health {
     pub has_room: bool,
     /// The feed is bringing it checkpoints.
     pub is_fed: bool,
+    /// Its owner has never signed a block. None until a peer has said.
+    pub is_new: Option<bool>,
 }
 
 /// One device's merging with all its peers. Times are since any fixed moment, and never go back.
@@ -100,6 +106,7 @@ pub struct Merge<D> {
     policy: Policy,
     desk: Option<desk::Desk>,
     pleas: Pleas,
+    searches: Searches,
     budgets: Budgets,
     snapshots: Snapshots,
     /// A large bundle is being packed or unpacked. There is memory for one.
@@ -143,6 +150,7 @@ impl<D: Depot> Merge<D> {
             policy,
             desk: policy.keeps_desk.then(Default::default),
             pleas: Pleas::default(),
+            searches: Searches::default(),
             budgets: Budgets::default(),
             snapshots: Snapshots::new(lattice),
             is_labouring: false,
@@ -228,9 +236,13 @@ impl<D: Depot> Merge<D> {
             Message::Strays(items) => self.out.extend(strays::want(lattice, &items).map(|want| (peer, want))),
             Message::WantStrays(wants) => self.out.extend(strays::give(lattice, &wants).map(|runs| (peer, runs))),
             Message::StrayRuns(runs) if self.has_room => {
+                self.seek_keys_of(lattice, peer, runs.iter().map(|(_, run)| run));
                 self.out.extend(strays::take(lattice, gossip, peer, &runs)?.map(|want| (peer, want)))
             }
             Message::StrayRuns(_) => {}
+            Message::WantKeys(number, prefixes) => self.out.push((peer, keys::give(lattice, number, &prefixes))),
+            Message::Keys(number, keys) if self.has_room => self.take_keys(now, lattice, peer, (number, &keys)),
+            Message::Keys(..) => {}
         }
         Ok(())
     }
@@ -245,24 +257,16 @@ impl<D: Depot> Merge<D> {
     ) {
         match *finished.0 {
             Product::Packed(errand, packed) => self.deliver(now, errand, packed),
-            Product::Decoded(origin, decoded) => {
-                match decoded.and_then(|decoded| Ok((decoded.blocks(), decoded.resolve(lattice)?))) {
-                    Ok((_, resolved))
-                        if !self.budgets.affords(now, lattice, &origin.key(), resolved.load(&origin.key())) =>
-                    {
-                        self.refuse(now, lattice, origin, bundle::Error::OverBudget)
-                    }
-                    Ok((blocks, resolved)) => self.jobs.push(Job(Box::new(Work::Verify(origin, blocks, resolved)))),
-                    Err(error) => self.refuse(now, lattice, origin, error),
-                }
-            }
+            Product::Decoded(origin, Ok(decoded)) => self.find_keys(now, lattice, origin, decoded),
             Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
                 self.admit(now, lattice, gossip, origin, (blocks, verified))
             }
             Product::Checked(origin, blocks, Ok(Checked::Doubted(doubted))) => {
                 self.pleas.open(Case::new(now, origin, blocks, doubted))
             }
-            Product::Checked(origin, _, Err(error)) => self.refuse(now, lattice, origin, error),
+            Product::Decoded(origin, Err(error)) | Product::Checked(origin, _, Err(error)) => {
+                self.refuse(now, lattice, origin, error)
+            }
             Product::Paused(name, blocks, admission) => self.admit_slice(now, lattice, name, blocks, admission),
             Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
             Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
@@ -280,11 +284,13 @@ impl<D: Depot> Merge<D> {
         health: Health,
     ) -> Vec<(Peer, Message)> {
         (self.has_room, self.is_fed) = (health.has_room, health.is_fed);
+        self.snapshots.owner_is_new = health.is_new;
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.swarm.tick(now, lattice);
         }
         self.collect_swarm();
+        self.search(now, lattice);
         self.unpack(now);
         self.plead(now, lattice);
         self.keep_desk(now, lattice);
@@ -334,6 +340,7 @@ impl<D: Depot> Merge<D> {
         assert!(self.neighbours.is_empty(), "talks speak of blocks by their old numbers");
         (self.pleas, self.admitted_len, self.is_labouring) = (Pleas::default(), 0, false);
         self.jobs.clear();
+        self.searches = Searches::default();
         self.snapshots.start_over(lattice);
         self.swarm.tick(now, lattice);
     }
@@ -360,7 +367,7 @@ impl<D: Depot> Merge<D> {
 
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
-        self.swarm.progress(now)
+        self.swarm.progress(now).map(|progress| self.searches.add_to(now, progress))
     }
 
     /// Begins, joins or gives up a talk.
@@ -370,8 +377,8 @@ impl<D: Depot> Merge<D> {
             Some(_) => self.is_kept_waiting(lattice, peer),
             None => self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER),
         };
+        let is_bringing = self.is_bringing(now, peer);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        let is_bringing = self.swarm.is_bringing(now, peer);
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
         let most = SWAMPED * if self.is_fed { 4 } else { 1 };
         neighbour.hush |= gossip.give_up_if_swamped(peer, most) || is_bringing;

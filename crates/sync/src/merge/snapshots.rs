@@ -42,6 +42,7 @@ pub(super) struct Snapshots {
     packed: Option<(u64, Name)>,
     pack_at: Duration,
     fetched: Option<Snapshot>,
+    pub owner_is_new: Option<bool>,
 }
 
 /// What one peer has said of snapshots, and been asked.
@@ -57,7 +58,14 @@ pub(super) struct Conversation {
 impl Snapshots {
     pub fn new<S: Shelf>(lattice: &Lattice<S>) -> Self {
         let stamps = lattice.stamp().map(|stamp| (stamp.number, stamp)).into_iter().collect();
-        Self { retention: Retention::KEEP_ALL, stamps, packed: None, pack_at: Duration::ZERO, fetched: None }
+        Self {
+            retention: Retention::KEEP_ALL,
+            stamps,
+            packed: None,
+            pack_at: Duration::ZERO,
+            fetched: None,
+            owner_is_new: None,
+        }
     }
 
     pub fn start_over<S: Shelf>(&mut self, lattice: &Lattice<S>) {
@@ -174,7 +182,10 @@ impl<D: Depot> Merge<D> {
             stamp.blocks.saturating_sub(lattice.settled()).saturating_mul(BYTES_A_BLOCK) > budget
         });
         let has_waited = talk.out_of_reach.is_some_and(|since| now >= since + PATIENCE);
-        if budget.is_some() && (would_overflow || has_waited) {
+        // History would bring a new owner nothing of hers, and its `open`s alone are larger than the snapshot.
+        let starts_afresh = ahead.is_some() && counted == 0 && lattice.len() <= self.packer.scale.few;
+        let is_new = if starts_afresh { self.snapshots.owner_is_new } else { Some(false) };
+        if budget.is_some() && (would_overflow || has_waited || is_new == Some(true)) {
             if self.has_room && !self.swarm.is_bringing(now, peer) && talk.may_ask(now) {
                 talk.is_asked = true;
                 self.out.push((peer, Message::WantSnapshot));
@@ -182,7 +193,7 @@ impl<D: Depot> Merge<D> {
             return None;
         }
         // Its stamp will tell whether all that history is worth fetching.
-        if budget.is_some() && theirs.stamped > counted && ahead.is_none() {
+        if budget.is_some() && (theirs.stamped > counted && ahead.is_none() || is_new.is_none()) {
             return None;
         }
         if theirs.milestone < lattice.floor() {

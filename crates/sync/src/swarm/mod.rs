@@ -229,18 +229,20 @@ impl<D: Depot> Swarm<D> {
 
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
     ///
-    /// Only those of the packers that `has_turn` are looked at. The ledger is `None`.
+    /// `has_turn` is given each one's name and packer, and may pass it over. The ledger is `None`.
     pub fn ripe(
         &mut self,
         now: Duration,
-        has_turn: impl Fn(Option<Address>) -> bool,
+        has_turn: impl Fn(Name, Option<Address>) -> bool,
     ) -> Option<(Name, Option<Address>, Vec<u8>)> {
         let failed_at = |one: &Transfer| {
             self.failures.iter().find(|(_, packer, _)| *packer == one.stock.manifest.packer()).map(|(.., at)| *at)
         };
         let whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
         let rested = whole.filter(|one| failed_at(one).is_none_or(|at| now >= at + DISGRACE));
-        let transfer = rested.filter(|one| has_turn(one.stock.manifest.packer())).min_by_key(|one| failed_at(one))?;
+        let transfer = rested
+            .filter(|one| has_turn(one.stock.name, one.stock.manifest.packer()))
+            .min_by_key(|one| failed_at(one))?;
         Some((transfer.stock.name, transfer.stock.manifest.packer(), transfer.stock.read_bundle(&self.depot)?))
     }
 
@@ -278,7 +280,7 @@ impl<D: Depot> Swarm<D> {
         }
     }
 
-    /// A bundle was over its packer's budget. The same bytes are still welcome from any other packer.
+    /// A bundle was over its packer's budget, or its keys were not to be had. The same bytes are still welcome from any other packer.
     pub fn decline<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name, packer: Address) {
         self.declined.take(now, packer);
         self.forget(name);

@@ -53,6 +53,11 @@ impl<D: Depot> Swarm<D> {
         self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
     }
 
+    /// Whether this bundle is known, and has blocks that are lacked here.
+    pub fn is_needed(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.role.needs())
+    }
+
     /// Whether these bytes are said to be a snapshot.
     pub fn is_snapshot(&self, name: Name) -> bool {
         self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.milestone > 0)
