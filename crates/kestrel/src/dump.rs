@@ -56,7 +56,7 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
             lattice.floor()
         );
     }
-    for at in (0..lattice.len()).map(Ref).filter(|at| lattice.record(*at).deed != Deed::Pruned) {
+    for at in lattice.refs(0..lattice.len()).filter(|at| lattice.record(*at).deed != Deed::Pruned) {
         let (block, standing) = (lattice.block(at), lattice.standing(at));
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
@@ -65,7 +65,7 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
             Body::Receive { .. } => ("receive", String::new(), String::new()),
         };
         let anchored =
-            Some(anchors[at.0 as usize]).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
+            Some(anchors[lattice.rank(at)]).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(lattice.id(at))), text(block.prev_id()), text(block.source_id()));
         let (account, seq, is_final) = (name(block.account), block.seq, u8::from(standing.is_final));
         writeln!(
@@ -77,16 +77,18 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
     Ok(out.flush()?)
 }
 
-/// For each block, the number of the checkpoint that anchored it, or 0.
+/// For each held block, the number of the checkpoint that anchored it, or 0.
 fn anchors(lattice: &Lattice<impl Shelf>) -> Vec<u64> {
-    let mut anchors = vec![0; lattice.len() as usize];
-    anchors[..lattice.shelf().floor().map_or(0, |floor| floor.relics) as usize].fill(lattice.floor());
+    let mut anchors = vec![0; lattice.held() as usize];
+    for relic in lattice.shelf().floor().into_iter().flat_map(|floor| [floor.relics, floor.named].concat()) {
+        anchors[lattice.rank(relic)] = lattice.floor();
+    }
     for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
     {
         for head in &checkpoint.heads {
             let account = lattice.account(&head.account).expect("an anchored block is held");
             for at in (0..=head.seq).rev().map_while(|seq| lattice.winner(account, seq)) {
-                match &mut anchors[at.0 as usize] {
+                match &mut anchors[lattice.rank(at)] {
                     unanchored @ 0 => *unanchored = checkpoint.number,
                     _ => break,
                 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Address, Amount, Block, BlockId, Body, Checkpoint, Lattice, Ref, Shelf, Standing, Verdict};
+use crate::{Address, Amount, Block, BlockId, Body, Checkpoint, Lattice, Shelf, Standing, Verdict};
 
 type Blocks = BTreeMap<BlockId, Block>;
 type Anchors = BTreeMap<(Address, u32), BlockId>;
@@ -20,7 +20,7 @@ pub struct Outcome {
 
 /// What a lattice says, and what it should say of the blocks and checkpoints that it holds.
 pub fn said_and_due<S: Shelf>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
-    let held = || (0..lattice.len()).map(Ref);
+    let held = || lattice.refs(0..lattice.len());
     let accounts = lattice.accounts_in(0..=u64::MAX).map(|(_, account)| account);
     let said = Outcome {
         counted: lattice.last_checkpoint().0,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, Amount, Block, Checkpoint, Hash, Proof, PublicKey, Seal, Stamp};
 
-/// A held block, numbered in order of arrival. It means nothing on another device.
+/// A block, numbered in order of arrival. It keeps its number when others are pruned. It means nothing on another device.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ref(pub u32);
 
@@ -53,18 +53,26 @@ pub enum Deed {
         /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
         offered: u64,
     },
-    /// Not known: this is an account's `open` or head in a snapshot, which gives only its id.
+    /// Not known: this is an account's `open` or head in a snapshot, of which only the id is kept.
     Pruned,
 }
 
-/// What a pruned shelf has in place of settled history. Its first blocks are *relics*, anchored blocks that outlive
-/// the pruning. An account's highest relic is its *root*: its head in the snapshot.
+/// What a pruned shelf has in place of settled history. *Relics* are anchored blocks that outlive the pruning. An
+/// account's highest relic is its *root*: its head in the snapshot.
+///
+/// Of the blocks that came before the floor, only those are held that it lists, or that are above their roots.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Floor {
     /// That of the snapshot.
     pub stamp: Stamp,
-    /// How many relics there are.
-    pub relics: u32,
+    /// How many blocks had been pushed before it.
+    pub mark: u32,
+    /// The relics that are kept as they are, in order.
+    pub relics: Vec<Ref>,
+    /// The other roots, of which only the id is kept, in order.
+    pub named: Vec<Ref>,
+    /// The blocks at or below their roots that are kept and are no relics, in order.
+    pub losers: Vec<Ref>,
     /// Each account's balance after its root.
     pub balances: Vec<u64>,
     /// The places of all anchored blocks that moved no money, relics or not, and whether each is a receive.
@@ -74,6 +82,8 @@ pub struct Floor {
 }
 
 /// Append-only storage for a lattice. Addresses, keys, blocks, checkpoints and seals are each numbered from 0.
+///
+/// A shelf may give up what [`crate::Needs`] says is not needed. All else keeps its number.
 ///
 /// Pushing cannot fail: a shelf on a disk holds back what it cannot write yet, and tells its owner.
 pub trait Shelf {
@@ -88,17 +98,25 @@ pub trait Shelf {
     fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
     /// Adds a seal, and returns its number.
     fn push_seal(&mut self, seal: &Seal) -> u32;
-    /// Adds the floor, once, straight after the relics.
+    /// Adds a floor, in the place of any earlier one.
     fn push_floor(&mut self, floor: &Floor);
 
     /// How many addresses there are.
     fn addresses(&self) -> u32;
     /// How many keys there are.
     fn keys(&self) -> u32;
-    /// How many blocks there are.
+    /// How many blocks have been pushed.
     fn blocks(&self) -> u32;
-    /// How many checkpoints there are.
+    /// How many checkpoints have been pushed.
     fn checkpoints(&self) -> u32;
+    /// The blocks that have not been given up, in order.
+    fn stored_blocks(&self) -> impl Iterator<Item = Ref> {
+        (0..self.blocks()).map(Ref)
+    }
+    /// The checkpoints that have not been given up, in order.
+    fn stored_checkpoints(&self) -> impl Iterator<Item = u32> {
+        0..self.checkpoints()
+    }
 
     /// Reads an address.
     fn address(&self, account: Acct) -> Address;

@@ -88,11 +88,11 @@ impl World {
         });
     }
 
-    /// A device has taken offence, or has pruned.
+    /// A device has taken offence, or has adopted a snapshot.
     pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
         let Some(Some(edge)) = self.hosts[host].life().links.remove(&peer) else { return Ok(()) };
         let [a, b] = self.edges[edge].ends;
-        if !self.hosts[host].life().watch.has_just_pruned {
+        if !self.hosts[host].life().watch.has_just_adopted {
             ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
             self.coverage.note(Seen::HungUp);
         }

@@ -5,8 +5,7 @@
 //! bit that flips while the node runs stops it instead of changing a verdict.
 
 use kestrel_lattice::{Acct, Amount, Deed, Hash, Record, Ref};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 pub const UNIT: usize = 16;
 const HEADER: usize = 4;
@@ -14,8 +13,10 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Tag {
+    /// A segment's place in the log, or a gap in its numbers.
+    Layout,
     /// The format's number and the network's keys. Always first.
-    Start = 1,
+    Start,
     /// The CRC of all that is before it. Nothing after the last good one is believed.
     Commit,
     /// Whether the node has caught up with a peer since it was empty or damaged.
@@ -40,11 +41,11 @@ pub enum Tag {
 }
 
 impl Tag {
-    const ALL: [Self; 15] = {
+    const ALL: [Self; 16] = {
         use Tag::*;
         [
-            Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal, Pruned, Floor,
-            Key,
+            Layout, Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal,
+            Pruned, Floor, Key,
         ]
     };
 }
@@ -60,7 +61,7 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn at(bytes: &'a [u8]) -> Option<Self> {
         let header = u32::from_le_bytes(*bytes.first_chunk()?);
-        let tag = *Tag::ALL.get((header as usize & 0xf).checked_sub(1)?)?;
+        let tag = *Tag::ALL.get(header as usize & 0xf)?;
         let units = header as usize >> 4 & 0xf_ffff;
         Some(Self { tag, bytes: bytes.get(..units * UNIT).filter(|_| units > 0)? })
     }
@@ -70,7 +71,7 @@ impl<'a> Entry<'a> {
         parity(self.bytes) == 0
     }
 
-    pub fn value<T: DeserializeOwned>(&self) -> Option<T> {
+    pub fn value<T: Deserialize<'a>>(&self) -> Option<T> {
         postcard::from_bytes(&self.bytes[HEADER..]).ok()
     }
 

@@ -47,6 +47,10 @@ impl Disk for Folder {
         BundleFolder(self.path.join("bundles"))
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
     fn open(&mut self, name: &str) -> io::Result<MappedFile> {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
@@ -62,8 +66,15 @@ impl Disk for Folder {
         self.directory.sync_all()
     }
 
+    fn flip(&mut self, name: &str, bit: usize) -> io::Result<()> {
+        let (file, mut byte) = (fs::File::options().read(true).write(true).open(self.path.join(name))?, [0]);
+        file.read_exact_at(&mut byte, bit as u64 / 8)?;
+        file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], bit as u64 / 8)?;
+        file.sync_data()
+    }
+
     fn remove(&mut self, name: &str) {
-        _ = fs::remove_file(self.path.join(name));
+        _ = fs::remove_file(self.path.join(name)).and_then(|()| self.directory.sync_all());
     }
 }
 

@@ -1,6 +1,6 @@
 //! What is durable, and recovery.
 //!
-//! A data folder has two append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
+//! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
 //! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
 //! their way lie in a [`BundleFolder`] beside them.
 
@@ -9,9 +9,14 @@ mod diary;
 mod disk;
 mod entry;
 mod folder;
+mod index;
 mod log;
 mod memory;
+mod mend;
+mod recovery;
 mod rest;
+mod segment;
+mod sweep;
 
 pub use depot::BundleFolder;
 pub use diary::Diary;
@@ -19,6 +24,7 @@ pub use disk::{Disk, File};
 pub use folder::{Folder, MappedFile};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
+pub use sweep::{Plan, Sweep};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

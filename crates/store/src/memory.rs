@@ -49,8 +49,8 @@ impl MemoryDisk {
         self.0.borrow_mut().room = room;
     }
 
-    /// Lets only so many more appends, truncations, syncs and renamings happen, or any number. Those after fail and change
-    /// nothing, so the disk is left as a crash at that very point would leave it.
+    /// Lets only so many more changes and syncs happen, or any number. Those after fail and change nothing,
+    /// so the disk is left as a crash at that very point would leave it.
     pub fn set_fuse(&self, fuse: Option<u32>) {
         let mut platter = self.0.borrow_mut();
         (platter.fuse, platter.has_failed) = (fuse, false);
@@ -79,6 +79,10 @@ impl Disk for MemoryDisk {
         self.clone()
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().files.keys().cloned().collect())
+    }
+
     fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
         let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
         Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })
@@ -92,8 +96,18 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn flip(&mut self, name: &str, bit: usize) -> io::Result<()> {
+        let platter = &mut *self.0.borrow_mut();
+        platter.burn_fuse()?;
+        platter.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?.bytes[bit / 8] ^= 1 << (bit % 8);
+        Ok(())
+    }
+
     fn remove(&mut self, name: &str) {
-        self.0.borrow_mut().files.remove(name);
+        let platter = &mut *self.0.borrow_mut();
+        if platter.files.contains_key(name) && platter.burn_fuse().is_ok() {
+            platter.files.remove(name);
+        }
     }
 }
 

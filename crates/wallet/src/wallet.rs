@@ -264,7 +264,7 @@ impl Wallet {
             self.incoming.retain(|(_, send)| !done(*send));
             self.due = self.incoming.iter().copied().filter(|(_, send)| lattice.is_claimable(*send)).collect();
         }
-        for at in (self.scanned..lattice.len()).map(Ref) {
+        for at in lattice.refs(self.scanned..lattice.len()) {
             let record = lattice.record(at);
             if matches!(record.deed, Deed::Send { to, .. } if to == self.account) {
                 self.incoming.push((record.account, at));

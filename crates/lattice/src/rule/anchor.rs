@@ -30,6 +30,14 @@ impl Checkpoints {
     pub fn after(floor: u64, last_hash: Hash) -> Self {
         Self { floor, last_hash, ..Self::default() }
     }
+
+    /// Forgets those up to this one, which counts.
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.counted.drain(..(floor - self.floor) as usize);
+        self.floor = floor;
+        let (recent, size) = &mut self.recent;
+        *size -= recent.drain(..recent.len().saturating_sub(self.counted.len())).map(|old| old.len()).sum::<usize>();
+    }
 }
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.

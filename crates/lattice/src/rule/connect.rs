@@ -30,7 +30,8 @@ impl<S: Shelf> Lattice<S> {
                 self.wait(at, id);
                 continue;
             }
-            self.late.insert(at, u64::from(self.len()) << 32 | (self.late.len() as u64 + 1));
+            self.woken += 1;
+            self.late.insert(at, u64::from(self.len()) << 32 | u64::from(self.woken));
             self.connect(at, &record);
             queue.extend(self.waiting_for(at));
         }

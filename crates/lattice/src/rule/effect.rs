@@ -6,32 +6,39 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
+use super::column::Column;
 use super::{Lattice, Verdict};
 use crate::{Acct, Amount, Deed, Record, Ref, Shelf};
 
 /// For each send, the connected receives in its payee's account that name it. There is nearly always just one.
 #[derive(Default)]
 pub(super) struct Claims {
-    first: Vec<Ref>,
+    first: Column<Ref>,
     more: BTreeSet<(Ref, Ref)>,
 }
 
 const NOBODY: Ref = Ref(u32::MAX);
 
 impl Claims {
-    pub fn grow(&mut self) {
-        self.first.push(NOBODY);
+    pub fn grow(&mut self, at: Ref) {
+        self.first.push(at, NOBODY);
+    }
+
+    /// Forgets the claims on these blocks, which are in order.
+    pub fn remove(&mut self, gone: &[Ref]) {
+        self.first.remove(gone);
+        self.more.retain(|(send, _)| gone.binary_search(send).is_err());
     }
 
     pub fn add(&mut self, send: Ref, receive: Ref) {
-        match &mut self.first[send.0 as usize] {
+        match self.first.get_mut(send).expect("only a held send is claimed") {
             first @ &mut NOBODY => *first = receive,
             _ => _ = self.more.insert((send, receive)),
         }
     }
 
     pub fn on(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        let first = Some(self.first[send.0 as usize]).filter(|first| *first != NOBODY);
+        let first = self.first.get(send).filter(|first| *first != NOBODY);
         first.into_iter().flat_map(move |first| {
             let more = self.more.range((send, Ref(0))..=(send, NOBODY)).map(|(_, receive)| *receive);
             std::iter::once(first).chain(more)

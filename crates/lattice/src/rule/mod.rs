@@ -4,6 +4,7 @@
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
+mod column;
 mod connect;
 mod effect;
 mod floor;
@@ -34,6 +35,8 @@ pub struct Lattice<S> {
     shelf: S,
     accounts: Vec<Account>,
     by_prefix: BTreeSet<(u64, Acct)>,
+    /// The number of the next block.
+    arrived: u32,
     standings: Standings,
     /// Every held block that is not in its account's `chain`: those that lost, and those that wait.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
@@ -42,6 +45,7 @@ pub struct Lattice<S> {
     awaited: BTreeSet<(BlockId, Ref)>,
     /// The place in causal order of each block that connected later than it arrived.
     late: BTreeMap<Ref, u64>,
+    woken: u32,
     claims: effect::Claims,
     /// Accounts whose `effected` may be short of their `chain`.
     stale: Vec<Acct>,
@@ -52,6 +56,8 @@ pub struct Lattice<S> {
     /// On a pruned shelf: the stamp of its snapshot, and the anchored blocks that it keeps below their roots.
     stamp: Option<Stamp>,
     relics: BTreeMap<(Acct, u32), Ref>,
+    /// The pruned blocks that held ones name. The shelf keeps their ids.
+    mentioned: BTreeSet<Ref>,
     era: u32,
     minted: u64,
     visits: u64,
@@ -96,9 +102,12 @@ impl<S: Shelf> Lattice<S> {
         lattice
     }
 
-    /// Becomes the lattice of another shelf, without needing memory for both. Every [`Ref`] is void afterwards.
-    pub fn start_over(&mut self, shelf: S) {
-        *self = Self { era: self.era + 1, ..Self::unread(self.network.clone(), shelf) };
+    /// Reads its shelf again, without needing memory for both lattices.
+    pub(crate) fn start_over(&mut self) {
+        replace_with::replace_with_or_abort(self, |old| Self {
+            era: old.era + 1,
+            ..Self::unread(old.network, old.shelf)
+        });
         self.replay();
     }
 
@@ -109,11 +118,13 @@ impl<S: Shelf> Lattice<S> {
             accounts: (0..addresses).map(|_| Account::default()).collect(),
             by_prefix: (0..addresses).map(Acct).map(|account| (shelf.address(account).prefix(), account)).collect(),
             shelf,
+            arrived: 0,
             standings: Standings::default(),
             others: BTreeMap::new(),
             waiting: BTreeMap::new(),
             awaited: BTreeSet::new(),
             late: BTreeMap::new(),
+            woken: 0,
             claims: effect::Claims::default(),
             stale: Vec::new(),
             unanchored: BTreeSet::new(),
@@ -121,6 +132,7 @@ impl<S: Shelf> Lattice<S> {
             settled: settled::Settled::default(),
             stamp: None,
             relics: BTreeMap::new(),
+            mentioned: BTreeSet::new(),
             era: 0,
             minted: 0,
             visits: 0,
@@ -130,16 +142,18 @@ impl<S: Shelf> Lattice<S> {
 
     fn replay(&mut self) {
         self.replay_keys();
-        if let Some(floor) = self.shelf.floor() {
-            self.lay_floor(floor);
+        let mark = self.shelf.floor().map_or(0, |floor| self.lay_floor(floor));
+        for index in self.shelf.stored_checkpoints().collect::<Vec<_>>() {
+            let checkpoint = self.shelf.checkpoint(index);
+            if !self.stands_for(&checkpoint) {
+                self.replay_to(mark, self.shelf.blocks_before(index));
+                self.note_checkpoint(&checkpoint, index);
+                self.settle();
+            }
         }
-        for index in 0..self.shelf.checkpoints() {
-            self.replay_to(self.shelf.blocks_before(index));
-            self.note_checkpoint(&self.shelf.checkpoint(index), index);
-            self.settle();
-        }
-        self.replay_to(self.shelf.blocks());
+        self.replay_to(mark, self.shelf.blocks());
         self.settle();
+        self.find_mentioned();
     }
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`, and not [`Lattice::is_pruned`].
@@ -223,20 +237,31 @@ impl<S: Shelf> Lattice<S> {
         &mut self.shelf
     }
 
-    fn replay_to(&mut self, end: u32) {
-        for at in self.len()..end {
+    /// The blocks below `mark` that are held have their standings already, and the relics their verdicts.
+    fn replay_to(&mut self, mark: u32, end: u32) {
+        while let Some(at) = { self.refs(self.arrived..end.min(mark)).find(|at| !self.standing(*at).is_final) } {
+            self.take_in(at, &self.record(at));
+        }
+        self.arrived = self.arrived.max(end.min(mark));
+        for at in self.arrived..end {
             self.arrive(&self.shelf.record(Ref(at)));
         }
     }
 
     fn arrive(&mut self, record: &Record) -> Ref {
-        let at = self.standings.push(&record.hash);
-        self.claims.grow();
+        let at = Ref(self.arrived);
+        self.standings.push(at, &record.hash);
+        self.claims.grow(at);
+        self.take_in(at, record);
+        at
+    }
+
+    fn take_in(&mut self, at: Ref, record: &Record) {
+        self.arrived = at.0.checked_add(1).expect("a folder lasts four billion blocks");
         if record.seq < self.root(record.account) || self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
         }
         self.connect_or_wait(at, record);
-        at
     }
 
     fn of(&self, account: Acct) -> &Account {

@@ -1,7 +1,7 @@
 //! Questions that a settled lattice answers.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use super::{Lattice, Standing, Verdict};
 use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Shelf, Signed, Warrant};
@@ -18,9 +18,25 @@ impl<S: Shelf> Lattice<S> {
         &self.shelf
     }
 
-    /// How many blocks are held. Only pruning renumbers them, so the blocks below a past length stay as they were.
+    /// How many blocks have arrived, pruned or not: the number of the next.
     pub fn len(&self) -> u32 {
-        self.standings.len()
+        self.arrived
+    }
+
+    /// How many of those are held.
+    pub fn held(&self) -> u32 {
+        self.standings.bytes.count()
+    }
+
+    /// The blocks held among these numbers, in order of arrival.
+    pub fn refs(&self, numbers: Range<u32>) -> impl Iterator<Item = Ref> {
+        self.standings.bytes.from(Ref(numbers.start)).map(|(at, _)| at).take_while(move |at| at.0 < numbers.end)
+    }
+
+    /// How many held blocks have a lower number. A table of all blocks is indexed by this, so that holes cost nothing.
+    #[inline]
+    pub fn rank(&self, at: Ref) -> usize {
+        if self.stamp.is_none() { at.0 as usize } else { self.standings.bytes.rank(at) as usize }
     }
 
     /// Whether no block is held.
@@ -188,20 +204,21 @@ impl<S: Shelf> Lattice<S> {
         winner.or_else(|| self.others.get(&(account, seq, *hash)).copied())
     }
 
-    /// A block in local numbers.
+    /// A held block in local numbers. It names only held blocks.
+    #[inline]
     pub fn record(&self, at: Ref) -> Record {
-        self.shelf.record(at)
+        if self.stamp.is_none() { self.shelf.record(at) } else { self.pruned_record(at) }
     }
 
     /// A block's id.
     pub fn id(&self, at: Ref) -> BlockId {
-        let Record { account, seq, hash, .. } = self.record(at);
+        let Record { account, seq, hash, .. } = self.shelf.record(at);
         BlockId { account: self.address(account), seq, hash }
     }
 
     /// A block as it was signed. Its deed must not be [`Deed::Pruned`].
     pub fn block(&self, at: Ref) -> Block {
-        let record = self.record(at);
+        let record = self.shelf.record(at);
         let body = match record.deed {
             Deed::Mint { amount } => Some(Body::Mint { amount }),
             Deed::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
@@ -216,7 +233,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// A block's own proof. One without is vouched for by a descendant or a checkpoint.
     pub fn proof(&self, at: Ref) -> Option<Proof> {
-        self.shelf.proof(at)
+        self.shelf.proof(at).filter(|_| self.stamp.is_none() || !self.standings.is_named(at))
     }
 
     /// A block's own proof, in a form that stands alone.
@@ -261,7 +278,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// The connected receives of a send's payee that name it.
     pub fn claims(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        self.claims.on(send)
+        self.claims.on(send).filter(|claim| self.holds(*claim))
     }
 
     /// A block's verdict, and whether it is final.

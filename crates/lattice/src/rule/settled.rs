@@ -26,6 +26,14 @@ pub(super) struct Settled {
     milestones: BTreeMap<u64, Milestone>,
 }
 
+impl Settled {
+    /// Forgets the milestones before this one, and returns its heights.
+    pub fn raise_floor(&mut self, floor: u64) -> Vec<u32> {
+        self.milestones = self.milestones.split_off(&floor);
+        self.milestones[&floor].heights.clone()
+    }
+}
+
 struct Milestone {
     checkpoint: Hash,
     blocks: u64,
@@ -97,7 +105,8 @@ impl<S: Shelf> Lattice<S> {
     /// Among these is every anchored send that no anchored receive held here has taken.
     pub(crate) fn loose_ends(&self) -> impl Iterator<Item = Ref> {
         let roots = self.accounts.iter().filter(|account| account.root > 0).map(|account| &account.chain[0]);
-        self.settled.unclaimed.iter().chain(self.relics.values()).chain(roots).copied()
+        let relics = self.relics.iter().filter(|((_, seq), _)| *seq > 0).map(|(_, at)| at);
+        self.settled.unclaimed.iter().chain(relics).chain(roots).copied()
     }
 
     /// A block has just been anchored.

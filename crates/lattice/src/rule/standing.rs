@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use super::column::Column;
 use crate::{Hash, Ref};
 
 /// What the rule makes of a block.
@@ -46,10 +47,16 @@ pub struct Standing {
 const VERDICT: u8 = 0b111;
 const FINAL: u8 = 1 << 3;
 const CLAIMED: u8 = 1 << 4;
+/// Only its id is kept.
+const NAMED: u8 = 1 << 5;
+/// Within an era, no other block stops being held.
+const PRUNED: u8 = Verdict::Applied as u8 | FINAL | CLAIMED;
 
 #[derive(Default)]
 pub(super) struct Standings {
-    bytes: Vec<u8>,
+    pub bytes: Column<u8>,
+    /// The latest block.
+    last: Option<Ref>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
     /// The sum of some bytes of every block's hash.
@@ -59,21 +66,28 @@ pub(super) struct Standings {
 }
 
 impl Standings {
-    pub fn len(&self) -> u32 {
-        self.bytes.len() as u32
+    /// Adds a block, as waiting.
+    pub fn push(&mut self, at: Ref, hash: &Hash) {
+        self.bytes.push(at, Verdict::Waiting as u8);
+        self.last = Some(at);
+        self.provisional += 1;
+        self.checksum = self.checksum.wrapping_add(checksum(hash));
+        self.add(hash, weight(Verdict::Waiting));
     }
 
-    /// Adds a block, as waiting.
-    pub fn push(&mut self, hash: &Hash) -> Ref {
-        self.bytes.push(Verdict::Waiting as u8);
-        self.provisional += 1;
-        self.checksum = self.checksum.wrapping_add(u64::from_le_bytes(std::array::from_fn(|i| hash.0[24 + i])));
-        self.add(hash, weight(Verdict::Waiting));
-        Ref(self.len() - 1)
+    /// Forgets final blocks, which are in order.
+    pub fn remove(&mut self, gone: &[Ref], hash: impl Fn(Ref) -> Hash) {
+        self.checksum = gone.iter().fold(self.checksum, |sum, at| sum.wrapping_sub(checksum(&hash(*at))));
+        self.bytes.remove(gone);
+    }
+
+    /// The blocks that are not applied.
+    pub fn unapplied(&self) -> impl Iterator<Item = Ref> {
+        self.bytes.from(Ref(0)).filter(|(_, byte)| byte & VERDICT != Verdict::Applied as u8).map(|(at, _)| at)
     }
 
     pub fn get(&self, at: Ref) -> Standing {
-        let byte = self.bytes[at.0 as usize];
+        let byte = self.byte(at);
         Standing { verdict: Verdict::ALL[usize::from(byte & VERDICT)], is_final: byte & FINAL != 0 }
     }
 
@@ -85,8 +99,8 @@ impl Standings {
         if !old.is_final {
             self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
         }
-        self.revisions += u64::from(at.0 + 1 < self.len() || old.verdict != Verdict::Waiting);
-        let byte = &mut self.bytes[at.0 as usize];
+        self.revisions += u64::from(Some(at) != self.last || old.verdict != Verdict::Waiting);
+        let byte = self.byte_mut(at);
         *byte = *byte & !VERDICT | verdict as u8;
     }
 
@@ -95,17 +109,35 @@ impl Standings {
         if !old.is_final {
             self.add(hash, weight(old.verdict).wrapping_neg());
             self.provisional -= 1;
-            self.bytes[at.0 as usize] |= FINAL;
+            *self.byte_mut(at) |= FINAL;
         }
     }
 
     pub fn is_claimed(&self, send: Ref) -> bool {
-        self.bytes[send.0 as usize] & CLAIMED != 0
+        self.byte(send) & CLAIMED != 0
     }
 
     pub fn set_claimed(&mut self, send: Ref, claimed: bool) {
-        let byte = &mut self.bytes[send.0 as usize];
+        let byte = self.byte_mut(send);
         *byte = if claimed { *byte | CLAIMED } else { *byte & !CLAIMED };
+    }
+
+    pub fn is_named(&self, at: Ref) -> bool {
+        self.byte(at) & NAMED != 0
+    }
+
+    pub fn set_named(&mut self, at: Ref) {
+        *self.byte_mut(at) |= NAMED;
+    }
+
+    #[inline]
+    fn byte(&self, at: Ref) -> u8 {
+        self.bytes.get(at).unwrap_or(PRUNED)
+    }
+
+    #[inline]
+    fn byte_mut(&mut self, at: Ref) -> &mut u8 {
+        self.bytes.get_mut(at).expect("only a held block is judged")
     }
 
     fn add(&mut self, hash: &Hash, weight: u64) {
@@ -113,6 +145,10 @@ impl Standings {
             *sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(weight));
         }
     }
+}
+
+fn checksum(hash: &Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|i| hash.0[24 + i]))
 }
 
 /// Odd, so that multiplying loses nothing of the hash.

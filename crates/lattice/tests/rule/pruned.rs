@@ -42,9 +42,17 @@ fn agree(pruned: &Small, full: &Small) -> Result<(), TestCaseError> {
 }
 
 fn prune(lattice: &mut Small, snapshot: Snapshot, owner: Option<Acct>, work: usize) {
-    let mut pruning = Pruning::begin(lattice, snapshot, owner, MemoryShelf::default());
+    let mut pruning = Pruning::begin(lattice, snapshot, owner);
     while !pruning.step(lattice, work) {}
-    lattice.start_over(pruning.into_shelf());
+    pruning.finish(lattice);
+}
+
+/// Pruning in place must leave what a restart finds.
+fn restart(lattice: &Small) -> Result<Small, TestCaseError> {
+    let read = Lattice::new(lattice.network().clone(), lattice.shelf().clone());
+    let all = |it: &Small| it.refs(0..it.len()).map(|at| (at, it.record(at), it.standing(at))).collect::<Vec<_>>();
+    prop_assert_eq!((all(&read), read.len(), read.checksum()), (all(lattice), lattice.len(), lattice.checksum()));
+    Ok(read)
 }
 
 /// The owner's blocks, the payments to her, and all that was rejected.
@@ -54,7 +62,7 @@ fn keepsakes(lattice: &Small, owner: Option<Acct>) -> Vec<BlockId> {
         let is_paid = matches!(record.deed, Deed::Send { to, .. } if Some(to) == owner);
         Some(record.account) == owner || is_paid || lattice.standing(*at).verdict != Verdict::Applied
     };
-    (0..lattice.len()).map(Ref).filter(|at| lattice.is_whole(*at)).filter(matters).map(|at| lattice.id(at)).collect()
+    lattice.refs(0..lattice.len()).filter(|at| lattice.is_whole(*at)).filter(matters).map(|at| lattice.id(at)).collect()
 }
 
 proptest! {
@@ -89,18 +97,24 @@ proptest! {
                 prune(&mut pruned, snapshot.unwrap(), owner, rng.random_range(1..50));
                 prop_assert!(kept.iter().all(|id| pruned.find(id).is_some_and(|at| pruned.is_whole(at))));
                 agree(&pruned, &full)?;
+                let read = restart(&pruned)?;
+                agree(&read, &full)?;
+                if rng.random_bool(0.3) {
+                    pruned = read;
+                }
             }
         }
 
         if let Some(stamp) = stamps.last().filter(|stamp| stamp.number > stale.last_checkpoint().0) {
             let mut bytes = Snapshot::take(&pruned, stamp).unwrap().into_bytes();
             let account = stale.account(&owner);
-            prune(&mut stale, Snapshot::read(&fixture.network, bytes.clone()).unwrap(), account, 9);
+            Pruning::adopt(&mut stale, Snapshot::read(&fixture.network, bytes.clone()).unwrap(), account);
             items.iter().for_each(|item| offer(&mut stale, item));
             stale.settle();
             agree(&stale, &full)?;
             let key = |lattice: &Small, address| lattice.key(lattice.account(&address)?);
             prop_assert!((0..3).map(|who| fixture.address(who)).all(|address| key(&stale, address) == key(&full, address)));
+            restart(&stale)?;
 
             *bytes.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..8);
             prop_assert!(Snapshot::read(&fixture.network, bytes).is_none());
@@ -123,18 +137,13 @@ fn keys_outlive_a_pruning_whenever_they_came() {
     full.settle();
     let stamp = Stamp::sign(&full, &fixture.ledger, 1).unwrap();
 
-    // Each time, a key comes after the accounts have been laid: first with its `open`, and then alone.
+    // A key comes with its `open` before the snapshot, or after it, or alone.
     let mut phone = empty(&fixture);
-    for who in 0..3 {
-        let mut pruning = Pruning::begin(&phone, Snapshot::take(&full, &stamp).unwrap(), None, MemoryShelf::default());
-        pruning.step(&mut phone, 1000);
-        match who {
-            0 => insert(&mut phone, &Item::Block(fixture.open(who))),
-            _ => assert!(phone.learn_key(&fixture.key(who).public())),
-        }
-        while !pruning.step(&mut phone, 1) {}
-        phone.start_over(pruning.into_shelf());
-    }
+    insert(&mut phone, &Item::Block(fixture.open(0)));
+    Pruning::adopt(&mut phone, Snapshot::take(&full, &stamp).unwrap(), None);
+    insert(&mut phone, &Item::Block(fixture.open(1)));
+    assert!(phone.learn_key(&fixture.key(2).public()));
+    let mut phone = restart(&phone).unwrap();
     assert!(!phone.learn_key(&fixture.key(people).public()), "it is not enrolled");
     let key = |who| phone.key(phone.account(&fixture.address(who)).unwrap());
     assert!((0..people).all(|who| key(who) == (who < 3).then(|| fixture.key(who).public())));

@@ -76,7 +76,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
         let lattice = device.lattice();
         Status {
             address: device.identity().address().to_string(),
-            blocks: lattice.len(),
+            blocks: lattice.held(),
             provisional: lattice.provisional(),
             waiting: lattice.waiting().len(),
             digest: lattice.digest().to_string(),

@@ -33,7 +33,7 @@ pub use uplink::Uplink;
 pub enum Action {
     /// Send this.
     Send(Peer, Message),
-    /// Hang up: the peer has broken the protocol, or the log has just been pruned.
+    /// Hang up: the peer has broken the protocol, or a snapshot has just been adopted.
     Close(Peer),
     /// Tell whoever waits that this payment is saved.
     Saved(BlockId),
@@ -119,7 +119,7 @@ impl<D: Disk> Device<D> {
         let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
         let policy = Policy::of(network, &identity.address());
         Ok(Self {
-            pruner: pruning::Pruner::new(lattice.shelf().size()),
+            pruner: pruning::Pruner::default(),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),
             identity,

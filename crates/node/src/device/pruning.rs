@@ -1,31 +1,45 @@
-//! Keeping the log within its budget. A new log is written beside the old, a little at each flush, and then takes its
-//! place in one step. A crash at any moment leaves one or the other, whole.
+//! Keeping the log within its budget, a little at each flush. Raising the floor makes blocks needless, and sweeping
+//! gives their bytes up. The device goes on working meanwhile, and its links stay up.
 
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Pruning, Snapshot, Stamp};
-use kestrel_store::{Disk, Log};
+use kestrel_lattice::{Acct, Pruning, Snapshot, Stamp};
+use kestrel_store::{Disk, Plan, Sweep};
 use kestrel_sync::merge::Retention;
 
 use super::{Action, Device};
 
-/// The most blocks copied in one flush: some tens of milliseconds.
-const MOST_WORK: u64 = 1 << 15;
+/// A segment is one part in so many of the budget. The disk needs that much room beside the log.
+const SEGMENTS: u64 = 64;
+const SMALLEST_SEGMENT: u64 = 1024;
+/// The most bytes of records looked at in one flush: some tens of milliseconds.
+const MOST_WORK: u64 = 1 << 21;
+/// An account takes about as long to prune as this many bytes to sweep.
+const ACCOUNT_WORK: usize = 256;
+/// Sweeping wears the flash. Over the budget, it is done where it frees so many hundredths of a segment,
+const WORTHWHILE: u64 = 40;
+/// and an eighth over, so many.
+const PRESSING: u64 = 10;
 /// The wait after a pruning has failed, as it does on a full disk.
 const RETRY: Duration = Duration::from_secs(30);
 
 pub(super) struct Pruner<F> {
-    /// The pruning under way, and if its snapshot is a peer's, the last checkpoint that counted when it began.
-    under_way: Option<(Pruning<Log<F>>, Option<u64>)>,
-    /// The size of the log after the last, or at the start.
-    last_size: u64,
+    task: Option<Task<F>>,
+    /// The size of the log, and its latest stamp, when there was last nothing to do.
+    idle: Option<(u64, Option<u64>)>,
     retry_at: Duration,
 }
 
-impl<F> Pruner<F> {
-    pub fn new(last_size: u64) -> Self {
-        Self { under_way: None, last_size, retry_at: Duration::ZERO }
+enum Task<F> {
+    Raising(Box<Pruning>),
+    Sweeping(Box<Sweep<F>>),
+    Adopting(Box<Snapshot>),
+}
+
+impl<F> Default for Pruner<F> {
+    fn default() -> Self {
+        Self { task: None, idle: None, retry_at: Duration::ZERO }
     }
 }
 
@@ -38,105 +52,102 @@ impl<D: Disk> Device<D> {
     /// Takes a step, if there is one to take. The diary is synced. After an error the device must not be used again.
     pub(super) fn prune(&mut self) -> io::Result<()> {
         let Some(budget) = self.merge.retention().budget else { return Ok(()) };
-        match self.copy_some(budget) {
-            Ok(false) => Ok(()),
-            Ok(true) => self.start_over(),
-            Err(error) => {
-                tracing::error!("cannot prune the log for now: {error}");
-                self.abandon();
-                self.pruner.retry_at = self.now + RETRY;
-                Ok(())
-            }
-        }
-    }
-
-    /// True once the new log has all that it should, and is durable.
-    fn copy_some(&mut self, budget: u64) -> io::Result<bool> {
-        if self.now >= self.pruner.retry_at {
-            self.begin(budget)?;
-        }
-        let Some((pruning, counted)) = &mut self.pruner.under_way else { return Ok(false) };
-        if counted.is_some_and(|counted| counted != self.lattice.last_checkpoint().0) {
-            // History is coming after all, and may have more of the owner's.
-            self.abandon();
-            return Ok(false);
-        }
-        if self.lattice.schism().is_some() {
-            return Err(io::Error::other("it holds the evidence of a schism"));
-        }
-        let has_all = pruning.step(&mut self.lattice, (budget / 1024).clamp(32, MOST_WORK) as usize);
-        let log = pruning.shelf_mut();
-        // A job that is out speaks of blocks by their old numbers.
-        if !has_all || self.jobs_out > 0 || counted.is_none() && self.merge.is_labouring() {
-            return log.write_tail().map(|()| false);
-        }
-        log.set_caught_up(self.lattice.shelf().is_caught_up());
-        log.commit()?;
-        log.sync().map(|()| true)
-    }
-
-    /// A peer's snapshot goes before any pruning of our own.
-    fn begin(&mut self, budget: u64) -> io::Result<()> {
-        let counted = self.lattice.last_checkpoint().0;
+        let segment = (budget / SEGMENTS).max(SMALLEST_SEGMENT);
+        self.lattice.shelf_mut().roll(&mut self.disk, segment)?;
+        // A peer's snapshot goes before any pruning of our own.
         if let Some(fetched) = self.merge.take_snapshot() {
-            self.abandon();
-            let began = (fetched.stamp().number > counted).then(|| self.begin_with(fetched, Some(counted)));
-            if !matches!(began, Some(Ok(()))) {
-                self.merge.decline_snapshot();
-            }
-            began.unwrap_or(Ok(()))
-        } else if let (None, Some(stamp)) = (&self.pruner.under_way, self.stamp_to_prune_to(budget)) {
-            let differs = || io::Error::other("ALARM: the settled state here is not the one that the ledger stamped");
-            self.begin_with(Snapshot::take(&self.lattice, &stamp).ok_or_else(differs)?, None)
-        } else {
-            Ok(())
+            Sweep::abandon(&mut self.disk);
+            self.pruner.task = Some(Task::Adopting(Box::new(fetched)));
+        } else if self.pruner.task.is_none() && self.now >= self.pruner.retry_at {
+            self.pruner.task = self.next_task(budget, segment).unwrap_or_else(|error| self.give_up(&error));
         }
-    }
-
-    fn begin_with(&mut self, snapshot: Snapshot, counted: Option<u64>) -> io::Result<()> {
-        let log = Log::successor(&mut self.disk, self.lattice.network())?;
-        let owner = self.owner.as_ref().map(|owner| owner.wallet.account());
-        self.pruner.under_way = Some((Pruning::begin(&self.lattice, snapshot, owner, log), counted));
+        let work = (budget / 16).clamp(2048, MOST_WORK) as usize;
+        self.pruner.task = match self.pruner.task.take() {
+            None => None,
+            Some(Task::Raising(pruning)) => self.raise(pruning, work)?,
+            Some(Task::Adopting(snapshot)) => self.adopt(snapshot)?,
+            Some(Task::Sweeping(mut sweep)) => match sweep.step(&self.lattice, work) {
+                Ok(false) => Some(Task::Sweeping(sweep)),
+                Ok(true) => sweep.finish(&mut self.disk, self.lattice.shelf_mut()).map(|()| None)?,
+                Err(error) => self.give_up(&error),
+            },
+        };
         Ok(())
     }
 
-    fn abandon(&mut self) {
-        if self.pruner.under_way.take().is_some_and(|(_, counted)| counted.is_some()) {
-            self.merge.decline_snapshot();
+    fn next_task(&mut self, budget: u64, segment: u64) -> io::Result<Option<Task<D::File>>> {
+        let (size, latest) = (self.lattice.shelf().size(), self.merge.stamps().next_back().map(|stamp| stamp.number));
+        // What is not settled may alone be over the budget, and must not be looked through again and again.
+        let has_changed = self.pruner.idle.is_none_or(|idle| size > idle.0 + segment / 4 || latest != idle.1);
+        // The evidence of a schism is kept.
+        if size <= budget || !has_changed || self.lattice.schism().is_some() {
+            return Ok(None);
         }
-        Log::abandon(&mut self.disk);
+        let is_pressing = size > budget.saturating_add(budget / 8);
+        let mark = self.merge.oldest_mark().unwrap_or(u32::MAX);
+        let plan = Plan::best(&self.lattice, self.owners_account(), mark, segment);
+        let gain = plan.as_ref().map_or(0, |plan| plan.gain);
+        self.pruner.idle = None;
+        if let Some(stamp) = self.stamp_to_prune_to(is_pressing).filter(|_| gain < WORTHWHILE && self.may_raise()) {
+            let differs = || io::Error::other("ALARM: the settled state here is not the one that the ledger stamped");
+            let snapshot = Snapshot::take(&self.lattice, &stamp).ok_or_else(differs)?;
+            Ok(Some(Task::Raising(Box::new(Pruning::begin(&self.lattice, snapshot, self.owners_account())))))
+        } else if let Some(plan) = plan.filter(|_| gain >= if is_pressing { PRESSING } else { WORTHWHILE }) {
+            Ok(Some(Task::Sweeping(Box::new(Sweep::begin(&mut self.disk, &self.lattice, plan)?))))
+        } else {
+            self.pruner.idle = Some((size, latest));
+            Ok(None)
+        }
+    }
+
+    fn give_up(&mut self, error: &io::Error) -> Option<Task<D::File>> {
+        tracing::error!("cannot prune the log for now: {error}");
+        Sweep::abandon(&mut self.disk);
+        self.pruner.retry_at = self.now + RETRY;
+        None
     }
 
     /// Half of the settled history is kept, and if possible all since the last stamp but one. Otherwise a neighbour that
     /// had been away for a minute would need a whole snapshot.
-    fn stamp_to_prune_to(&self, budget: u64) -> Option<Stamp> {
-        let (size, floor) = (self.lattice.shelf().size(), self.lattice.stamp());
-        // What is not settled may alone be over the budget, and must not be copied again and again.
-        let has_grown_by = |part: u64| size > self.pruner.last_size + self.pruner.last_size / part;
-        if size <= budget || !has_grown_by(8) && self.lattice.era() > 0 || self.lattice.schism().is_some() {
-            return None;
-        }
+    fn stamp_to_prune_to(&self, is_pressing: bool) -> Option<Stamp> {
         let stamps: Vec<&Stamp> = self.merge.stamps().filter(|stamp| stamp.number > self.lattice.floor()).collect();
         let earlier = &stamps[..stamps.len().saturating_sub(1)];
-        let middle = floor.map_or(0, |floor| floor.blocks).midpoint(self.lattice.settled());
+        let middle = self.lattice.stamp().map_or(0, |floor| floor.blocks).midpoint(self.lattice.settled());
         let chosen = earlier.iter().find(|stamp| stamp.blocks >= middle).or(earlier.last());
-        let is_pressing = size > budget.saturating_add(budget / 8);
-        // While settlement stalls, there are still signatures to drop.
-        chosen
-            .or(stamps.last().filter(|_| is_pressing))
-            .map(|stamp| **stamp)
-            .or(floor.filter(|_| is_pressing && has_grown_by(4)))
+        chosen.or(stamps.last().filter(|_| is_pressing)).map(|stamp| **stamp)
     }
 
-    /// Every block gets a new number, so every link ends, as at a restart.
-    fn start_over(&mut self) -> io::Result<()> {
-        let (pruning, _) = self.pruner.under_way.take().expect("a pruning has just ended");
-        let before = self.lattice.shelf().size();
-        self.lattice.start_over(pruning.into_shelf().succeed(&mut self.disk)?);
-        (self.grounded, self.pruner.last_size) = (self.lattice.len(), self.lattice.shelf().size());
-        tracing::info!(checkpoint = self.lattice.floor(), before, after = self.pruner.last_size, "pruned");
+    /// A bundle that is being unpacked may build on any block that is held.
+    fn may_raise(&self) -> bool {
+        !self.storage_full && !self.merge.is_labouring()
+    }
 
-        // A receipt among these may be for a block that has just been pruned.
+    fn raise(&mut self, mut pruning: Box<Pruning>, work: usize) -> io::Result<Option<Task<D::File>>> {
+        if self.lattice.schism().is_some() || !self.may_raise() {
+            return Ok(None);
+        }
+        let is_ready = pruning.step(&mut self.lattice, work / ACCOUNT_WORK);
+        if !is_ready || self.jobs_out > 0 || !self.jobs.is_empty() || self.merge.is_pleading() {
+            return Ok(Some(Task::Raising(pruning)));
+        }
+        pruning.finish(&mut self.lattice);
+        self.merge.follow_floor(&self.lattice);
+        self.keep_floor().map(|()| None)
+    }
+
+    /// Every verdict may change, so every link ends, as at a restart.
+    fn adopt(&mut self, snapshot: Box<Snapshot>) -> io::Result<Option<Task<D::File>>> {
+        // History may have come after all, and has more of the owner's.
+        let is_needed = snapshot.stamp().number > self.lattice.last_checkpoint().0;
+        if !is_needed || self.storage_full || self.lattice.schism().is_some() {
+            self.merge.decline_snapshot();
+            return Ok(None);
+        }
+        if self.jobs_out > 0 {
+            return Ok(Some(Task::Adopting(snapshot)));
+        }
+        let owner = self.owners_account();
+        Pruning::adopt(&mut self.lattice, *snapshot, owner);
         self.actions.retain(|action| !matches!(action, Action::Send(..)));
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
             self.hang_up(peer);
@@ -144,6 +155,17 @@ impl<D: Disk> Device<D> {
         self.jobs.clear();
         self.merge.start_over(self.now, &self.lattice);
         self.owner.iter_mut().for_each(|owner| owner.wallet.start_over());
-        Ok(())
+        self.keep_floor().map(|()| None)
+    }
+
+    fn keep_floor(&mut self) -> io::Result<()> {
+        tracing::info!(checkpoint = self.lattice.floor(), held = self.lattice.held(), "pruned");
+        self.commit();
+        self.sync_log();
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn owners_account(&self) -> Option<Acct> {
+        self.owner.as_ref().map(|owner| owner.wallet.account())
     }
 }

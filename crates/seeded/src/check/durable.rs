@@ -121,7 +121,7 @@ impl World {
         disk.set_fuse(None);
         let mut blocks = BTreeSet::new();
         if let Ok((_, log)) = Log::inspect(&mut disk) {
-            blocks.extend((0..log.blocks()).map(|at| log.record(Ref(at)).hash));
+            blocks.extend(log.stored_blocks().map(|at| log.record(at).hash));
             blocks.extend(log.floor().into_iter().flat_map(|floor| self.truth.below(floor.stamp.number)));
         }
         for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {

@@ -60,7 +60,7 @@ impl World {
         let mut stranded = Vec::new();
         for (host, life) in lives {
             let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
-            ensure!(life.watch.held.len() == lattice.len() as usize, "{name} has not flushed");
+            ensure!(life.watch.held.len() == lattice.held() as usize, "{name} has not flushed");
             // Pruning lets devices differ in blocks that have lost for good. The digest covers all others.
             let holds_the_same = self.plan.pruning.is_some() || life.watch.sum == ledger.watch.sum;
             ensure!(holds_the_same, "{name} and the ledger hold different blocks");
@@ -86,7 +86,7 @@ impl World {
             if missing.is_empty() {
                 ensure!(life.watch.has_resumed && device.may_sign(), "{name} may not sign");
                 let is_ours = |at: &Ref| matches!(lattice.record(*at).deed, Deed::Send { to, .. } if to == account);
-                let unclaimed = (0..lattice.len()).map(Ref).filter(is_ours).find(|at| lattice.is_claimable(*at));
+                let unclaimed = lattice.refs(0..lattice.len()).filter(is_ours).find(|at| lattice.is_claimable(*at));
                 ensure!(unclaimed.is_none(), "{name} has not claimed {:?}", unclaimed.map(|at| lattice.id(at)));
             }
             stranded.extend(missing.first());

@@ -40,6 +40,8 @@ pub struct Truth {
 pub struct Watch {
     /// Its blocks in order of arrival, as last seen.
     held: Vec<(BlockId, Standing)>,
+    /// The number of the first that has not been seen.
+    seen: u32,
     /// The sum of their hashes.
     sum: u128,
     /// The state of the lattice when it was last checked.
@@ -47,12 +49,14 @@ pub struct Watch {
     checkpoints: u32,
     /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
     pub asked: BTreeMap<Peer, u32>,
-    /// How often it has pruned, the last checkpoint that counts, and the blocks of which it knows only the id.
+    /// Its era and floor, the last checkpoint that counts, and the blocks of which it knows only the id.
     era: u32,
+    floor: u64,
     counted: u64,
     named: BTreeSet<BlockId>,
-    /// Its last flush ended a pruning, and with that all its links.
-    pub has_just_pruned: bool,
+    /// Its last flush raised its floor; and that was by adopting a snapshot, which ends all links.
+    has_just_pruned: bool,
+    pub has_just_adopted: bool,
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
     /// Blocks whose whole past is known to be durable.
@@ -103,11 +107,12 @@ impl Truth {
     /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet. What a
     /// pruned device keeps below its roots is not judged here.
     pub fn unproved(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
-        let heads = (0..lattice.shelf().checkpoints()).flat_map(|index| lattice.shelf().checkpoint(index).heads);
+        let heads = lattice.shelf().stored_checkpoints().flat_map(|index| lattice.shelf().checkpoint(index).heads);
         let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
-        let mut ids = (0..lattice.len()).map(Ref).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
+        let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
         let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
-        ids.rfind(|id| lattice.account(&id.account).is_some_and(|it| id.seq >= lattice.root(it)) && !is_named(id))
+        ids.filter(|id| lattice.account(&id.account).is_some_and(|it| id.seq >= lattice.root(it)) && !is_named(id))
+            .last()
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {

@@ -16,7 +16,8 @@ impl World {
         let (name, owner) = (self.hosts[host].name.clone(), self.hosts[host].address);
         let life = self.hosts[host].life();
         let (lattice, watch) = (life.device.lattice(), &mut life.watch);
-        watch.has_just_pruned = watch.era != lattice.era();
+        let has_just_adopted = watch.era != lattice.era();
+        (watch.has_just_pruned, watch.has_just_adopted) = (watch.floor != lattice.floor(), has_just_adopted);
         if !watch.has_just_pruned {
             return Ok(());
         }
@@ -34,7 +35,18 @@ impl World {
         }
         trace!(self, "{name} has pruned to checkpoint {}", lattice.floor());
         let (told, answers, has_resumed) = (watch.told, std::mem::take(&mut watch.answers), watch.has_resumed);
-        *watch = Watch { era: lattice.era(), has_just_pruned: true, told, answers, has_resumed, ..Watch::default() };
+        let (era, floor, asked) = (lattice.era(), lattice.floor(), std::mem::take(&mut watch.asked));
+        *watch = Watch {
+            era,
+            floor,
+            asked,
+            has_just_pruned: true,
+            has_just_adopted,
+            told,
+            answers,
+            has_resumed,
+            ..Watch::default()
+        };
         Ok(())
     }
 
@@ -55,7 +67,7 @@ impl World {
         let name = self.hosts[host].name.clone();
         let lattice = self.hosts[host].life().device.lattice();
         let heads = self.truth.heads_at(lattice.floor());
-        let held: Vec<(BlockId, Ref)> = (0..lattice.len()).map(|at| (lattice.id(Ref(at)), Ref(at))).collect();
+        let held: Vec<(BlockId, Ref)> = lattice.refs(0..lattice.len()).map(|at| (lattice.id(at), at)).collect();
         let settled = heads.iter().flat_map(|head| self.truth.chain(head)).map(|(id, _)| id);
         let ids = settled.chain(held.iter().map(|(id, _)| id));
         let blocks = ids.map(|id| (*id, self.truth.blocks[id].clone())).collect();

@@ -53,14 +53,17 @@ impl World {
         let owner = self.hosts[host].address;
         let Some(life) = &self.hosts[host].life else { return };
         let lattice = life.device.lattice();
-        let seen = if life.watch.era == lattice.era() { life.watch.held.len() as u32 } else { 0 };
-        let ids = (seen..lattice.len()).map(|at| lattice.id(Ref(at)));
+        let seen = if life.watch.era == lattice.era() { life.watch.seen } else { 0 };
+        let ids = lattice.refs(seen..lattice.len()).map(|at| lattice.id(at));
         self.truth.unreleased.extend(ids.filter(|id| id.account == owner && !self.truth.blocks.contains_key(id)));
     }
 
     pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
         let life = self.hosts[host].life();
-        for at in (life.watch.held.len() as u32..life.device.lattice().len()).map(Ref) {
+        let lattice = life.device.lattice();
+        for at in
+            lattice.refs(std::mem::replace(&mut life.watch.seen, lattice.len())..lattice.len()).collect::<Vec<_>>()
+        {
             let life = self.hosts[host].life();
             let id = life.device.lattice().id(at);
             let block = match self.truth.blocks.get(&id).filter(|_| !life.device.lattice().is_whole(at)) {

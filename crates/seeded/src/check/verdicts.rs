@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Ref, Shelf, Verdict, plain};
+use kestrel_lattice::{Shelf, Verdict, plain};
 use kestrel_ledger::Tip;
 
 use crate::world::World;
@@ -13,7 +13,8 @@ impl World {
         let name = self.hosts[host].name.clone();
         let life = self.hosts[host].life();
         let shelf = life.device.lattice().shelf();
-        for index in std::mem::replace(&mut life.watch.checkpoints, shelf.checkpoints())..shelf.checkpoints() {
+        let seen = std::mem::replace(&mut life.watch.checkpoints, shelf.checkpoints());
+        for index in shelf.stored_checkpoints().skip_while(|index| *index < seen) {
             let checkpoint = shelf.checkpoint(index);
             let tip @ Tip { number, hash } =
                 Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
@@ -40,7 +41,7 @@ impl World {
         }
 
         let (mut has_flipped, mut verdicts) = (false, 0_u128);
-        for (at, (id, before)) in (0..).map(Ref).zip(&mut watch.held) {
+        for (at, (id, before)) in lattice.refs(0..lattice.len()).zip(&mut watch.held) {
             let standing = lattice.standing(at);
             let weight = 1 + 2 * (2 * standing.verdict as u128 + u128::from(standing.is_final));
             verdicts =

@@ -95,7 +95,7 @@ impl Log {
     /// A block is sketched by its account and sequence number, which needs no read from the shelf.
     pub fn new<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot) -> Self {
         let mut log = Self {
-            blocks: vec![0; snapshot.mark as usize],
+            blocks: vec![0; lattice.rank(Ref(snapshot.mark))],
             opens: Sketch::default(),
             slots: snapshot.len() as u32,
             finer: 0,
@@ -108,12 +108,12 @@ impl Log {
             for (slot, chain) in (start..).zip(chains.drain(..)) {
                 let seed = mix(snapshot.prefix(slot) ^ salt);
                 match chain {
-                    Some(chain) => log.add(seed, (0..).zip(chain.iter().copied())),
-                    None => log.add(seed, snapshot.blocks(lattice, slot)),
+                    Some(chain) => log.add(lattice, seed, (0..).zip(chain.iter().copied())),
+                    None => log.add(lattice, seed, snapshot.blocks(lattice, slot)),
                 }
             }
         }
-        snapshot.frame.keep_inside(&mut log.blocks);
+        snapshot.frame.keep_inside(lattice, &mut log.blocks);
         log
     }
 
@@ -157,7 +157,7 @@ impl Log {
         Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers, is_brief }))
     }
 
-    fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
+    fn add<S: Shelf>(&mut self, lattice: &Lattice<S>, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
         let mut last = Ref(0);
         for (seq, at) in blocks {
             let mut block = mix(seed.wrapping_add(seq.into())) as u8 & TALLY;
@@ -165,10 +165,10 @@ impl Log {
                 self.opens.add(block, 1);
                 block |= OPENS;
             }
-            self.blocks[at.0 as usize] = block;
+            self.blocks[lattice.rank(at)] = block;
             last = last.max(at);
         }
-        self.blocks[last.0 as usize] |= LAST;
+        self.blocks[lattice.rank(last)] |= LAST;
     }
 
     fn between(&self, start: u32, end: u32) -> Stretch {

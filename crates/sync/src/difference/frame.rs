@@ -70,10 +70,10 @@ impl Frame {
         at.0 < self.mark && !self.strays.contains(&at)
     }
 
-    /// Shortens a table of all blocks to one of those inside.
-    pub fn keep_inside<T>(&self, table: &mut Vec<T>) {
+    /// Shortens a table of all held blocks to one of those inside.
+    pub fn keep_inside<S: Shelf, T>(&self, lattice: &Lattice<S>, table: &mut Vec<T>) {
         if let Some(inside) = &self.inside {
-            let mut bits = inside.iter().flat_map(|word| (0..64).map(move |bit| word >> bit & 1 == 1));
+            let mut bits = lattice.refs(0..self.mark).map(|at| inside[at.0 as usize / 64] >> (at.0 % 64) & 1 == 1);
             table.retain(|_| bits.next() == Some(true));
             table.shrink_to_fit();
         }

@@ -300,6 +300,7 @@ impl<D: Depot> Merge<D> {
         let mut us = Us {
             digest: [0; 8],
             blocks: lattice.len(),
+            held: lattice.held(),
             caught_up: health.caught_up,
             vouches: health.vouches,
             reach: self.reach(lattice),
@@ -335,13 +336,33 @@ impl<D: Depot> Merge<D> {
         self.is_labouring
     }
 
-    /// The lattice has started over from a pruned shelf. Every link has ended, and no job is out.
+    /// Whether a bundle is waiting for a peer's word on a seal.
+    pub fn is_pleading(&self) -> bool {
+        self.pleas.is_open()
+    }
+
+    /// The earliest length of the lattice that a talk speaks of. Its heads' proofs may be about to be sent.
+    pub fn oldest_mark(&self) -> Option<u32> {
+        self.neighbours.values().filter(|them| them.talk.names_blocks()).map(|them| them.talk.round_mark).min()
+    }
+
+    /// The lattice has pruned its own history, while no job was out and no plea open. Talks that may speak of those
+    /// blocks are stopped, and others will follow.
+    pub fn follow_floor<S: Shelf>(&mut self, lattice: &Lattice<S>) {
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, them)| them.talk.names_blocks()) {
+            self.out.push((peer, neighbour.talk.say(Word::Stop)));
+            (neighbour.talk.stage, neighbour.is_owed) = (Stage::Over, true);
+        }
+        self.snapshots.follow_floor(lattice);
+    }
+
+    /// The lattice has adopted a snapshot. Every link has ended, and no job is out.
     pub fn start_over<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
-        assert!(self.neighbours.is_empty(), "talks speak of blocks by their old numbers");
+        assert!(self.neighbours.is_empty(), "talks speak of blocks that are gone");
         (self.pleas, self.admitted_len, self.is_labouring) = (Pleas::default(), 0, false);
         self.jobs.clear();
         self.searches = Searches::default();
-        self.snapshots.start_over(lattice);
+        self.snapshots.follow_floor(lattice);
         self.swarm.tick(now, lattice);
     }
 
@@ -395,7 +416,7 @@ impl<D: Depot> Merge<D> {
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
         // for makes it pack the very same one. Even a fork point that has come since would change every byte.
         let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);
-        // Pruning renumbers blocks, so that such a mark may mean nothing.
+        // Pruning may have taken the proofs of that moment's heads.
         let earlier = earlier.filter(|_| floor == 0);
         let mark = earlier.unwrap_or(us.blocks);
         if leads {

@@ -61,7 +61,9 @@ pub(super) struct Neighbour {
 #[derive(Clone, Copy)]
 pub(super) struct Us {
     pub digest: [u8; 8],
+    /// How many have arrived, and how many of those are not pruned.
     pub blocks: u32,
+    pub held: u32,
     pub caught_up: bool,
     pub vouches: bool,
     pub reach: Reach,
@@ -143,7 +145,7 @@ impl Neighbour {
             self.level_at = now;
         }
         // On a busy mesh the digests never stand still or meet, and a round now and then is the only check.
-        let busy_period = BUSY + Duration::from_secs(u64::from(us.blocks) / 250_000);
+        let busy_period = BUSY + Duration::from_secs(u64::from(us.held) / 250_000);
         let is_still = self.still_since.is_some_and(|since| now >= since + STILL);
         let differs = us.digest != theirs.digest && (is_still || now >= self.level_at + busy_period);
         // A peer that has hushed us is known to differ, and will begin a talk itself when it is ready.
@@ -166,7 +168,7 @@ impl Neighbour {
     }
 
     fn has_rested(&self, now: Duration, us: Us, misses: u32) -> bool {
-        let rest = Duration::from_millis(500 + u64::from(us.blocks) / 2000) * (1 << misses.min(7));
+        let rest = Duration::from_millis(500 + u64::from(us.held) / 2000) * (1 << misses.min(7));
         self.talked_at.is_none_or(|at| now >= at + rest.min(LONGEST_REST))
     }
 

@@ -68,10 +68,9 @@ impl Snapshots {
         }
     }
 
-    pub fn start_over<S: Shelf>(&mut self, lattice: &Lattice<S>) {
+    pub fn follow_floor<S: Shelf>(&mut self, lattice: &Lattice<S>) {
         self.stamps = self.stamps.split_off(&lattice.floor());
         self.stamps.extend(lattice.stamp().map(|stamp| (stamp.number, stamp)));
-        self.fetched = None;
     }
 
     fn latest(&self) -> Option<Stamp> {

@@ -81,6 +81,11 @@ impl Talk {
         matches!((&self.stage, self.getting), (Stage::Over, _) | (Stage::Trading(Giving::Done), Getting::Done))
     }
 
+    /// Whether it holds the numbers of blocks, and will read them.
+    pub fn names_blocks(&self) -> bool {
+        matches!(self.stage, Stage::Comparing(_) | Stage::Trading(Giving::Unasked(_) | Giving::Asked(_)))
+    }
+
     pub fn is_stuck(&self, now: Duration) -> bool {
         !self.is_over() && (now > self.heard_at + SILENCE || now > self.began + LONGEST)
     }

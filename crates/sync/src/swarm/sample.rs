@@ -31,14 +31,14 @@ struct Token {
 impl Sample {
     /// Samples `blocks`, and the blocks outside them that they name.
     pub fn of<S: Shelf>(lattice: &Lattice<S>, blocks: &[Ref]) -> Self {
-        let mut inside = vec![false; lattice.len() as usize];
-        blocks.iter().for_each(|at| inside[at.0 as usize] = true);
+        let mut inside = vec![false; lattice.held() as usize];
+        blocks.iter().for_each(|at| inside[lattice.rank(*at)] = true);
         let (mut news, mut past) = (Lowest::<NEWS>::default(), Lowest::<PAST>::default());
         for &at in blocks {
             let record = lattice.record(at);
             news.see(&record.hash, at);
             // A missing source only makes a block wait, but without the block before it, it cannot be held at all.
-            if let Some(prev) = record.prev.filter(|prev| !inside[prev.0 as usize]) {
+            if let Some(prev) = record.prev.filter(|prev| !inside[lattice.rank(*prev)]) {
                 past.see(&lattice.record(prev).hash, prev);
             }
         }

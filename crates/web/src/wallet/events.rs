@@ -28,7 +28,7 @@ const MOST_AT_ONCE: usize = 200;
 struct Told {
     summary: Option<Summary>,
     version: u64,
-    /// Pruning can renumber the history.
+    /// Adopting a snapshot can renumber the history.
     era: u32,
 }
 

@@ -1,0 +1,104 @@
+//! What is measured: the disk at every write, and the heap fifty times a second.
+
+use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use kestrel_store::{BundleFolder, Disk, File, Folder, MappedFile};
+
+static ON_DISK: AtomicU64 = AtomicU64::new(0);
+pub static MOST_ON_DISK: AtomicU64 = AtomicU64::new(0);
+pub static WRITTEN: AtomicU64 = AtomicU64::new(0);
+pub static MOST_HEAP: AtomicU64 = AtomicU64::new(0);
+
+/// A folder whose files count in whole pages for as long as they are open, even if they have been deleted.
+pub struct Gauged(pub Folder);
+
+impl Disk for Gauged {
+    type File = Counted;
+    type Depot = BundleFolder;
+
+    fn depot(&self) -> BundleFolder {
+        self.0.depot()
+    }
+
+    fn names(&self) -> io::Result<Vec<String>> {
+        self.0.names()
+    }
+
+    fn open(&mut self, name: &str) -> io::Result<Self::File> {
+        let mut file = Counted(self.0.open(name)?, 0);
+        file.recount();
+        Ok(file)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn flip(&mut self, name: &str, bit: usize) -> io::Result<()> {
+        self.0.flip(name, bit)
+    }
+
+    fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+}
+
+/// A file, and how much it has added to the count.
+pub struct Counted(MappedFile, u64);
+
+impl Counted {
+    fn recount(&mut self) {
+        let size = self.0.bytes().len().next_multiple_of(4096) as u64;
+        ON_DISK.fetch_add(size.wrapping_sub(std::mem::replace(&mut self.1, size)), Relaxed);
+        MOST_ON_DISK.fetch_max(ON_DISK.load(Relaxed), Relaxed);
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        ON_DISK.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl File for Counted {
+    fn bytes(&self) -> &[u8] {
+        self.0.bytes()
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        WRITTEN.fetch_add(bytes.len() as u64, Relaxed);
+        self.0.append(bytes).map(|()| self.recount())
+    }
+
+    fn truncate(&mut self, len: usize) -> io::Result<()> {
+        self.0.truncate(len).map(|()| self.recount())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+/// How many files a folder has, and their bytes, as the system sees them.
+pub fn listing(folder: &str) -> (usize, u64) {
+    let sizes: Vec<u64> = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).collect();
+    (sizes.len(), sizes.iter().sum())
+}
+
+pub fn watch_heap() -> ! {
+    loop {
+        MOST_HEAP.fetch_max(heap(), Relaxed);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// The process's anonymous memory, as Linux reports it.
+pub fn heap() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kilobytes =
+        status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")?.parse().ok());
+    1024 * kilobytes.unwrap_or(0)
+}
