@@ -5,10 +5,9 @@
 
 merge   two valleys meet; phones are killed, paused or cut off while a large bundle arrives and is admitted
 wipe    the same, and one end of the slow link loses its disk in the middle
-prune   phones with a tiny budget are killed while they prune and adopt snapshots; then a cut-off valley returns.
-        It can fail as mixed does
-strays  the same, and that valley holds the losing side of double spends. KNOWN TO FAIL: see ../docs/promises.md
-mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end. KNOWN TO FAIL too
+prune   phones with a tiny budget are killed while they prune and adopt snapshots; then a cut-off valley returns
+strays  the same, and that valley holds the losing side of double spends
+mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end
 whole   as strays, but no phone has a budget, which is the default. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
 

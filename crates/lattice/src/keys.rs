@@ -33,6 +33,8 @@ pub enum Domain {
     Entry,
     /// The ledger vouches for a snapshot.
     Stamp,
+    /// The ledger says which of some blocks are anchored.
+    Ruling,
 }
 
 impl Domain {
@@ -48,6 +50,7 @@ impl Domain {
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
             Self::Stamp => b"kestrel stamp\0",
+            Self::Ruling => b"kestrel ruling\0",
         };
         [tag, &subject.0].concat()
     }

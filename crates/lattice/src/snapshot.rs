@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Amount, Block, Body, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
+use crate::{Address, Amount, Block, BlockId, Body, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
 
 /// The ledger's signature on a snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +97,17 @@ impl Snapshot {
     /// The bytes for a peer.
     pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
+    }
+
+    /// The last anchored block of each account that has more than its `open`.
+    pub fn heads(&self) -> impl Iterator<Item = BlockId> {
+        let mut rest = &self.bytes[self.start..];
+        let holdings = std::iter::from_fn(move || {
+            let holding: Holding;
+            (holding, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(holding)
+        });
+        holdings.filter_map(|it| it.head.map(|(seq, hash)| BlockId { account: it.address, seq, hash }))
     }
 
     /// Takes out the next account.

@@ -86,6 +86,9 @@ kinds! {
     Adopted: "phones that started from a peer's snapshot",
     Keys: "answers with keys that a snapshot left out",
     Stray: "dead branches sent without their past",
+    Doubted: "prunings that left blocks in doubt",
+    Ruling: "rulings sent",
+    Tunnel: "messages sent through tunnels",
     RecomputedPruned: "comparisons of a pruned phone with the plain rule",
     Outlived: "saved payments settled after the payer's disk lost them",
 }

@@ -114,7 +114,7 @@ impl World {
         }
         let mut device = opened.map_err(|error| Broken(format!("{} cannot start: {error}", self.hosts[host].name)))?;
         self.coverage.note_if(is_cut_short, Seen::Resumed);
-        let unproved = self.truth.unproved(device.lattice());
+        let unproved = self.truth.unproved(device.lattice(), &self.hosts[host].disk);
         ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
         device.set_scale(self.plan.scale);
         self.plan.pruning.iter().for_each(|retentions| device.set_retention(retentions[host]));

@@ -173,6 +173,8 @@ fn path_of(message: &Message) -> Option<Seen> {
         merge::Message::Forks(_) => Some(Seen::ForksFirst),
         merge::Message::StrayRuns(_) => Some(Seen::Stray),
         merge::Message::Keys(..) => Some(Seen::Keys),
+        merge::Message::Appeal(merge::Appeal::Ruling(_)) => Some(Seen::Ruling),
+        merge::Message::Tunnel(_, merge::Passage::Carry(_)) => Some(Seen::Tunnel),
         merge::Message::Plea(..) => Some(Seen::Plea),
         merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,

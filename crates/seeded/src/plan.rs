@@ -91,10 +91,9 @@ impl Plan {
         let stamp_every = dice.skewed(1..=40);
         let retention = |host| {
             let is_phone = (self.gateways..self.wallets).contains(&host);
-            Retention {
-                budget: is_phone.then(|| if dice.percent(85) { dice.skewed(2_000..=40_000) } else { 1 << 30 }),
-                stamp_every,
-            }
+            let roomy = (host as u64 + stamp_every).is_multiple_of(3).then_some(1 << 30);
+            let budget = is_phone.then(|| if dice.percent(85) { Some(dice.skewed(2_000..=40_000)) } else { roomy });
+            Retention { budget: budget.flatten(), stamp_every }
         };
         self.pruning = Some((0..=self.honest()).map(retention).collect());
     }

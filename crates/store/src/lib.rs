@@ -1,12 +1,13 @@
 //! What is durable, and recovery.
 //!
 //! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
-//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
-//! their way lie in a [`BundleFolder`] beside them.
+//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. [`Dockets`] hold what a
+//! pruned phone cannot judge. Large bundles that are on their way lie in a [`BundleFolder`] beside them.
 
 mod depot;
 mod diary;
 mod disk;
+mod dockets;
 mod entry;
 mod folder;
 mod index;
@@ -21,6 +22,7 @@ mod sweep;
 pub use depot::BundleFolder;
 pub use diary::Diary;
 pub use disk::{Disk, File};
+pub use dockets::Dockets;
 pub use folder::{Folder, MappedFile};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};

@@ -105,15 +105,16 @@ impl Run {
         lattice: &mut Lattice<impl Shelf>,
         runs: impl Iterator<Item = &'a Self>,
     ) -> Vec<Result<Ref, BadRun>> {
-        Self::admit_with(lattice, runs, false)
+        Self::admit_with(lattice, runs, false).into_iter().map(|last| last?.ok_or(BadRun::Unchecked)).collect()
     }
 
-    /// With `strays`, a run may follow a dead block that is not held: its sender may have pruned the way there.
+    /// With `strays`, a run may follow a dead block that is not held: its sender may have pruned the way there. And
+    /// it may end where history is pruned here. Such blocks are checked, and not inserted.
     pub(crate) fn admit_with<'a>(
         lattice: &mut Lattice<impl Shelf>,
         runs: impl Iterator<Item = &'a Self>,
         strays: bool,
-    ) -> Vec<Result<Ref, BadRun>> {
+    ) -> Vec<Result<Option<Ref>, BadRun>> {
         let runs: Vec<&Self> = runs.collect();
         let mut blocks = 0;
         let examine = |run: &&'a Self| {
@@ -151,9 +152,12 @@ impl Run {
                 return Err(BadRun::Signature);
             }
             for (id, block) in before {
-                lattice.insert(id, block, None);
+                if !lattice.is_pruned(id) {
+                    lattice.insert(id, block, None);
+                }
             }
-            Ok(lattice.insert_warranted(last_id, last, unsigned.claim.map(|(.., warrant)| warrant)))
+            let warrant = unsigned.claim.map(|(.., warrant)| warrant);
+            Ok((!lattice.is_pruned(last_id)).then(|| lattice.insert_warranted(last_id, last, warrant)))
         };
         runs.into_iter().zip(examined).map(admit).collect()
     }
@@ -191,7 +195,7 @@ impl Run {
     fn examine(&self, lattice: &Lattice<impl Shelf>, strays: bool) -> Result<Unsigned<'_>, BadRun> {
         let mut blocks = self.blocks(lattice)?;
         let root = lattice.account(&self.account).map_or(0, |account| lattice.root(account));
-        if blocks.last().is_some_and(|(last, _)| lattice.is_pruned(last)) {
+        if !strays && blocks.last().is_some_and(|(last, _)| lattice.is_pruned(last)) {
             return Err(BadRun::Unchecked);
         }
         blocks.drain(..(root.saturating_sub(self.seq) as usize).min(blocks.len().saturating_sub(1)));
@@ -210,7 +214,7 @@ impl Run {
         Ok(Unsigned { claim: Some((key, last.hash, self.warrant.as_ref().ok_or(BadRun::Signature)?)), blocks })
     }
 
-    fn blocks(&self, lattice: &Lattice<impl Shelf>) -> Result<Vec<(BlockId, Block)>, BadRun> {
+    pub(crate) fn blocks(&self, lattice: &Lattice<impl Shelf>) -> Result<Vec<(BlockId, Block)>, BadRun> {
         if self.bodies.len() > LONGEST || self.seq > u32::MAX - LONGEST as u32 {
             return Err(BadRun::Length);
         }

@@ -2,7 +2,8 @@
 //!
 //! The rule needs each account's `open`, its root and its unclaimed sends. People need the owner's blocks, the payments
 //! to her, and whatever was rejected. A lattice that is behind the snapshot cannot always tell whether a block of its
-//! own was anchored or has lost. Such a block is dropped, since neither may be said of it.
+//! own was anchored or has lost. Neither may be said of such a block, so it is left out here, and the
+//! device keeps it elsewhere until the ledger has ruled on it.
 
 use std::collections::{BTreeMap, BTreeSet};
 

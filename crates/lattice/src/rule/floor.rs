@@ -19,7 +19,8 @@ impl<S: Shelf> Lattice<S> {
         self.era
     }
 
-    /// The sequence number of an account's head in that snapshot, or 0. No block below it can be inserted.
+    /// The sequence number of an account's head in that snapshot, or 0. Only a block that is known to be dead
+    /// can be inserted below it.
     pub fn root(&self, account: Acct) -> u32 {
         self.of(account).root
     }
@@ -111,7 +112,7 @@ impl<S: Shelf> Lattice<S> {
             }
         }
         gone.sort_unstable();
-        self.standings.remove(&gone, |at| self.shelf.record(at).hash);
+        self.standings.remove(&gone);
         self.claims.remove(&gone);
         self.late.retain(|at, _| gone.binary_search(at).is_err());
         floor.named.iter().for_each(|root| self.standings.set_named(*root));

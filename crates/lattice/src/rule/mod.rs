@@ -158,6 +158,19 @@ impl<S: Shelf> Lattice<S> {
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`, and not [`Lattice::is_pruned`].
     pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
+        assert!(!self.is_pruned(id), "a pruned block would be taken for a lost one");
+        self.shelve(id, block, proof)
+    }
+
+    /// Holds a block that the ledger has ruled is not anchored, though its place is. It may be below its root.
+    pub fn insert_dead(&mut self, id: &BlockId, block: &Block, warrant: Option<&Warrant>) -> Ref {
+        self.find(id).unwrap_or_else(|| {
+            let proof = warrant.map(|warrant| self.keep_warrant(warrant));
+            self.shelve(id, block, proof.as_ref())
+        })
+    }
+
+    fn shelve(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
             if let Body::Open(enrolment) = &block.body {
@@ -166,7 +179,6 @@ impl<S: Shelf> Lattice<S> {
             self.repeats += 1;
             return held;
         }
-        assert!(id.seq >= self.root(account), "a pruned block would be taken for a lost one");
         let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
         let deed = match block.body {
             Body::Open(_) => Deed::Open,
@@ -207,12 +219,16 @@ impl<S: Shelf> Lattice<S> {
     /// [`Lattice::insert`], with a proof that came from elsewhere.
     pub fn insert_warranted(&mut self, id: &BlockId, block: &Block, warrant: Option<&Warrant>) -> Ref {
         self.find(id).unwrap_or_else(|| {
-            let proof = warrant.map(|warrant| match warrant {
-                Warrant::Signed(signed) => Proof::Signed(*signed),
-                Warrant::Sealed(seal) => self.insert_seal(seal),
-            });
+            let proof = warrant.map(|warrant| self.keep_warrant(warrant));
             self.insert(id, block, proof.as_ref())
         })
+    }
+
+    fn keep_warrant(&mut self, warrant: &Warrant) -> Proof {
+        match warrant {
+            Warrant::Signed(signed) => Proof::Signed(*signed),
+            Warrant::Sealed(seal) => self.insert_seal(seal),
+        }
     }
 
     /// The number of an address, which is given one if it has none.

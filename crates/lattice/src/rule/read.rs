@@ -62,9 +62,9 @@ impl<S: Shelf> Lattice<S> {
         Hash(self.network.hasher(b'd').update(&self.last_checkpoint().1.0).update(sum.as_flattened()).finalize().into())
     }
 
-    /// Covers which blocks are held, final losers too, of which the digest says nothing. Also only a hint.
-    pub fn checksum(&self) -> u64 {
-        self.standings.checksum
+    /// Covers the blocks that have lost for good, of which the digest says nothing. Also only a hint.
+    pub fn dead_checksum(&self) -> u32 {
+        self.standings.dead
     }
 
     /// All the money there is.

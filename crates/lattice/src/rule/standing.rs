@@ -59,8 +59,8 @@ pub(super) struct Standings {
     last: Option<Ref>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
-    /// The sum of some bytes of every block's hash.
-    pub checksum: u64,
+    /// The sum of some bytes of the hash of every block that has lost for good.
+    pub dead: u32,
     pub provisional: u32,
     pub revisions: u64,
 }
@@ -71,13 +71,11 @@ impl Standings {
         self.bytes.push(at, Verdict::Waiting as u8);
         self.last = Some(at);
         self.provisional += 1;
-        self.checksum = self.checksum.wrapping_add(checksum(hash));
         self.add(hash, weight(Verdict::Waiting));
     }
 
-    /// Forgets final blocks, which are in order.
-    pub fn remove(&mut self, gone: &[Ref], hash: impl Fn(Ref) -> Hash) {
-        self.checksum = gone.iter().fold(self.checksum, |sum, at| sum.wrapping_sub(checksum(&hash(*at))));
+    /// Forgets applied and final blocks, which are in order.
+    pub fn remove(&mut self, gone: &[Ref]) {
         self.bytes.remove(gone);
     }
 
@@ -109,6 +107,9 @@ impl Standings {
         if !old.is_final {
             self.add(hash, weight(old.verdict).wrapping_neg());
             self.provisional -= 1;
+            if old.verdict == Verdict::Lost {
+                self.dead = self.dead.wrapping_add(u32::from_le_bytes(std::array::from_fn(|i| hash.0[28 + i])));
+            }
             *self.byte_mut(at) |= FINAL;
         }
     }
@@ -145,10 +146,6 @@ impl Standings {
             *sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(weight));
         }
     }
-}
-
-fn checksum(hash: &Hash) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|i| hash.0[24 + i]))
 }
 
 /// Odd, so that multiplying loses nothing of the hash.

@@ -51,7 +51,10 @@ fn prune(lattice: &mut Small, snapshot: Snapshot, owner: Option<Acct>, work: usi
 fn restart(lattice: &Small) -> Result<Small, TestCaseError> {
     let read = Lattice::new(lattice.network().clone(), lattice.shelf().clone());
     let all = |it: &Small| it.refs(0..it.len()).map(|at| (at, it.record(at), it.standing(at))).collect::<Vec<_>>();
-    prop_assert_eq!((all(&read), read.len(), read.checksum()), (all(lattice), lattice.len(), lattice.checksum()));
+    prop_assert_eq!(
+        (all(&read), read.len(), read.dead_checksum()),
+        (all(lattice), lattice.len(), lattice.dead_checksum())
+    );
     Ok(read)
 }
 

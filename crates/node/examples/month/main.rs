@@ -69,12 +69,12 @@ fn main() {
         println!(" {written:11} {prunings:9} {longest:>14}");
     }
 
-    let before = (device.lattice().digest(), device.lattice().checksum());
+    let before = (device.lattice().digest(), device.lattice().held());
     drop(device);
     let began = Instant::now();
     let device = open();
     println!("a restart took {:.1?}, and at most {} MB of heap", began.elapsed(), MOST_HEAP.load(Relaxed) / 1_000_000);
-    assert_eq!((device.lattice().digest(), device.lattice().checksum()), before, "a restart changes nothing");
+    assert_eq!((device.lattice().digest(), device.lattice().held()), before, "a restart changes nothing");
     valley.check(device.lattice());
     let (kept, rejected) = valley.keepsakes();
     println!("every balance is right, and it shows {rejected} rejected blocks and {} of the owner's", kept - rejected);

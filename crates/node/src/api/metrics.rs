@@ -47,7 +47,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),
             ("peers", "Links that are up", device.peers().len() as i64),
             ("unsaved_payments", "Own payments that no witness has yet", device.unsaved() as i64),
-            ("caught_up", "1 once it has had all that a peer had", lattice.shelf().is_caught_up().into()),
+            ("caught_up", "1 once it has had all that a peer had", device.is_caught_up().into()),
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
             ("schism", "1 if the ledger has signed one number twice", lattice.schism().is_some().into()),

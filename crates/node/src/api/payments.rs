@@ -39,7 +39,7 @@ pub struct Payment {
     /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`. Or `pruned`: its place was settled
     /// so long ago that this phone no longer knows how. A gateway does.
     verdict: &'static str,
-    /// Whether the verdict can no longer flip.
+    /// Whether the verdict can no longer flip. `pruned` is no verdict, and may yet turn out to be `lost`.
     #[serde(rename = "final")]
     is_final: bool,
 }
@@ -119,7 +119,7 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     let is_only_named = |at| device.lattice().record(at).deed == Deed::Pruned;
     if device.lattice().is_pruned(id) || device.lattice().find(id).is_some_and(is_only_named) {
-        return Payment { id: id.to_string(), saved: device.is_saved(id), verdict: "pruned", is_final: true };
+        return Payment { id: id.to_string(), saved: device.is_saved(id), verdict: "pruned", is_final: false };
     }
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let unplaced = Standing { verdict: Verdict::Waiting, is_final: false };

@@ -17,10 +17,12 @@ pub struct Status {
     address: String,
     /// Blocks held, checkpoints aside.
     blocks: u32,
-    /// Those that are not final.
+    /// Those that are not final, and the doubtful.
     provisional: u32,
     /// Those whose past is not all held.
     waiting: usize,
+    /// Blocks from before its snapshot that it keeps aside until the ledger says whether they lost.
+    doubtful: u32,
     /// Equal on two nodes that agree.
     digest: String,
     /// The number of the last checkpoint that counts.
@@ -33,7 +35,7 @@ pub struct Status {
     log_bytes: u64,
     /// Links that are up.
     peers: usize,
-    /// Whether it has once had all that a peer had.
+    /// Whether it has once had all that a peer had, and is not known to lack what its neighbours have pruned.
     caught_up: bool,
     may_sign: bool,
     storage_full: bool,
@@ -77,7 +79,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
         Status {
             address: device.identity().address().to_string(),
             blocks: lattice.held(),
-            provisional: lattice.provisional(),
+            provisional: lattice.provisional() + device.doubtful(),
+            doubtful: device.doubtful(),
             waiting: lattice.waiting().len(),
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
@@ -85,7 +88,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             stamped: device.stamped(),
             log_bytes: lattice.shelf().size(),
             peers: device.peers().len(),
-            caught_up: lattice.shelf().is_caught_up(),
+            caught_up: device.is_caught_up(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.shelf().dropped(),

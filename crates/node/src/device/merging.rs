@@ -44,6 +44,11 @@ impl<D: Disk> Device<D> {
         self.merge.set_scale(scale);
     }
 
+    /// Whether it has once had all that a peer had, and is not known to lack history that its neighbours have pruned.
+    pub fn is_caught_up(&self) -> bool {
+        self.lattice.shelf().is_caught_up() && !self.merge.is_left_behind(&self.lattice)
+    }
+
     /// How far a large merge has got, if one is under way.
     pub fn merge_progress(&self) -> Option<Progress> {
         self.merge.progress(self.now)
@@ -76,6 +81,7 @@ impl<D: Disk> Device<D> {
             caught_up: self.lattice.shelf().is_caught_up(),
             vouches: self.vouches(),
             has_room: !self.storage_full,
+            has_room_for_doubts: self.has_room_for_doubts(),
             is_fed: self.feed.is_flowing(self.now),
             is_new: self.is_new(),
         };

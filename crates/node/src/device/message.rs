@@ -73,6 +73,8 @@ impl Message {
             Self::Feed(_) => "feed",
             Self::Merge(merge::Message::Swarm(_)) => "swarm",
             Self::Merge(merge::Message::WantKeys(..) | merge::Message::Keys(..)) => "keys",
+            Self::Merge(merge::Message::Appeal(_)) => "rulings",
+            Self::Merge(merge::Message::Tunnel(..)) => "tunnels",
             Self::Merge(_) => "rounds",
             _ => "wallet",
         }
@@ -99,6 +101,8 @@ impl Message {
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..)) | merge::Message::WantKeys(..)) => Lane::Urgent,
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..)) | merge::Message::Keys(..)) => Lane::Bulk,
+            // A talk's words must stay in order, so all that a tunnel carries has one lane.
+            Self::Merge(merge::Message::Tunnel(..)) => Lane::Bulk,
             // On a full link these pile up, and the round that would put an end to that must not wait behind them.
             Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Merge(_) => Lane::News,

@@ -3,6 +3,7 @@
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
 mod door;
+mod doubts;
 mod issuing;
 mod merging;
 mod message;
@@ -18,7 +19,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
-use kestrel_store::{Diary, Disk, Log};
+use kestrel_store::{Diary, Disk, Dockets, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::merge::{self, Job, Merge};
@@ -54,6 +55,7 @@ pub struct Device<D: Disk> {
     /// How many were taken and have not finished.
     jobs_out: usize,
     pruner: pruning::Pruner<D::File>,
+    dockets: Dockets<D::File>,
     /// The latest time that it was told.
     now: Duration,
     actions: Vec<Action>,
@@ -118,7 +120,8 @@ impl<D: Disk> Device<D> {
         }
         let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
         let policy = Policy::of(network, &identity.address());
-        Ok(Self {
+        let mut device = Self {
+            dockets: Dockets::open(&mut disk)?,
             pruner: pruning::Pruner::default(),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),
@@ -141,7 +144,9 @@ impl<D: Disk> Device<D> {
             heard: BTreeMap::new(),
             books,
             disk,
-        })
+        };
+        device.close_needless_dockets()?;
+        Ok(device)
     }
 
     /// A link has come up to a device that proved it holds `key`.
@@ -187,6 +192,7 @@ impl<D: Disk> Device<D> {
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.now = self.now.max(now);
+        self.resolve_doubts()?;
         self.keep_up();
         self.recall(now);
         self.claim();

@@ -65,7 +65,7 @@ impl<D: Disk> Device<D> {
         self.pruner.task = match self.pruner.task.take() {
             None => None,
             Some(Task::Raising(pruning)) => self.raise(pruning, work)?,
-            Some(Task::Adopting(snapshot)) => self.adopt(snapshot)?,
+            Some(Task::Adopting(snapshot)) => self.adopt(snapshot, budget)?,
             Some(Task::Sweeping(mut sweep)) => match sweep.step(&self.lattice, work) {
                 Ok(false) => Some(Task::Sweeping(sweep)),
                 Ok(true) => sweep.finish(&mut self.disk, self.lattice.shelf_mut()).map(|()| None)?,
@@ -136,16 +136,21 @@ impl<D: Disk> Device<D> {
     }
 
     /// Every verdict may change, so every link ends, as at a restart.
-    fn adopt(&mut self, snapshot: Box<Snapshot>) -> io::Result<Option<Task<D::File>>> {
+    fn adopt(&mut self, snapshot: Box<Snapshot>, budget: u64) -> io::Result<Option<Task<D::File>>> {
         // History may have come after all, and has more of the owner's.
         let is_needed = snapshot.stamp().number > self.lattice.last_checkpoint().0;
-        if !is_needed || self.storage_full || self.lattice.schism().is_some() {
+        if !is_needed || self.storage_full || self.lattice.schism().is_some() || !self.has_few_doubts(budget) {
             self.merge.decline_snapshot();
             return Ok(None);
         }
         if self.jobs_out > 0 {
             return Ok(Some(Task::Adopting(snapshot)));
         }
+        if let Err(error) = self.set_doubts_aside(&snapshot) {
+            self.merge.decline_snapshot();
+            return Ok(self.give_up(&error));
+        }
+        self.dockets.sync()?;
         let owner = self.owners_account();
         Pruning::adopt(&mut self.lattice, *snapshot, owner);
         self.actions.retain(|action| !matches!(action, Action::Send(..)));

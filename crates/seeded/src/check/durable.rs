@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Hash, Ref, Shelf};
+use kestrel_lattice::{BlockId, Hash, Network, Ref, Shelf};
 use kestrel_node::Message;
-use kestrel_store::{Diary, Log, MemoryDisk};
+use kestrel_store::{Diary, Dockets, Log, MemoryDisk};
 use kestrel_wallet::Note;
 
 use crate::world::World;
@@ -94,6 +94,11 @@ impl World {
         self.blocks_on(self.hosts[host].disk.copy(), host)
     }
 
+    /// That, but for the wallet's own notes, which may lack their past.
+    pub(super) fn in_store(&self, host: usize) -> BTreeSet<Hash> {
+        self.stored_on(self.hosts[host].disk.copy())
+    }
+
     fn holds_chain(&mut self, host: usize, head: &BlockId, or_held: bool) -> bool {
         let chain: Vec<Hash> = self.truth.chain(head).map(|(id, _)| id.hash).collect();
         let holds = |hash: &Hash| or_held && self.hosts[host].forgotten.contains(hash) || self.is_durable(host, hash);
@@ -110,20 +115,13 @@ impl World {
 
     /// What recovery would find if the power failed now.
     fn recoverable(&self, host: usize) -> BTreeSet<Hash> {
-        let disk = self.hosts[host].disk.copy();
-        disk.tamper(|_, bytes, synced| bytes.truncate(synced));
-        self.blocks_on(disk, host)
+        self.blocks_on(synced(&self.hosts[host].disk), host)
     }
 
-    /// A snapshot stands for the blocks whose places it has settled.
     fn blocks_on(&self, mut disk: MemoryDisk, host: usize) -> BTreeSet<Hash> {
         let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
         disk.set_fuse(None);
-        let mut blocks = BTreeSet::new();
-        if let Ok((_, log)) = Log::inspect(&mut disk) {
-            blocks.extend(log.stored_blocks().map(|at| log.record(at).hash));
-            blocks.extend(log.floor().into_iter().flat_map(|floor| self.truth.below(floor.stamp.number)));
-        }
+        let mut blocks = self.stored_on(disk.clone());
         for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
             if let Note::Signed { block, .. } = note {
                 blocks.insert(network.id(&block).hash);
@@ -131,4 +129,29 @@ impl World {
         }
         blocks
     }
+
+    /// A snapshot stands for the blocks that it anchors, and for no others.
+    fn stored_on(&self, mut disk: MemoryDisk) -> BTreeSet<Hash> {
+        let mut blocks = doubts_on(disk.clone(), &self.fixture.network);
+        if let Ok((_, log)) = Log::inspect(&mut disk) {
+            blocks.extend(log.stored_blocks().map(|at| log.record(at).hash));
+            blocks.extend(log.floor().into_iter().flat_map(|floor| self.truth.below(floor.stamp.number)));
+        }
+        blocks
+    }
+}
+
+/// A copy of a disk, as it would be if the power failed now.
+pub(super) fn synced(disk: &MemoryDisk) -> MemoryDisk {
+    let disk = disk.copy();
+    disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+    disk
+}
+
+/// The blocks that wait there for a ruling.
+pub(super) fn doubts_on(mut disk: MemoryDisk, network: &Network) -> BTreeSet<Hash> {
+    disk.set_fuse(None);
+    let Ok(dockets) = Dockets::open(&mut disk) else { return BTreeSet::new() };
+    let open = dockets.names().filter_map(|(name, _)| dockets.docket(name));
+    open.flat_map(|docket| docket.ids(network).map(|id| id.hash).collect::<Vec<_>>()).collect()
 }

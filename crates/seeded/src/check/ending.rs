@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Deed, Hash, Posting, Proof, Ref, Verdict};
 
+use super::Watch;
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
 
@@ -14,6 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(300);
 impl World {
     pub fn expect_agreement(&mut self) {
         let survivors = (0..self.plan.honest()).flat_map(|host| self.on_disk(host)).collect();
+        self.truth.stored = (0..self.plan.honest()).flat_map(|host| self.in_store(host)).collect();
         for host in 0..self.plan.wallets {
             self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
         }
@@ -61,20 +63,24 @@ impl World {
         for (host, life) in lives {
             let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
             ensure!(life.watch.held.len() == lattice.held() as usize, "{name} has not flushed");
-            // Pruning lets devices differ in blocks that have lost for good. The digest covers all others.
-            let holds_the_same = self.plan.pruning.is_some() || life.watch.sum == ledger.watch.sum;
+            // A pruned phone may lack anchored blocks, and no others.
+            let holds_the_same = match lattice.floor() {
+                0 => life.watch.sum == ledger.watch.sum,
+                _ => self.unanchored(&life.watch) == self.unanchored(&ledger.watch),
+            };
             ensure!(holds_the_same, "{name} and the ledger hold different blocks");
+            ensure!(device.doubtful() == 0, "{name} has had no ruling on its doubts");
             ensure!(
                 lattice.digest() == ledger.device.lattice().digest(),
                 "{name} and the ledger have different digests"
             );
             ensure!(lattice.last_checkpoint().0 == self.truth.released(), "{name} lacks a checkpoint");
             ensure!(lattice.provisional() as usize == lattice.waiting().len(), "{name} has unsettled blocks");
-            ensure!(lattice.shelf().is_caught_up(), "{name} has not caught up");
+            ensure!(device.is_caught_up(), "{name} has not caught up");
             let Some(account) = lattice.account(&host.address) else { continue };
 
             let own = life.watch.held.iter().filter(|(id, _)| id.account == host.address);
-            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false) && !self.is_excused(id));
+            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false) && self.can_be_witnessed(id));
             ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
             let waiting = own.filter(|(_, standing)| standing.verdict == Verdict::Waiting);
             let mut missing: Vec<_> = waiting.filter_map(|(id, _)| self.missing_past(id, &ledger.watch.held)).collect();
@@ -93,18 +99,23 @@ impl World {
         }
         let held: BTreeSet<Hash> = ledger.watch.held.iter().map(|(id, _)| id.hash).collect();
         let is_due = |id: &&BlockId| {
-            self.truth.saved.contains(id)
-                && !self.is_excused(id)
-                && self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash))
+            self.truth.saved.contains(id) && self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash))
         };
         let absent = self.truth.blocks.keys().filter(is_due).find(|id| !held.contains(&id.hash));
         ensure!(absent.is_none(), "nobody shows {absent:?}, which was saved and outlived the storm");
+        let absent =
+            self.truth.blocks.keys().find(|id| self.truth.stored.contains(&id.hash) && !held.contains(&id.hash));
+        ensure!(absent.is_none(), "the ledger lacks {absent:?}, which a disk held when the storm ended");
         Ok(stranded)
     }
 
-    /// A pruned phone can neither witness a block on a dead branch, nor always know to keep one.
-    fn is_excused(&self, id: &BlockId) -> bool {
-        self.plan.pruning.is_some() && self.truth.is_on_dead_branch(id)
+    fn unanchored(&self, watch: &Watch) -> BTreeSet<BlockId> {
+        watch.held.iter().map(|(id, _)| *id).filter(|id| !self.truth.is_anchored(id)).collect()
+    }
+
+    /// A receipt covers a block's past, which a pruned phone may not have of a dead branch.
+    fn can_be_witnessed(&self, id: &BlockId) -> bool {
+        self.plan.pruning.is_none() || !self.truth.is_on_dead_branch(id)
     }
 
     /// A forger's receipt is worth nothing, so it counts as a disk lost.
@@ -140,7 +151,7 @@ impl World {
             ensure!(losses + u32::from(is_cheats) >= 2, "a wallet waits for ever for {id:?}");
         }
         for id in &self.truth.saved {
-            let is_final = self.truth.finals.contains_key(id) || self.is_excused(id);
+            let is_final = self.truth.finals.contains_key(id);
             ensure!(is_final || losses >= 2 || !stranded.is_empty(), "{id:?} was saved, and one fault has lost it");
             let payer = self.hosts.iter().find(|host| host.address == id.account);
             self.coverage

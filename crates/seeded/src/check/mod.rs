@@ -9,6 +9,7 @@ mod verdicts;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
+use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
 
 use crate::Checked;
@@ -31,6 +32,8 @@ pub struct Truth {
     balances: BTreeMap<Hash, BTreeMap<Address, (u64, u64)>>,
     /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
+    /// What the logs and dockets of honest hosts held when the storm ended.
+    stored: BTreeSet<Hash>,
     /// How many times a disk has lost what was durable.
     losses: u32,
 }
@@ -104,15 +107,15 @@ impl Truth {
         false
     }
 
-    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet. What a
-    /// pruned device keeps below its roots is not judged here.
-    pub fn unproved(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
+    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet. One
+    /// that is in a docket on this disk too may have its proof there.
+    pub fn unproved(&self, lattice: &Lattice<impl Shelf>, disk: &MemoryDisk) -> Option<BlockId> {
+        let doubted = durable::doubts_on(disk.copy(), lattice.network());
         let heads = lattice.shelf().stored_checkpoints().flat_map(|index| lattice.shelf().checkpoint(index).heads);
         let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
         let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
         let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
-        ids.filter(|id| lattice.account(&id.account).is_some_and(|it| id.seq >= lattice.root(it)) && !is_named(id))
-            .last()
+        ids.filter(|id| !doubted.contains(&id.hash) && !is_named(id)).last()
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {

@@ -6,6 +6,7 @@ use kestrel_lattice::{
     Address, Block, BlockId, Body, Checkpoint, Hash, Lattice, Ref, Shelf, Signature, Verdict, plain,
 };
 
+use super::durable::{doubts_on, synced};
 use super::{Truth, Watch};
 use crate::world::World;
 use crate::{Checked, Seen};
@@ -14,6 +15,7 @@ impl World {
     /// If the host has pruned since the last look, checks what it has dropped, and starts to watch it afresh.
     pub(super) fn check_pruning(&mut self, host: usize) -> Checked {
         let (name, owner) = (self.hosts[host].name.clone(), self.hosts[host].address);
+        let disk = self.hosts[host].disk.clone();
         let life = self.hosts[host].life();
         let (lattice, watch) = (life.device.lattice(), &mut life.watch);
         let has_just_adopted = watch.era != lattice.era();
@@ -22,9 +24,13 @@ impl World {
             return Ok(());
         }
         ensure!(host >= self.plan.gateways && host < self.plan.wallets, "{name} has pruned, and is no phone");
+        let doubted = doubts_on(synced(&disk), lattice.network());
+        self.coverage.note_if(!doubted.is_empty(), Seen::Doubted);
         let Watch { held, counted, .. } = watch;
         for (id, standing) in held.iter().filter(|(id, _)| lattice.find(id).is_none()) {
             ensure!(lattice.is_pruned(id), "{name} has dropped {id:?}, whose place is not settled");
+            let is_kept = self.truth.is_anchored(id) || doubted.contains(&id.hash);
+            ensure!(is_kept, "{name} has dropped {id:?}, which is not anchored");
             let is_paid = matches!(self.truth.blocks[id].body, Body::Send { to, .. } if to == owner);
             let matters = id.account == owner || is_paid || standing.verdict != Verdict::Applied;
             let was_named = watch.named.contains(id);
@@ -92,16 +98,9 @@ impl World {
 }
 
 impl Truth {
-    /// The blocks whose places a snapshot at this checkpoint stands for, anchored or dead.
+    /// The blocks that a snapshot at this checkpoint stands for.
     pub fn below(&self, floor: u64) -> BTreeSet<Hash> {
-        let places = |head: BlockId| {
-            BlockId { seq: 0, hash: Hash::default(), ..head }..BlockId { hash: Hash::default(), ..head }
-        };
-        self.heads_at(floor)
-            .into_iter()
-            .flat_map(|head| self.blocks.range(places(head)))
-            .map(|(id, _)| id.hash)
-            .collect()
+        self.heads_at(floor).iter().flat_map(|head| self.chain(head)).map(|(id, _)| id.hash).collect()
     }
 
     /// Whether a block or one before it is at a place that is anchored to another.

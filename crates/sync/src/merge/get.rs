@@ -44,7 +44,8 @@ impl<D: Depot> Merge<D> {
         let is_stale =
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
-        let wants = self.has_room && has_budget && (asks_all || !is_stale && !is_bringing);
+        let may_take = self.has_room && has_budget && !self.tunnels.serves(peer);
+        let wants = may_take && (asks_all || !is_stale && !is_bringing);
         neighbour.talk.getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
         if wants && is_much {

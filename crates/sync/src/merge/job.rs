@@ -22,6 +22,13 @@ pub(super) struct Packer {
     pub scale: Scale,
 }
 
+impl Packer {
+    /// Whether its key is the one that signs stamps and rulings.
+    pub fn is_ledger(&self) -> bool {
+        self.key.public() == *self.network.ledger()
+    }
+}
+
 /// The talk that a bundle answers.
 #[derive(Clone, Copy)]
 pub(super) struct Errand {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::KEYS_A_MESSAGE;
 use super::strays::STRAYS_A_MESSAGE;
+use super::{Appeal, Passage};
 use crate::bounded::at_most;
 use crate::gossip::Item;
 use crate::swarm::{self, Name};
@@ -42,8 +43,8 @@ pub enum Message {
     WantSnapshot,
     /// It comes by the swarm, under this name.
     Snapshot(Name),
-    /// The heads of dead branches that our round left out.
-    Strays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<Item>),
+    /// The heads of dead branches that rounds leave out, each with the sequence number from which I hold it.
+    Strays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
     /// Send me these, from that sequence number at the earliest.
     WantStrays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
     /// Blocks towards each.
@@ -52,12 +53,16 @@ pub enum Message {
     WantKeys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<[u8; 8]>),
     /// Those that are held here.
     Keys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<PublicKey>),
+    /// About the ledger's rulings.
+    Appeal(Appeal),
+    /// About the tunnel with this number.
+    Tunnel(u64, Passage),
 }
 
 /// Sent when it changes, and now and then.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pulse {
-    /// Of the lattice's digest, and in the second half of its checksum too.
+    /// Of the lattice's digest, with the checksum of its dead blocks mixed in.
     pub(super) digest: [u8; 8],
     pub(super) caught_up: bool,
     /// I am catching up with you in bulk, so hold your live news.
@@ -79,6 +84,10 @@ pub(super) struct Reach {
     /// The last milestone that counts there, and the last of those that it has the stamp of.
     pub milestone: u64,
     pub stamped: u64,
+    /// The checksum of its dead blocks.
+    pub dead: u32,
+    /// How many links away the ledger is. Nobody needs that until there are stamps.
+    pub hops: Option<u8>,
 }
 
 /// A talk is a round, and then each end's request and the other's answer.

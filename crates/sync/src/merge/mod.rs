@@ -15,6 +15,8 @@
 //! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
 //! | `keys` | fetching the keys that a snapshot leaves out |
 //! | `strays` | dead branches that rounds leave out |
+//! | `rulings` | how doubts reach the ledger, and its answers come back |
+//! | `tunnels` | merging with a distant device that has the whole history |
 //! | `job` | what runs on other threads |
 
 mod desk;
@@ -26,9 +28,11 @@ mod keys;
 mod message;
 mod neighbour;
 mod plead;
+mod rulings;
 mod snapshots;
 mod strays;
 mod talk;
+mod tunnels;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,9 +45,14 @@ pub use keys::want_keys;
 pub use message::{Delivery, Message, Pulse, Word};
 use neighbour::{Neighbour, Us};
 use plead::{Case, Pleas};
+pub use rulings::Appeal;
+use rulings::Rulings;
 pub use snapshots::Retention;
 use snapshots::Snapshots;
+use strays::Strays;
 use talk::{Getting, Giving, Offer, Stage, Talk};
+pub use tunnels::Passage;
+use tunnels::Tunnels;
 
 use crate::bundle::Checked;
 use crate::difference::{self, Round};
@@ -88,6 +97,8 @@ pub struct Health {
     pub vouches: bool,
     /// Its disk can take more blocks.
     pub has_room: bool,
+    /// And more doubtful ones.
+    pub has_room_for_doubts: bool,
     /// The feed is bringing it checkpoints.
     pub is_fed: bool,
     /// Its owner has never signed a block. None until a peer has said.
@@ -109,6 +120,9 @@ pub struct Merge<D> {
     searches: Searches,
     budgets: Budgets,
     snapshots: Snapshots,
+    strays: Strays,
+    rulings: Rulings,
+    tunnels: Tunnels,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
     /// Part of it is in the lattice, which is no state to begin a round in.
@@ -118,6 +132,7 @@ pub struct Merge<D> {
     /// Its packer, and how many blocks were held before it.
     to_charge: Option<(Address, u32)>,
     has_room: bool,
+    has_room_for_doubts: bool,
     is_fed: bool,
     /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
     admitted_len: u32,
@@ -153,11 +168,15 @@ impl<D: Depot> Merge<D> {
             searches: Searches::default(),
             budgets: Budgets::default(),
             snapshots: Snapshots::new(lattice),
+            strays: Strays::new(lattice),
+            rulings: Rulings::default(),
+            tunnels: Tunnels::default(),
             is_labouring: false,
             is_admitting: false,
             unsecured: None,
             to_charge: None,
             has_room: true,
+            has_room_for_doubts: true,
             is_fed: false,
             admitted_len: 0,
             merged_at: None,
@@ -186,6 +205,12 @@ impl<D: Depot> Merge<D> {
 
     /// A link has gone down.
     pub fn part(&mut self, now: Duration, peer: Peer) {
+        self.forget(now, peer);
+        self.close_tunnels_of(now, peer);
+    }
+
+    fn forget(&mut self, now: Duration, peer: Peer) {
+        self.forget_asker(peer);
         self.neighbours.remove(&peer);
         self.promised.remove(&peer);
         self.turns.remove(&peer);
@@ -194,6 +219,28 @@ impl<D: Depot> Merge<D> {
 
     /// Handles a peer's message. An error is one that no honest peer causes.
     pub fn receive<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        gossip: &mut Gossip,
+        peer: Peer,
+        message: Message,
+    ) -> Result<(), BadRun> {
+        match message {
+            Message::Tunnel(id, passage) if self.neighbours.contains_key(&peer) => {
+                if let Some((end, message)) = self.take_passage(now, lattice, peer, (id, passage))
+                    && self.handle(now, lattice, gossip, end, message).is_err()
+                {
+                    // The neighbour that passed it on is not to blame.
+                    self.close_tunnels_of(now, end);
+                }
+                Ok(())
+            }
+            message => self.handle(now, lattice, gossip, peer, message),
+        }
+    }
+
+    fn handle<S: Shelf>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -233,13 +280,11 @@ impl<D: Depot> Merge<D> {
             Message::Stamp(stamp) => neighbour.snapshots.hear(lattice, *stamp),
             Message::WantSnapshot => self.give_snapshot(now, lattice, peer),
             Message::Snapshot(name) => self.fetch_snapshot(now, lattice, peer, name),
-            Message::Strays(items) => self.out.extend(strays::want(lattice, &items).map(|want| (peer, want))),
-            Message::WantStrays(wants) => self.out.extend(strays::give(lattice, &wants).map(|runs| (peer, runs))),
-            Message::StrayRuns(runs) if self.has_room => {
-                self.seek_keys_of(lattice, peer, runs.iter().map(|(_, run)| run));
-                self.out.extend(strays::take(lattice, gossip, peer, &runs)?.map(|want| (peer, want)))
-            }
-            Message::StrayRuns(_) => {}
+            Message::Strays(items) => self.want_strays(now, lattice, peer, &items),
+            Message::WantStrays(wants) => self.give_strays(lattice, peer, &wants),
+            Message::StrayRuns(runs) if self.has_room => self.take_strays(now, lattice, gossip, (peer, runs))?,
+            Message::Appeal(appeal) => self.take_appeal(now, lattice, peer, appeal),
+            Message::StrayRuns(_) | Message::Tunnel(..) => {}
             Message::WantKeys(number, prefixes) => self.out.push((peer, keys::give(lattice, number, &prefixes))),
             Message::Keys(number, keys) if self.has_room => self.take_keys(now, lattice, peer, (number, &keys)),
             Message::Keys(..) => {}
@@ -285,6 +330,7 @@ impl<D: Depot> Merge<D> {
     ) -> Vec<(Peer, Message)> {
         (self.has_room, self.is_fed) = (health.has_room, health.is_fed);
         self.snapshots.owner_is_new = health.is_new;
+        self.has_room_for_doubts = health.has_room_for_doubts;
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.swarm.tick(now, lattice);
@@ -295,7 +341,10 @@ impl<D: Depot> Merge<D> {
         self.plead(now, lattice);
         self.keep_desk(now, lattice);
         self.gather_stamps(now, lattice, health.caught_up);
-        let checksum = (lattice.checksum() << 32).to_le_bytes();
+        self.tell_strays(lattice);
+        self.appeal(now);
+        self.tend_tunnels(now, lattice);
+        let checksum = u64::from(lattice.dead_checksum()).to_le_bytes();
         let digest = lattice.digest().0.into_iter().zip(checksum).map(|(a, b)| a ^ b);
         let mut us = Us {
             digest: [0; 8],
@@ -323,7 +372,8 @@ impl<D: Depot> Merge<D> {
         for (&peer, neighbour) in &mut self.neighbours {
             self.out.extend(neighbour.pulse(now, us).map(|pulse| (peer, Message::Pulse(pulse))));
         }
-        std::mem::take(&mut self.out)
+        let out = std::mem::take(&mut self.out);
+        out.into_iter().filter_map(|(peer, message)| self.route(peer, message)).collect()
     }
 
     /// All that has been admitted is durable.
@@ -362,6 +412,7 @@ impl<D: Depot> Merge<D> {
         (self.pleas, self.admitted_len, self.is_labouring) = (Pleas::default(), 0, false);
         self.jobs.clear();
         self.searches = Searches::default();
+        self.strays = Strays::new(lattice);
         self.snapshots.follow_floor(lattice);
         self.swarm.tick(now, lattice);
     }
@@ -410,7 +461,7 @@ impl<D: Depot> Merge<D> {
         }
         let blocked = is_bringing || must_wait || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
-        let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none());
+        let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none() || self.tunnels.serves(peer));
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
         let Some(floor) = floor.filter(|_| leads || follows && !is_changing) else { return };
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
@@ -476,8 +527,8 @@ impl<D: Depot> Merge<D> {
         {
             self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
             neighbour.talk.strays = lack.strays.len();
-            let keeps_all = neighbour.reach().is_none_or(|reach| reach.floor == 0);
-            self.out.extend(strays::offer(lattice, &lack, keeps_all).into_iter().map(|offer| (peer, offer)));
+            let offers = strays::offer(lattice, &lack.strays, neighbour.reach());
+            self.out.extend(offers.into_iter().map(|offer| (peer, offer)));
             let is_heavy = lack.blocks.len() > self.packer.scale.heavy;
             let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
             let offer = Box::new(Offer { lack, fork_points, question });

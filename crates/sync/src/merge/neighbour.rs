@@ -8,8 +8,8 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 
 use super::message::{Pulse, Reach};
-use super::snapshots;
 use super::talk::{Stage, Talk};
+use super::{rulings, snapshots};
 use crate::difference::Round;
 
 /// The end that yields waits this much longer, so that both seldom begin at once.
@@ -44,6 +44,7 @@ pub(super) struct Neighbour {
     /// A round on this link has spoken of an earlier moment. One is all that can help.
     pub has_rewound: bool,
     pub snapshots: snapshots::Conversation,
+    pub rulings: rulings::Conversation,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
     talked_at: Option<Duration>,
@@ -83,6 +84,7 @@ impl Neighbour {
             packed: (0, now),
             has_rewound: false,
             snapshots: snapshots::Conversation::default(),
+            rulings: rulings::Conversation::default(),
             theirs: None,
             ours: None,
             talked_at: None,
@@ -133,11 +135,7 @@ impl Neighbour {
     /// Whether to begin a talk now, unless something `blocks` it. Call it often.
     pub fn is_due(&mut self, now: Duration, us: Us, blocked: bool) -> bool {
         // Its first pulse comes after its word on the bundles that are under way, which may make a round needless.
-        let Some(mut theirs) = self.theirs else { return false };
-        if us.reach.floor > 0 || theirs.reach.floor > 0 {
-            // Then equal states need not have the same final blocks.
-            theirs.digest[4..].copy_from_slice(&us.digest[4..]);
-        }
+        let Some(theirs) = self.theirs else { return false };
         if self.digests != (us.digest, theirs.digest) {
             (self.digests, self.still_since) = ((us.digest, theirs.digest), Some(now));
         }

@@ -43,6 +43,8 @@ pub(super) struct Snapshots {
     pack_at: Duration,
     fetched: Option<Snapshot>,
     pub owner_is_new: Option<bool>,
+    /// The last checkpoint that is known to exist, and that a neighbour could not bring us to.
+    missed: u64,
 }
 
 /// What one peer has said of snapshots, and been asked.
@@ -65,6 +67,7 @@ impl Snapshots {
             pack_at: Duration::ZERO,
             fetched: None,
             owner_is_new: None,
+            missed: 0,
         }
     }
 
@@ -122,6 +125,11 @@ impl<D: Depot> Merge<D> {
         self.snapshots.fetched.take()
     }
 
+    /// Whether the ledger's stamp has shown that we lack history which a neighbour has pruned.
+    pub fn is_left_behind<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+        lattice.last_checkpoint().0 < self.snapshots.missed
+    }
+
     /// The snapshot that was taken will not be adopted.
     pub fn decline_snapshot(&mut self) {
         self.is_labouring = false;
@@ -135,6 +143,8 @@ impl<D: Depot> Merge<D> {
             floor: lattice.floor(),
             milestone: lattice.last_milestone().0,
             stamped: self.snapshots.latest().map_or(0, |stamp| stamp.number),
+            dead: lattice.dead_checksum(),
+            hops: self.snapshots.latest().and_then(|_| self.hops()),
         }
     }
 
@@ -143,7 +153,7 @@ impl<D: Depot> Merge<D> {
         let (milestone, blocks) = lattice.last_milestone();
         let latest = self.snapshots.latest();
         let is_due = blocks - latest.map_or(0, |stamp| stamp.blocks) >= self.snapshots.retention.stamp_every.max(1);
-        if is_due && is_caught_up && self.packer.enrolment.is_none() && lattice.schism().is_none() {
+        if is_due && is_caught_up && self.packer.is_ledger() && lattice.schism().is_none() {
             self.snapshots.add(Stamp::sign(lattice, &self.packer.key, milestone).expect("the last milestone is known"));
         }
         let ours = self.reach(lattice).stamped;
@@ -177,6 +187,8 @@ impl<D: Depot> Merge<D> {
         let ahead = talk.stamp.filter(|stamp| stamp.number > counted);
         let is_pruned = theirs.floor > counted && ahead.is_some();
         talk.out_of_reach = is_pruned.then(|| talk.out_of_reach.unwrap_or(now));
+        let missed = ahead.filter(|_| is_pruned).map_or(0, |stamp| stamp.number.min(theirs.floor));
+        self.snapshots.missed = self.snapshots.missed.max(missed);
         let would_overflow = ahead.zip(budget).is_some_and(|(stamp, budget)| {
             stamp.blocks.saturating_sub(lattice.settled()).saturating_mul(BYTES_A_BLOCK) > budget
         });
@@ -201,6 +213,12 @@ impl<D: Depot> Merge<D> {
             return None;
         }
         Some(theirs.floor.max(lattice.floor())).filter(|floor| *floor == 0 || lattice.heights_at(*floor).is_some())
+    }
+
+    /// If a neighbour has been out of reach for a while, a checkpoint that would put us in reach of all.
+    pub(super) fn out_of_reach(&self, now: Duration) -> Option<u64> {
+        let mut waits = self.neighbours.values().filter_map(|neighbour| neighbour.snapshots.out_of_reach);
+        waits.any(|since| now >= since + PATIENCE).then_some(self.snapshots.missed)
     }
 
     pub(super) fn give_snapshot<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {

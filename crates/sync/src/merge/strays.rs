@@ -1,76 +1,173 @@
 //! Dead branches that rounds leave out, because they leave their account below the frame.
 //!
-//! They move no money. But a receive may name one of their blocks and wait for it, and a ledger keeps losers too. They
-//! are few, so after each round their heads are simply listed, and fetched as runs.
+//! They move no money. But they are the evidence of a double spend, and a receive may name one of their blocks and
+//! wait for it. They are few, so their heads are simply listed, and they are fetched as runs. A pruned phone cannot
+//! tell whether what lies below its roots is dead, so it takes that part as a [`crate::doubt`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{Lattice, Ref, Shelf, Standing, Verdict};
 
-use super::Message;
+use super::message::Reach;
+use super::{Merge, Message, want_keys};
 use crate::gossip::{Gossip, Item};
-use crate::{BadRun, Lack, Peer, Run};
+use crate::swarm::Depot;
+use crate::{BadRun, Peer, Run};
 
 /// The most heads in a message, and so the most runs in an answer.
 pub(super) const STRAYS_A_MESSAGE: usize = 32;
+const DEAD: Standing = Standing { verdict: Verdict::Lost, is_final: true };
 
-/// Lists the heads that could matter to the peer: all of them, if it `keeps_all`.
-pub(super) fn offer<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, keeps_all: bool) -> Vec<Message> {
-    let heights = lattice.heights_at(lack.floor).unwrap_or_default();
-    let matters = |at: &&Ref| {
-        let record = lattice.record(**at);
-        keeps_all || heights.get(record.account.0 as usize).is_none_or(|height| record.seq + 1 >= *height)
-    };
-    let followed: BTreeSet<Ref> = lack.strays.iter().filter_map(|at| lattice.prev(*at, &lattice.record(*at))).collect();
-    let heads: Vec<Item> =
-        lack.strays.difference(&followed).filter(matters).map(|at| Item::head(lattice, *at)).collect();
+#[derive(Default)]
+pub(super) struct Strays {
+    /// The dead blocks below this have been listed to the neighbours.
+    told: u32,
+    /// Sound runs with blocks below our roots, until the device takes them.
+    doubted: Vec<Run>,
+    /// The head and the start of each that has yet to be ruled on.
+    carried: BTreeSet<(Item, u32)>,
+}
+
+impl Strays {
+    pub fn new<S: Shelf>(lattice: &Lattice<S>) -> Self {
+        Self { told: lattice.len(), ..Self::default() }
+    }
+}
+
+impl<D: Depot> Merge<D> {
+    /// Sound runs that peers call dead, with blocks below the roots here.
+    pub fn take_doubted(&mut self) -> Vec<Run> {
+        std::mem::take(&mut self.strays.doubted)
+    }
+
+    /// None of those is kept any longer, so any that is still lacked is worth fetching again.
+    pub fn forget_doubted(&mut self) {
+        self.strays.carried.clear();
+    }
+
+    /// Lists at once each new dead branch that a neighbour's gossip would take for pruned history.
+    pub(super) fn tell_strays<S: Shelf>(&mut self, lattice: &Lattice<S>) {
+        if self.is_admitting {
+            return;
+        }
+        let new = lattice.refs(std::mem::replace(&mut self.strays.told, lattice.len())..lattice.len());
+        if lattice.floor() == 0 && self.neighbours.values().all(|it| it.reach().is_none_or(|reach| reach.floor == 0)) {
+            return;
+        }
+        let branches = branches(lattice, &new.filter(|at| lattice.standing(*at) == DEAD).collect());
+        for peer in self.neighbours.keys().copied().filter(|_| !branches.is_empty()).collect::<Vec<_>>() {
+            let floor = self.neighbours[&peer].reach().map_or(0, |reach| reach.floor).max(lattice.floor());
+            let heights = lattice.heights_at(floor).unwrap_or_default();
+            let is_stray = |(head, from): &&(Ref, u32)| {
+                heights.get(lattice.record(*head).account.0 as usize).is_some_and(|height| from < height)
+            };
+            self.out.extend(list(lattice, branches.iter().filter(is_stray)).into_iter().map(|list| (peer, list)));
+        }
+    }
+
+    /// Asks for those of which some part is lacked, and could be kept.
+    pub(super) fn want_strays<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        peer: Peer,
+        listed: &[(Item, u32)],
+    ) {
+        let may_doubt = self.has_room_for_doubts && self.budgets.doubts.left(now, &self.neighbours[&peer].key) > 0;
+        let want = |&(item, from): &(Item, u32)| {
+            let Item::Head { account, seq, .. } = item else { return None };
+            let prefix = u64::from_be_bytes(account);
+            let root = lattice.accounts_in(prefix..=prefix).map(|(_, account)| lattice.root(account)).min()?;
+            let from = if may_doubt && !self.strays.carried.contains(&(item, from)) { from } else { from.max(root) };
+            let held_from = item.find_block(lattice).map_or(Some(seq.saturating_add(1)), |head| start(lattice, head));
+            held_from.is_some_and(|held| from < held).then_some((item, from))
+        };
+        let wants: Vec<_> = listed.iter().filter_map(want).collect();
+        self.out.extend(want_keys(lattice, wants.iter().map(|(item, _)| item)).map(|keys| (peer, keys)));
+        self.out.extend((!wants.is_empty()).then_some((peer, Message::WantStrays(wants))));
+    }
+
+    /// Answers with each branch from its first block held here, or from where it is wanted.
+    pub(super) fn give_strays<S: Shelf>(&mut self, lattice: &Lattice<S>, peer: Peer, wants: &[(Item, u32)]) {
+        let run = |&(item, from): &(Item, u32)| {
+            let head = item.find_block(lattice)?;
+            Some((item, Run::towards(lattice, head, start(lattice, head)?.max(from))?))
+        };
+        let runs: Vec<_> = wants.iter().filter_map(run).collect();
+        self.out.extend((!runs.is_empty()).then_some((peer, Message::StrayRuns(runs))));
+    }
+
+    /// Inserts or doubts what is sound, and asks for the rest of each branch.
+    pub(super) fn take_strays<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &mut Lattice<S>,
+        gossip: &mut Gossip,
+        (peer, runs): (Peer, Vec<(Item, Run)>),
+    ) -> Result<(), BadRun> {
+        let (known, key, mut wants) = (lattice.len(), self.neighbours[&peer].key, Vec::new());
+        self.seek_keys_of(lattice, peer, runs.iter().map(|(_, run)| run));
+        let admitted = Run::admit_with(lattice, runs.iter().map(|(_, run)| run), true);
+        for ((item, run), admitted) in runs.into_iter().zip(admitted) {
+            match admitted {
+                Ok(Some(last)) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
+                Ok(_) => {}
+                Err(BadRun::Unrooted | BadRun::Unchecked) => continue,
+                Err(bad) => return Err(bad),
+            }
+            let next = run.seq + run.bodies.len() as u32;
+            wants.extend(matches!(item, Item::Head { seq, .. } if next <= seq).then_some((item, next)));
+            let is_doubtful = run.blocks(lattice)?.iter().any(|(id, _)| lattice.is_pruned(id));
+            let may_doubt = self.has_room_for_doubts && self.budgets.doubts.left(now, &key) > 0;
+            if is_doubtful && may_doubt && self.strays.carried.insert((item, run.seq)) {
+                self.budgets.charge_doubt(now, key, &run);
+                self.strays.doubted.push(run);
+            }
+        }
+        self.out.extend((!wants.is_empty()).then_some((peer, Message::WantStrays(wants))));
+        Ok(())
+    }
+}
+
+/// Lists what a round has left out. If the peer has the same dead blocks, that leaves only those that wait.
+pub(super) fn offer<S: Shelf>(lattice: &Lattice<S>, strays: &BTreeSet<Ref>, theirs: Option<Reach>) -> Vec<Message> {
+    let differs = theirs.is_none_or(|theirs| theirs.dead != lattice.dead_checksum());
+    list(lattice, branches(lattice, strays).iter().filter(|(head, _)| differs || !lattice.standing(*head).is_final))
+}
+
+fn list<'a, S: Shelf>(lattice: &Lattice<S>, branches: impl Iterator<Item = &'a (Ref, u32)>) -> Vec<Message> {
+    let heads: Vec<_> = branches.map(|(head, from)| (Item::head(lattice, *head), *from)).collect();
     heads.chunks(STRAYS_A_MESSAGE).map(|heads| Message::Strays(heads.to_vec())).collect()
 }
 
-/// Asks for those that are neither held nor pruned.
-pub(super) fn want<S: Shelf>(lattice: &Lattice<S>, items: &[Item]) -> Option<Message> {
-    let root = |item: &Item| {
-        let Item::Head { account, .. } = *item else { return None };
-        let prefix = u64::from_be_bytes(account);
-        lattice.accounts_in(prefix..=prefix).map(|(_, account)| lattice.root(account)).min()
-    };
-    let lacked = items.iter().filter(|item| !item.is_held(lattice));
-    wanting(lacked.filter_map(|item| Some((*item, root(item)?))).collect())
-}
-
-/// Answers with each branch from its first block held here, or from where it is wanted.
-pub(super) fn give<S: Shelf>(lattice: &Lattice<S>, wants: &[(Item, u32)]) -> Option<Message> {
-    let run = |&(item, from): &(Item, u32)| {
-        let head = item.find_block(lattice)?;
-        let branch = std::iter::successors(Some(head), |at| lattice.prev(*at, &lattice.record(*at)));
-        let is_loser = |at: &Ref| lattice.winner(lattice.record(*at).account, lattice.record(*at).seq) != Some(*at);
-        let seqs = branch.take_while(is_loser).map(|at| lattice.record(at).seq);
-        Some((item, Run::towards(lattice, head, seqs.take_while(|seq| *seq >= from).last()?)?))
-    };
-    let runs: Vec<_> = wants.iter().filter_map(run).collect();
-    (!runs.is_empty()).then_some(Message::StrayRuns(runs))
-}
-
-/// Inserts what is sound, and asks for the rest of each branch that has got further.
-pub(super) fn take<S: Shelf>(
-    lattice: &mut Lattice<S>,
-    gossip: &mut Gossip,
-    peer: Peer,
-    runs: &[(Item, Run)],
-) -> Result<Option<Message>, BadRun> {
-    let (known, mut wants) = (lattice.len(), Vec::new());
-    let admitted = Run::admit_with(lattice, runs.iter().map(|(_, run)| run), true);
-    for ((item, _), admitted) in runs.iter().zip(admitted) {
-        match admitted {
-            Ok(last) if !item.is_held(lattice) => wants.push((*item, lattice.record(last).seq + 1)),
-            Ok(last) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
-            Ok(_) | Err(BadRun::Unrooted | BadRun::Unchecked) => {}
-            Err(bad) => return Err(bad),
+/// The heads among these losers, each with the sequence number from which its branch is held. A block with no proof
+/// is no head, since it cannot travel without the one that follows it.
+fn branches<S: Shelf>(lattice: &Lattice<S>, blocks: &BTreeSet<Ref>) -> Vec<(Ref, u32)> {
+    let prev = |at: Ref| lattice.prev(at, &lattice.record(at));
+    let accounts: BTreeSet<_> = blocks.iter().map(|at| lattice.record(*at).account).collect();
+    let mut branches = Vec::new();
+    for account in accounts {
+        // For each block: where its branch starts, whether one of `blocks` is on it, and the last block with a proof.
+        let mut ends = BTreeMap::<Ref, (u32, bool, Option<Ref>)>::new();
+        let mut followed = BTreeSet::new();
+        for at in lattice.others(account) {
+            let before = prev(at).and_then(|prev| ends.get(&prev).copied());
+            let (from, matters, proved) = before.unwrap_or((lattice.record(at).seq, false, None));
+            let has_proof = lattice.proof(at).is_some();
+            followed.extend(proved.filter(|_| has_proof));
+            ends.insert(at, (from, matters || blocks.contains(&at), if has_proof { Some(at) } else { proved }));
         }
+        let is_head = |at: Ref, proved| proved == Some(at) && !followed.contains(&at);
+        let heads = ends.iter().filter(|(at, (_, matters, proved))| *matters && is_head(**at, *proved));
+        branches.extend(heads.map(|(at, (from, ..))| (*at, *from)));
     }
-    Ok(wanting(wants))
+    branches
 }
 
-fn wanting(wants: Vec<(Item, u32)>) -> Option<Message> {
-    (!wants.is_empty()).then_some(Message::WantStrays(wants))
+/// The sequence number from which the losing branch of this block is held, unless it is a winner.
+fn start<S: Shelf>(lattice: &Lattice<S>, head: Ref) -> Option<u32> {
+    let branch = std::iter::successors(Some(head), |at| lattice.prev(*at, &lattice.record(*at)));
+    let is_loser = |at: &Ref| lattice.winner(lattice.record(*at).account, lattice.record(*at).seq) != Some(*at);
+    branch.take_while(is_loser).last().map(|first| lattice.record(first).seq)
 }

@@ -1,0 +1,200 @@
+//! Doubtful branches, whole and with their proofs, as many as one question covers.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{
+    Address, Block, BlockId, Body, Hash, Lattice, Network, Proof, Ref, Seal, Shelf, Snapshot, Warrant,
+};
+use serde::{Deserialize, Serialize};
+
+use super::ruling::MOST_TOKENS;
+use super::{Question, Ruling};
+use crate::Run;
+
+/// A long branch is cut at the first proof after so many blocks, so that each part can travel as a run.
+const PROOF_EVERY: usize = 128;
+/// A question names every block of a docket that has no more than this, and otherwise only the heads.
+const FEW_BLOCKS: usize = 256;
+/// A docket is read into memory whole.
+const MOST_BLOCKS: usize = 1 << 15;
+
+/// See the module's notes.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Docket {
+    /// The number and hash of a checkpoint by which all their places were settled.
+    settled_by: (u64, Hash),
+    branches: Vec<Branch>,
+    seals: Vec<Seal>,
+}
+
+/// Consecutive blocks of one account, known to be its owner's.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Branch {
+    account: Address,
+    seq: u32,
+    prev: Hash,
+    bodies: Vec<Body>,
+    /// That of the last block. Without one, a later block has it.
+    proof: Option<Proof>,
+}
+
+type Warranted = (Branch, Option<Warrant>);
+
+impl Docket {
+    /// All that a lattice could not judge once it had adopted this snapshot.
+    pub fn below<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot) -> impl Iterator<Item = Self> {
+        let stamp = snapshot.stamp();
+        let mut parts: Vec<(Ref, usize)> = snapshot.heads().flat_map(|head| doubtful(lattice, &head)).collect();
+        // A seal is far larger than a branch, so those that share one go together.
+        parts.sort_by_cached_key(|(last, _)| match lattice.proof(*last) {
+            Some(Proof::Sealed(seal)) => Some(seal),
+            _ => None,
+        });
+        let branch = move |(last, len): (Ref, usize)| {
+            let mut blocks: Vec<Block> = ancestry(lattice, last).take(len).map(|at| lattice.block(at)).collect();
+            blocks.reverse();
+            (Branch::of(&blocks), lattice.warrant(last))
+        };
+        Self::pack((stamp.number, stamp.checkpoint), parts.into_iter().map(branch), MOST_BLOCKS)
+    }
+
+    /// The blocks of these sound runs that lie below the lattice's roots.
+    pub fn of_runs<S: Shelf>(lattice: &Lattice<S>, runs: &[Run]) -> Vec<Self> {
+        let Some(stamp) = lattice.stamp() else { return Vec::new() };
+        let mut branches = Vec::new();
+        for run in runs {
+            let root = lattice.account(&run.account).map_or(0, |account| lattice.root(account));
+            let blocks = run.blocks(lattice).unwrap_or_default().into_iter().map(|(_, block)| block);
+            let blocks: Vec<Block> = blocks.filter(|block| (1..root).contains(&block.seq)).collect();
+            for part in blocks.chunks(MOST_TOKENS) {
+                let is_last = part[0].seq + part.len() as u32 == run.seq + run.bodies.len() as u32;
+                branches.push((Branch::of(part), run.warrant.clone().filter(|_| is_last)));
+            }
+        }
+        Self::pack((stamp.number, stamp.checkpoint), branches.into_iter(), FEW_BLOCKS).collect()
+    }
+
+    /// What to ask the ledger.
+    pub fn question(&self, network: &Network) -> Question {
+        let is_by_block = self.is_by_block();
+        let named = self.branches.iter().flat_map(|branch| {
+            branch.blocks(network).skip(if is_by_block { 0 } else { branch.bodies.len() - 1 }).map(|(id, _)| id)
+        });
+        Question::new(self.settled_by, named)
+    }
+
+    /// Acts on the authentic ruling on its question. What has lost goes into the lattice, which must count the
+    /// question's checkpoint. Returns the branches of which that is known only of the head, to be asked about again.
+    pub fn decide<S: Shelf>(&self, lattice: &mut Lattice<S>, ruling: &Ruling) -> Vec<Self> {
+        let (network, mut answers) = (lattice.network().clone(), ruling.answers());
+        if !self.is_by_block() {
+            let suspects = self.branches.iter().filter(|_| answers.next() != Some(true));
+            let suspects = suspects.map(|branch| (branch.clone(), self.warrant(branch)));
+            return Self::pack(self.settled_by, suspects, FEW_BLOCKS).collect();
+        }
+        for branch in &self.branches {
+            let last = branch.seq + branch.bodies.len() as u32 - 1;
+            for (id, block) in branch.blocks(&network).filter(|_| answers.next() == Some(false)) {
+                lattice.insert_dead(&id, &block, self.warrant(branch).filter(|_| id.seq == last).as_ref());
+            }
+        }
+        lattice.settle();
+        Vec::new()
+    }
+
+    /// The ids of its blocks.
+    pub fn ids(&self, network: &Network) -> impl Iterator<Item = BlockId> {
+        self.branches.iter().flat_map(|branch| branch.blocks(network)).map(|(id, _)| id)
+    }
+
+    /// How many blocks it has.
+    pub fn blocks(&self) -> usize {
+        self.branches.iter().map(|branch| branch.bodies.len()).sum()
+    }
+
+    fn is_by_block(&self) -> bool {
+        self.branches.len() == 1 || self.blocks() <= FEW_BLOCKS
+    }
+
+    fn warrant(&self, branch: &Branch) -> Option<Warrant> {
+        Some(match branch.proof? {
+            Proof::Signed(signed) => Warrant::Signed(signed),
+            Proof::Sealed(seal) => Warrant::Sealed(self.seals[seal as usize].clone()),
+        })
+    }
+
+    /// Each docket has at most `most` blocks, or else one branch.
+    fn pack(settled_by: (u64, Hash), all: impl Iterator<Item = Warranted>, most: usize) -> impl Iterator<Item = Self> {
+        let mut all = all.peekable();
+        std::iter::from_fn(move || {
+            let (mut branches, mut seals, mut blocks) = (Vec::new(), Vec::new(), 0);
+            while branches.len() < MOST_TOKENS
+                && let Some((branch, warrant)) =
+                    all.next_if(|(branch, _)| blocks == 0 || blocks + branch.bodies.len() <= most)
+            {
+                let proof = warrant.map(|warrant| match warrant {
+                    Warrant::Signed(signed) => Proof::Signed(signed),
+                    Warrant::Sealed(seal) => {
+                        if seals.last() != Some(&seal) {
+                            seals.push(seal);
+                        }
+                        Proof::Sealed(seals.len() as u32 - 1)
+                    }
+                });
+                blocks += branch.bodies.len();
+                branches.push(Branch { proof, ..branch });
+            }
+            (blocks > 0).then_some(Self { settled_by, branches, seals })
+        })
+    }
+}
+
+impl Branch {
+    fn of(blocks: &[Block]) -> Self {
+        let Block { account, seq, prev, .. } = blocks[0];
+        Self { account, seq, prev, bodies: blocks.iter().map(|block| block.body.clone()).collect(), proof: None }
+    }
+
+    fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
+        self.bodies.iter().zip(self.seq..).scan(self.prev, |prev, (body, seq)| {
+            let block = Block { account: self.account, seq, prev: *prev, body: body.clone() };
+            let id = network.id(&block);
+            *prev = id.hash;
+            Some((id, block))
+        })
+    }
+}
+
+/// The provisional blocks below an account's anchored head that do not lead to it, as the last block and the length
+/// of each branch.
+fn doubtful<S: Shelf>(lattice: &Lattice<S>, head: &BlockId) -> Vec<(Ref, usize)> {
+    let Some(account) = lattice.account(&head.account) else { return Vec::new() };
+    let is_open = |at: &Ref| !lattice.standing(*at).is_final;
+    let held = lattice.winners_from(account, lattice.anchored(account)).iter().copied().chain(lattice.others(account));
+    let place = |at: Ref| (lattice.record(at).seq, at);
+    let mut left: BTreeSet<_> =
+        held.filter(is_open).map(place).filter(|(seq, _)| (1..head.seq).contains(seq)).collect();
+    for anchored in lattice.find(head).into_iter().flat_map(|head| ancestry(lattice, head)).take_while(is_open) {
+        left.remove(&place(anchored));
+    }
+
+    let mut parts = Vec::new();
+    while let Some((_, last)) = left.pop_last() {
+        let (mut part, mut is_proved) = ((last, 1), lattice.proof(last).is_some());
+        for at in ancestry(lattice, last).skip(1).take_while(|at| left.remove(&place(*at))) {
+            let has_proof = lattice.proof(at).is_some();
+            if has_proof && (!is_proved || part.1 >= PROOF_EVERY) || part.1 == MOST_TOKENS {
+                parts.push(std::mem::replace(&mut part, (at, 0)));
+            }
+            (part.1, is_proved) = (part.1 + 1, is_proved || has_proof);
+        }
+        parts.push(part);
+    }
+    // Each block then goes back into the lattice after the one before it.
+    parts.sort_by_key(|(last, len)| lattice.record(*last).seq + 1 - *len as u32);
+    parts
+}
+
+fn ancestry<S: Shelf>(lattice: &Lattice<S>, last: Ref) -> impl Iterator<Item = Ref> {
+    std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)))
+}
