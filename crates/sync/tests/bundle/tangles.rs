@@ -137,8 +137,20 @@ proptest! {
         let (lack, due) = (lack(&packer, &peer), &(&ids(&packer) | &ids(&peer)) | &ids(&late));
         let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
         let bytes = Draft::extract(&packer, &lack).encode();
+        let schism = packer.schism();
         hear_late(&mut packer);
-        prop_assert_eq!(&Draft::extract(&packer, &lack).encode(), &bytes);
+        let again = Draft::extract(&packer, &lack).encode();
+        if packer.schism() == schism {
+            prop_assert_eq!(&again, &bytes);
+        } else {
+            // A late block has let a checkpoint count, and so shown a schism. The peer must be shown it too.
+            let mut shown = copy(&peer);
+            unpack(&again, &mut shown).unwrap();
+            prop_assert_eq!(ids(&shown), &ids(&peer) | &lack.blocks.iter().map(|at| packer.id(*at)).collect());
+            for checkpoint in packer.checkpoints_numbered(packer.schism().unwrap()) {
+                prop_assert!(shown.holds_checkpoint(checkpoint.number, &checkpoint.hash(shown.network())));
+            }
+        }
         let verified = check(&bytes, &peer).unwrap();
         hear_late(&mut peer);
         verified.admit(&mut peer);
