@@ -22,6 +22,7 @@ mod amounts;
 mod clocks;
 mod communities;
 mod habits;
+mod heap;
 mod lift;
 mod minutes;
 mod order;
@@ -33,8 +34,9 @@ mod streams;
 mod tally;
 
 pub use adaptive::{Bit, Number};
+pub use heap::heap;
 pub use range::{CERTAIN, Coder, Reader, Writer};
-pub use streams::{STREAMS, decode, encode, stream_sizes};
+pub use streams::{STREAMS, decode, decode_within, encode, stream_sizes};
 
 /// New blocks, grouped into lanes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,7 +90,7 @@ pub enum Error {
     /// No encoder makes these bytes.
     #[error("the coded bytes are corrupt or cut short")]
     Corrupt,
-    /// They hold more steps than the caller allows.
+    /// They hold more steps, or take more memory, than the caller allows.
     #[error("the bodies hold too many steps")]
     TooLarge,
 }

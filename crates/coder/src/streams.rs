@@ -4,6 +4,7 @@
 //! the whole would otherwise be too short for its steps.
 
 use crate::amounts::{self, Amounts};
+use crate::heap::Size;
 use crate::range::{Reader, Writer};
 use crate::shape::{self, Inboxes, Sends, Shape};
 use crate::{Bodies, Error, Step, minutes, order, payees};
@@ -64,13 +65,26 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
 /// What it returns keeps the promises of its fields, but its receives may form a cycle. Corrupt bytes may also decode
 /// to other bodies: hashes and signatures find that.
 pub fn decode(bytes: &[u8], most_steps: usize) -> Result<Bodies, Error> {
+    decode_within(bytes, most_steps, usize::MAX)
+}
+
+/// [`decode`], which gives up before it would take more memory than `most_heap`.
+pub fn decode_within(bytes: &[u8], most_steps: usize, most_heap: usize) -> Result<Bodies, Error> {
     let [mut shape, mut minutes, mut payees, mut amounts, mut order] = split(bytes)?.map(Reader::new);
     let most_steps = most_steps.min(bytes.len().saturating_mul(MOST_STEPS_A_BYTE));
     let shape = shape::code(&mut shape, &Shape::default(), most_steps)?;
+    let most_sent = (0..shape.members.len()).map(|member| shape.sends_of(member).len()).max().unwrap_or(0);
+    let fits = |most_paid| {
+        let (sends, lanes, accounts) = (shape.sends.total(), shape.lanes.total(), shape.accounts as usize);
+        let size = Size { steps: shape.steps, sends, accounts, lanes, most_sent, most_paid };
+        if size.heap() <= most_heap { Ok(()) } else { Err(Error::TooLarge) }
+    };
+    fits(0)?;
     let (minutes, payees) =
         both(&shape, || minutes::code(&mut minutes, &shape, &[]), || payees::code(&mut payees, &shape, &[]));
     let sends = Sends { steps: Vec::new(), payees: payees?, minutes: minutes? };
     let inboxes = Inboxes::new(&shape, &sends.payees);
+    fits((0..inboxes.spans.len()).map(|payee| inboxes.of(payee).len()).max().unwrap_or(0))?;
     let (amounts, order) = both(
         &shape,
         || amounts::code(&mut amounts, &inboxes, &Amounts::default()),

@@ -83,6 +83,9 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
 fn round_trip(bodies: &Bodies) -> usize {
     let bytes = encode(bodies);
     assert!(decode(&bytes, bodies.steps.len()).as_ref() == Ok(bodies), "other bodies came back");
+    let heap = kestrel_coder::heap(bodies);
+    let within = |most_heap| kestrel_coder::decode_within(&bytes, usize::MAX, most_heap).is_ok();
+    assert!(within(heap) && (heap == 0 || !within(heap - 1)), "a reader reckons otherwise");
     bytes.len()
 }
 

@@ -9,7 +9,7 @@ use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::bundle::Draft;
 use kestrel_sync::swarm::{PIECE, Parcel, Sample, Swarm};
-use kestrel_sync::{Lack, Peer, merge};
+use kestrel_sync::{Lack, Peer, Policy, merge};
 
 use crate::flood::Badge;
 
@@ -18,10 +18,14 @@ use crate::flood::Badge;
 pub enum Shape {
     /// One long chain of payments.
     Chain,
-    /// Payments of as many amounts, at as many times, to as many strangers.
+    /// Payments of as many amounts, at as many times.
+    Amounts,
+    /// The same, to as many strangers.
     Strangers,
     /// Claims of sends that nobody holds.
     Claims,
+    /// Claims of the block before, of which most fit.
+    Echoes,
     /// Rivals of one block, each with a signature.
     Rivals,
     /// Enrolments, each with a payment.
@@ -32,8 +36,16 @@ pub enum Shape {
 
 impl Shape {
     /// All of them.
-    pub const ALL: [Self; 6] =
-        [Self::Chain, Self::Strangers, Self::Claims, Self::Rivals, Self::Opens, Self::Checkpoints];
+    pub const ALL: [Self; 8] = [
+        Self::Chain,
+        Self::Amounts,
+        Self::Strangers,
+        Self::Claims,
+        Self::Echoes,
+        Self::Rivals,
+        Self::Opens,
+        Self::Checkpoints,
+    ];
 }
 
 /// Forgeries in the account of the first `open`, which is all that a victim needs to hold.
@@ -46,18 +58,20 @@ impl Bomb {
         let (mut head, mut stranger) = (open, Fixture::new(0).enrolment(1));
         for serial in 1..=count {
             let mut add = |block: Block| {
-                let is_head = !matches!(shape, Shape::Chain | Shape::Strangers | Shape::Claims) || serial % 1000 == 0;
+                let is_head = matches!(shape, Shape::Rivals | Shape::Opens) || serial % 1000 == 0;
                 let at = lattice.insert(&network.id(&block), &block, is_head.then_some(&Proof::default()));
                 lattice.id(at)
             };
             let unknown = BlockId { hash: Hash(rand::random()), ..open };
             match shape {
                 Shape::Chain => head = add(Block::after(&head, send(open.account, 1))),
-                Shape::Strangers => {
-                    let (to, amount) = (Address(rand::random()), rand::random_range(1..1 << 62).try_into().unwrap());
+                Shape::Amounts | Shape::Strangers => {
+                    let to = if shape == Shape::Amounts { open.account } else { Address(rand::random()) };
+                    let amount = rand::random_range(1..1 << 62).try_into().unwrap();
                     head = add(Block::after(&head, Body::Send { to, amount, minute: rand::random() }));
                 }
                 Shape::Claims => head = add(Block::after(&head, Body::Receive { source: unknown })),
+                Shape::Echoes => head = add(Block::after(&head, Body::Receive { source: head })),
                 Shape::Rivals => _ = add(Block::after(&open, send(open.account, serial.into()))),
                 Shape::Opens => {
                     stranger.key.0[..4].copy_from_slice(&serial.to_le_bytes());
@@ -88,7 +102,8 @@ impl Bomb {
         let (lattice, identity, sample) = (&self.0, &badge.identity, Sample::of(&self.0, &self.forgeries()));
         let parcel = Parcel::wrap(&badge.network, &identity.key, identity.enrolment.clone(), sample, bundle, PIECE);
         let Some(parcel) = parcel else { return false };
-        let (mut swarm, began) = (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, false), Instant::now());
+        let (mut swarm, began) =
+            (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, Policy::MESH), Instant::now());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), badge).unwrap();
             links.dial(victim.to_owned());

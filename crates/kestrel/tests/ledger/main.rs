@@ -6,6 +6,7 @@
 mod pruning;
 #[path = "../rig/mod.rs"]
 mod rig;
+mod schism;
 
 use std::fs;
 use std::path::PathBuf;

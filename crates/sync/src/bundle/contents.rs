@@ -7,9 +7,8 @@ use super::roster::Roster;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
-/// What it takes to unpack a bundle is counted in *items*, each a step's worth of memory: about 64 bytes.
-pub(super) const MOST_ITEMS: usize = 2 * super::MOST_BLOCKS;
-/// For an account, a pointer or a checkpoint.
+/// The work of unpacking a bundle is counted in *items*. A step is one. These are for an account, a pointer or a
+/// checkpoint.
 pub(super) const ITEMS_A_NAME: usize = 2;
 /// A sealed head takes little memory, but much time to check.
 pub(super) const ITEMS_A_PAIRING: usize = 8;
@@ -110,11 +109,6 @@ impl Contents {
         let sealed = other_sealed + self.proofs.iter().filter(|proof| matches!(proof, Proof::Sealed(_))).count();
         let pointers = self.bases.len() + self.sources.len() + heads + other_sealed;
         self.bodies.steps.len() + (self.roster.len() + pointers) * ITEMS_A_NAME + sealed * ITEMS_A_PAIRING
-    }
-
-    /// How many heads could still be sealed.
-    pub fn shares(&self) -> usize {
-        self.proofs.iter().filter(|proof| matches!(proof, Proof::Signed(signed) if signed.share.is_some())).count()
     }
 }
 

@@ -30,7 +30,7 @@ impl Lack {
     /// The older part of this lack, of at most `most` blocks. A later round finds the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
-    /// all that leads to it. Such a moment follows every bundle admitted, so it is empty only if `most` is below that.
+    /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
     pub fn cut<S: Shelf>(&self, lattice: &Lattice<S>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most {
@@ -39,7 +39,10 @@ impl Lack {
             checkpoints.sort_unstable();
             let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
             let mut named_early = BTreeSet::new();
-            for (count, &at) in self.blocks[..=most].iter().enumerate() {
+            for (count, &at) in self.blocks.iter().enumerate() {
+                if count > most && kept < self.blocks.len() {
+                    break;
+                }
                 while let Some(index) = checkpoints.next_if(|index| shelf.blocks_before(*index) <= at.0) {
                     for head in shelf.checkpoint(index).heads.iter().filter_map(|head| lattice.find(head)) {
                         if !unproved.remove(&head) && head >= at {
@@ -47,7 +50,7 @@ impl Lack {
                         }
                     }
                 }
-                if unproved.is_empty() {
+                if unproved.is_empty() && count > 0 {
                     kept = count;
                 }
                 if let Some(prev) = lattice.record(at).prev {

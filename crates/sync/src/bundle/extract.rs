@@ -3,31 +3,38 @@
 use kestrel_coder::{Lane, Step};
 use kestrel_lattice::{BlockId, Deed, Lattice, Proof, Ref, Shelf, Signed};
 
-use super::contents::{
-    CheckpointStub, Contents, ITEMS_A_PAIRING, MOST_ITEMS, NONE, Pointer, SealStub, first_steps, spans,
-};
+use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
 use super::names::Names;
-use super::{format, sealing};
+use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing};
 use crate::Lack;
 
 /// A bundle that is not coded yet.
 #[derive(Debug)]
-pub struct Draft(Contents);
+pub struct Draft {
+    contents: Contents,
+    mark: u32,
+}
 
 impl Draft {
     /// Copies out what the peer lacks, or the older part of that if it is more than one bundle holds.
     ///
     /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
     pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
-        Self::within(lattice, lack, MOST_ITEMS)
+        Self::within(lattice, lack, heap::AIM)
     }
 
-    /// Blocks alone take half of `items` at most. Should they need more than the other half, fewer are tried.
-    fn within<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, items: usize) -> Self {
-        let mut attempts = (1..usize::BITS).map(|halvings| Self::of_at_most(lattice, lack, items >> halvings));
-        attempts
-            .find(|draft| draft.0.items() + draft.0.shares() * ITEMS_A_PAIRING <= items)
-            .expect("nothing always fits")
+    /// Tries fewer blocks until they take no more memory than `aim`, or cannot be cut any shorter.
+    fn within<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, aim: usize) -> Self {
+        let mut most = MOST_BLOCKS;
+        loop {
+            let draft = Self::of_at_most(lattice, lack, most);
+            let (heap, blocks) = (draft.heap(), lack.blocks.partition_point(|at| at.0 < draft.mark));
+            if heap <= aim || blocks > most {
+                return if heap <= MOST_HEAP { draft } else { Self { contents: Contents::default(), mark: 0 } };
+            }
+            let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
+            most = (most.min(blocks.max(heads)) as u64 * aim as u64 / heap as u64) as usize * 9 / 10;
+        }
     }
 
     fn of_at_most<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, blocks: usize) -> Self {
@@ -45,17 +52,27 @@ impl Draft {
         packer.copy_bodies();
         packer.point_at_heads(heads);
         packer.copy_proofs(&lanes);
-        Self(packer.finish())
+        Self { contents: packer.finish(), mark: lack.mark }
     }
 
     /// How many blocks it holds.
     pub fn blocks(&self) -> usize {
-        self.0.bodies.steps.len() + self.0.roster.opens.len()
+        self.contents.bodies.steps.len() + self.contents.roster.opens.len()
+    }
+
+    /// How much memory it is reckoned to take to unpack.
+    pub fn heap(&self) -> usize {
+        self.contents.heap()
+    }
+
+    /// It has the blocks lacked that are below this.
+    pub fn mark(&self) -> u32 {
+        self.mark
     }
 
     /// Whether it holds no block and no checkpoint.
     pub fn is_empty(&self) -> bool {
-        self.blocks() == 0 && self.0.checkpoints.is_empty()
+        self.blocks() == 0 && self.contents.checkpoints.is_empty()
     }
 
     /// The bytes.
@@ -65,8 +82,8 @@ impl Draft {
 
     /// The bytes, with seals of another size.
     pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
-        sealing::seal(&mut self.0, scale.seal);
-        format::encode(self.0)
+        sealing::seal(&mut self.contents, scale.seal);
+        format::encode(self.contents)
     }
 }
 
@@ -336,7 +353,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blocks_that_each_need_a_pointer_are_cut_shorter_than_others() {
+    fn a_packer_cuts_what_a_reader_has_no_memory_for() {
         let fixture = Fixture::new(1);
         let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
         let mut block = fixture.open(0);
@@ -346,6 +363,10 @@ mod tests {
             block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
         }
         let lack = Lack { mark: 1000, blocks: (0..1000).map(Ref).collect(), ..Lack::default() };
-        assert_eq!([4000, 1600].map(|items| Draft::within(&lattice, &lack, items).blocks()), [1000, 400]);
+        let [whole, cut] = [250_000, 100_000].map(|aim| Draft::within(&lattice, &lack, aim));
+        assert_eq!(whole.blocks(), 1000);
+        assert!((400..520).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
+        let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 100_000).map(drop);
+        assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
     }
 }

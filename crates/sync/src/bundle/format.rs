@@ -3,11 +3,9 @@
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
 use kestrel_lattice::{Proof, Signed};
 
-use super::contents::{
-    CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, MOST_ITEMS, SealStub, spans, unanchored_heads,
-};
+use super::contents::{CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
 use super::pointers::Pointers;
-use super::{Error, anchors};
+use super::{Error, anchors, heap};
 
 const VERSION: u8 = 1;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
@@ -16,7 +14,7 @@ const ITEMS_A_BLOCK: usize = 16;
 
 pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     let (bodies, mut rest) = (kestrel_coder::encode(&contents.bodies), Writer::new());
-    code(&mut rest, &mut contents, Budget::of(usize::MAX)).expect("a draft is well formed");
+    code(&mut rest, &mut contents, Budget::of(usize::MAX, usize::MAX)).expect("a draft is well formed");
     let rest = rest.finish();
     let padding = contents.items().div_ceil(ITEMS_A_BYTE).saturating_sub(bodies.len() + rest.len());
     let mut bytes = vec![VERSION];
@@ -28,13 +26,14 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
     bytes
 }
 
-pub(super) fn decode(bytes: &[u8], most_blocks: usize) -> Result<Contents, Error> {
-    let mut budget =
-        Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks).min(MOST_ITEMS));
+pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Result<Contents, Error> {
+    let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
     let mut rest = bytes.strip_prefix(&[VERSION]).ok_or(Error::Corrupt)?;
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
-    let bodies = kestrel_coder::decode(bodies, budget.items.min(most_blocks))?;
-    budget.spend(bodies.steps.len())?;
+    let room = most_heap.saturating_sub(bytes.len());
+    let bodies = kestrel_coder::decode_within(bodies, budget.items.min(most_blocks), room)?;
+    let steps = bodies.steps.len();
+    budget.spend(steps, steps * heap::STEP + (steps * heap::HASHING).max(bytes.len()))?;
     let mut contents = Contents { bodies, ..Contents::default() };
     code(&mut Reader::new(rest), &mut contents, budget)?;
     Ok(contents)
@@ -50,7 +49,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     let mut pointers = Pointers::new(bodies);
 
     let mut lanes = bodies.lanes.iter().zip(spans(bodies));
-    budget.spend(bodies.lanes.len() * ITEMS_A_NAME)?;
+    budget.names(bodies.lanes.len(), heap::LANE)?;
     each(coder, bases, bodies.lanes.len(), |coder, base| {
         let (lane, span) = lanes.next().expect("a base for each lane");
         pointers.base(coder, lane.account, span.start as u32, base)
@@ -58,21 +57,27 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
 
     let outside = bodies.steps.iter().filter(|step| **step == Step::ReceiveOutside).count();
     pointers.change_purpose();
-    budget.spend(outside * ITEMS_A_NAME)?;
+    budget.names(outside, heap::POINTER)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
     let mut starts = Bit::default();
     pointers.change_purpose();
-    budget.list(coder, checkpoints, |coder, budget, CheckpointStub { start, other_heads, signature }| {
-        if starts.code(coder, start.is_some()) {
-            let (number, prev) = start.get_or_insert_default();
-            *number = Number::default().code(coder, *number);
-            bytes(coder, &mut prev.0);
-        }
-        bytes(coder, &mut signature.0);
-        pointers.heads(coder, budget, other_heads)
-    })?;
+    budget.list(
+        coder,
+        checkpoints,
+        heap::CHECKPOINT,
+        |coder, budget, CheckpointStub { start, other_heads, signature }| {
+            if starts.code(coder, start.is_some()) {
+                let (number, prev) = start.get_or_insert_default();
+                *number = Number::default().code(coder, *number);
+                bytes(coder, &mut prev.0);
+            }
+            bytes(coder, &mut signature.0);
+            pointers.heads(coder, budget, other_heads, heap::POINTER)
+        },
+    )?;
     if !checkpoints.is_empty() {
+        budget.spend(0, bodies.steps.len() * heap::ANCHOR)?;
         anchors::code(coder, bodies, checkpoints.len() as u32, anchors)?;
     }
 
@@ -83,8 +88,8 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     pointers.change_purpose();
     each(coder, seals, model.seals as usize, |coder, SealStub { other_heads, sum }| {
         bytes(coder, &mut sum.0);
-        pointers.heads(coder, &mut budget, other_heads)?;
-        budget.spend(other_heads.len() * ITEMS_A_PAIRING)
+        pointers.heads(coder, &mut budget, other_heads, heap::SEALED_POINTER)?;
+        budget.spend(other_heads.len() * ITEMS_A_PAIRING, heap::SEAL)
     })?;
     Ok(coder.check()?)
 }
@@ -108,7 +113,7 @@ impl Proofs {
             let age = self.ages.code(coder, (self.seals - seal.unwrap_or(0)).into());
             *proof = Proof::Sealed(u64::from(self.seals).checked_sub(age).ok_or(Error::Corrupt)? as u32);
             self.seals += u32::from(age == 0);
-            return budget.spend(ITEMS_A_PAIRING);
+            return budget.spend(ITEMS_A_PAIRING, 0);
         }
         bytes(coder, &mut signed.signature.0);
         if self.has_share.code(coder, signed.share.is_some()) {
@@ -119,20 +124,26 @@ impl Proofs {
     }
 }
 
-/// How many more items a bundle may hold.
+/// How many more items a bundle may hold, and how much more memory it may take.
 pub(super) struct Budget {
     items: usize,
+    heap: usize,
     counts: Number,
 }
 
 impl Budget {
-    fn of(items: usize) -> Self {
-        Self { items, counts: Number::default() }
+    fn of(items: usize, heap: usize) -> Self {
+        Self { items, heap, counts: Number::default() }
     }
 
-    fn spend(&mut self, items: usize) -> Result<(), Error> {
-        self.items = self.items.checked_sub(items).ok_or(Error::TooLarge)?;
+    fn spend(&mut self, items: usize, heap: usize) -> Result<(), Error> {
+        (self.items, self.heap) =
+            self.items.checked_sub(items).zip(self.heap.checked_sub(heap)).ok_or(Error::TooLarge)?;
         Ok(())
+    }
+
+    fn names(&mut self, count: usize, heap_each: usize) -> Result<(), Error> {
+        self.spend(count.saturating_mul(ITEMS_A_NAME), count.saturating_mul(heap_each))
     }
 
     /// Codes how many names there are, and then each.
@@ -140,10 +151,11 @@ impl Budget {
         &mut self,
         coder: &mut C,
         items: &mut Vec<T>,
+        heap_each: usize,
         mut code: impl FnMut(&mut C, &mut Self, &mut T) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let count = usize::try_from(self.counts.code(coder, items.len() as u64)).map_err(|_| Error::TooLarge)?;
-        self.spend(count.saturating_mul(ITEMS_A_NAME))?;
+        self.names(count, heap_each)?;
         each(coder, items, count, |coder, item| code(coder, self, item))
     }
 }

@@ -20,6 +20,7 @@ mod cut;
 mod extract;
 mod format;
 mod graph;
+mod heap;
 mod mend;
 mod names;
 mod pointers;
@@ -30,20 +31,21 @@ mod verify;
 
 pub use admit::{Admission, Admitted};
 pub use extract::Draft;
+pub use heap::MOST_HEAP;
 use kestrel_lattice::{Lattice, RECENTLY_ANCHORED, Shelf};
 pub use mend::{Doubted, Inquiry, Mend, Plea};
 pub use resolve::{Decoded, Resolved};
 pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle.
-pub const MOST_BLOCKS: usize = 1 << 23;
+pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::STEP + heap::HASHING);
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 const MOST_SIGNED: usize = 256;
 
 /// All the stages at once, for a small bundle with no seal, where checkpoints vouch for all but `most_heads` lanes.
 /// Any other is refused, so this is brief whoever sent it.
 pub fn admit_small(lattice: &mut Lattice<impl Shelf>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
-    let contents = format::decode(bytes, RECENTLY_ANCHORED)?;
+    let contents = format::decode(bytes, RECENTLY_ANCHORED, MOST_HEAP)?;
     let signed = contents.roster.opens.len() + contents.checkpoints.len();
     if !contents.seals.is_empty() || contents.proofs.len() > most_heads || signed > MOST_SIGNED {
         return Err(Error::TooLarge);

@@ -56,9 +56,10 @@ impl Pointers {
         coder: &mut C,
         budget: &mut Budget,
         heads: &mut Vec<Pointer>,
+        heap_each: usize,
     ) -> Result<(), Error> {
         let mut account = 0u64;
-        budget.list(coder, heads, |coder, _, head| {
+        budget.list(coder, heads, heap_each, |coder, _, head| {
             let gap = if C::READS { 0 } else { u64::from(head.account(&self.first_steps)) - account };
             account = account.saturating_add(self.model.gaps.code(coder, gap));
             self.within(coder, account, u32::MAX, head)

@@ -7,7 +7,7 @@ use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
 use super::contents::{CheckpointStub, Contents, NONE, Place, Pointer, SealStub, first_steps, spans};
 use super::graph::{Account, Graph, Outside, Target};
 use super::roster::{Prefix, Roster};
-use super::{Error, MOST_BLOCKS, format};
+use super::{Error, MOST_BLOCKS, MOST_HEAP, format};
 use crate::budget::Load;
 
 /// What a bundle says. None of it is checked.
@@ -21,7 +21,7 @@ pub struct Resolved(pub(super) Graph);
 impl Decoded {
     /// Reads any bytes, in memory that is bounded by their number.
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        format::decode(bytes, MOST_BLOCKS).map(Self)
+        format::decode(bytes, MOST_BLOCKS, MOST_HEAP).map(Self)
     }
 
     /// How many blocks it holds.

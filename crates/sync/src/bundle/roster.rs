@@ -3,8 +3,8 @@
 use kestrel_coder::{Bit, Coder, Number};
 use kestrel_lattice::{Address, Certificate, Enrolment};
 
-use super::Error;
 use super::format::{Budget, bytes};
+use super::{Error, heap};
 
 /// Accounts are numbered through the three lists, each of which is in order of address.
 #[derive(Debug, Default)]
@@ -40,15 +40,15 @@ impl Roster {
 
     pub fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget) -> Result<(), Error> {
         let mut prefixes = Prefixes::new(coder, &self.known);
-        budget.list(coder, &mut self.known, |coder, _, prefix| prefixes.code(coder, prefix))?;
+        budget.list(coder, &mut self.known, heap::ACCOUNT, |coder, _, prefix| prefixes.code(coder, prefix))?;
         let mut registrars = Registrars::default();
-        budget.list(coder, &mut self.opens, |coder, _, enrolment| {
+        budget.list(coder, &mut self.opens, heap::OPEN, |coder, _, enrolment| {
             bytes(coder, &mut enrolment.key.0);
             bytes(coder, &mut enrolment.voucher.0);
             registrars.code(coder, &mut enrolment.registrar);
             Ok(())
         })?;
-        budget.list(coder, &mut self.spelt, |coder, _, address| {
+        budget.list(coder, &mut self.spelt, heap::SPELT, |coder, _, address| {
             bytes(coder, &mut address.0);
             Ok(())
         })

@@ -8,7 +8,7 @@ use super::Merge;
 use super::job::{Errand, Job, Packed, Work};
 use super::message::{Delivery, Word};
 use super::talk::{Giving, Offer, Stage};
-use crate::bundle::{Draft, MOST_BLOCKS};
+use crate::bundle::Draft;
 use crate::swarm::{Depot, Sample};
 use crate::{Peer, Policy};
 
@@ -45,12 +45,12 @@ impl<D: Depot> Merge<D> {
             if let Some(all) = lack.widen(lattice) {
                 (widened, lack) = (Some(all.blocks.len()), all);
             }
-            if lack.blocks.len() > MOST_BLOCKS {
-                lack = lack.cut(lattice, MOST_BLOCKS);
-            }
-            neighbour.packed = (lack.blocks.len(), now + REPACK * lack.blocks.len() as u32);
         }
         let draft = Draft::extract(lattice, &lack);
+        lack.blocks.truncate(lack.blocks.partition_point(|at| at.0 < draft.mark()));
+        if is_heavy {
+            neighbour.packed = (lack.blocks.len(), now + REPACK * lack.blocks.len() as u32);
+        }
         // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
         let is_honest_count = widened.is_none_or(|all| draft.blocks() == all);
         neighbour.talk.caught_up &= is_honest_count;

@@ -178,6 +178,18 @@ proptest! {
 }
 
 #[test]
+fn a_lack_is_never_cut_to_nothing() {
+    let world = World::new(1, 1);
+    let (peer, mut packer) = (world.enrolled(), world.enrolled());
+    for cents in 1..=2 {
+        let unsigned = world.next(&packer, 0, mint(cents));
+        packer.insert(&packer.network().id(&unsigned), &unsigned, None);
+    }
+    (3..=4).for_each(|cents| _ = world.extend(&mut packer, 0, mint(cents)));
+    assert_eq!(lack(&packer, &peer).cut(&packer, 1).blocks.len(), 3);
+}
+
+#[test]
 fn a_block_that_nothing_proves_is_left_out_and_its_claim_waits() {
     let world = World::new(1, 2);
     let mut peer = world.enrolled();

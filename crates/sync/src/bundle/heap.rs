@@ -1,0 +1,56 @@
+//! The most memory that a bundle takes before it is known to be true or false. See `journal/false-bundles.md`.
+//!
+//! A reader reckons it as it reads, and stops at the limit. A packer reckons the same, and packs no more.
+
+use kestrel_coder::Step;
+use kestrel_lattice::Proof;
+
+use super::contents::Contents;
+
+/// With the 130 MB that a phone needs for five million blocks, this is its allowance of 500 MB.
+pub const MOST_HEAP: usize = 370_000_000;
+/// A packer aims lower, since whoever passes the blocks on cannot cut them, and may need a little more.
+pub(super) const AIM: usize = MOST_HEAP - MOST_HEAP / 32;
+
+pub(super) const STEP: usize = 24;
+/// A step's hash and its place in the order. The bundle's bytes are gone by then, so only the larger counts.
+pub(super) const HASHING: usize = 40;
+/// More for a step, in a bundle with checkpoints.
+pub(super) const ANCHOR: usize = 4;
+/// With its base, its proof, and its owner's key.
+pub(super) const LANE: usize = 392;
+pub(super) const ACCOUNT: usize = 72;
+pub(super) const SPELT: usize = 96;
+pub(super) const OPEN: usize = 608;
+pub(super) const POINTER: usize = 128;
+/// With its owner's key.
+pub(super) const SEALED_POINTER: usize = POINTER + 144;
+pub(super) const CHECKPOINT: usize = 288;
+pub(super) const SEAL: usize = 160;
+
+impl Contents {
+    /// No less than a reader will reckon, whichever heads are sealed.
+    pub fn heap(&self) -> usize {
+        let Self { roster, bodies, sources, checkpoints, anchors, proofs, seals, .. } = self;
+        let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
+        let sealed: usize = seals.iter().map(|stub| stub.other_heads.len()).sum();
+        let shares = proofs.iter().filter(|proof| matches!(proof, Proof::Signed(signed) if signed.share.is_some()));
+        let (steps, lanes, opens) = (bodies.steps.len(), bodies.lanes.len(), roster.opens.len());
+        let (known, spelt) = (roster.known.len(), roster.spelt.len());
+        let seals = seals.len() + shares.count().div_ceil(16);
+        let sends = bodies.steps.iter().filter(|step| matches!(step, Step::Send { .. } | Step::Mint { .. })).count();
+
+        // What these come to when nothing compresses.
+        let bytes = steps * 4 + sends * 12 + (lanes + checkpoints.len()) * 136 + opens * 200 + seals * 50;
+        let bytes = bytes + spelt * 34 + known * 10 + (pointers + sealed) * 40;
+
+        let names = lanes * LANE
+            + known * ACCOUNT
+            + spelt * SPELT
+            + opens * OPEN
+            + pointers * POINTER
+            + sealed * SEALED_POINTER;
+        let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + seals * SEAL;
+        (steps * STEP + (steps * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
+    }
+}
