@@ -433,7 +433,7 @@ def judge_record(record, blocks, postings, owners, cheats, pruners):
     claimed = {block.source for block in blocks.values() if block.verdict == "applied"}
     due = (block for block in blocks.values() if block.to in owners and block.verdict == "applied")
     yield from (f"never claimed | {block.id}" for block in due if block.id not in claimed)
-    settled = False
+    settled, reached_ledger = False, {}
     for line in sorted(record, key=lambda line: line["t"]):
         event, status, told, disk = line["event"], line.get("status"), line.get("told"), (line["node"], line["disk"])
         settled |= event == "settled"
@@ -441,12 +441,15 @@ def judge_record(record, blocks, postings, owners, cheats, pruners):
         if event == "trouble" or status not in (None, 0, 200, 201, 202, 401, 404, 503):
             wrong += ["trouble, or a good request refused"]
         elif status == 404 and event == "accounts":
-            # A new ledger knows only the accounts that gateways have brought to it.
-            wrong += ["an enrolled account was denied"] * (settled or line["node"] != "ledger")
+            # A new ledger knows only the accounts that gateways have brought to it, but those it must never deny.
+            is_news = line["node"] == "ledger" and reached_ledger.get(line["about"], 1e99) >= line["sent"]
+            wrong += ["an enrolled account was denied"] * (settled or not is_news)
         elif status == 404:
             wrong += ["1: a saved payment has left this disk"] * (kept.get((disk, line["about"]), 1e99) < line["sent"])
             wrong += ["3: a settled payment is unknown"] * (settled and event == "payments" and line["about"] in blocks)
         elif status == 200 and event == "accounts":
+            if line["node"] == "ledger" or told["final_balance"]:
+                reached_ledger.setdefault(line["about"], line["t"])
             wrong += ["5: no checkpoint left that balance"] * (told["final_balance"] not in finals[line["about"]])
             wrong += ["an honest account is called forked"] * (told["forked"] and line["about"] not in cheats)
             right = told["balance"] == told["final_balance"] == balances[line["about"]]
@@ -488,6 +491,9 @@ def doctored(record):
         fit = (line for line in reversed(record) if line["event"] == event and line["status"] in (200, 201))
         if line := next((line for line in fit if line["told"].get("verdict") in (None, "applied")), None):
             yield field, [*record, line | {"told": line["told"] | {field: value}}]
+    known = (line for line in record if (line["event"], line["node"], line.get("status")) == ("accounts", "ledger", 200))
+    if line := next(known, None):
+        yield "404", [*record, line | {"sent": line["t"] + 1e-6, "t": line["t"] + 2e-6, "status": 404}]
 
 
 def main(args, folder):

@@ -54,4 +54,7 @@ None of the aimed faults broke a promise. What broke was a valley's return throu
 fault at all, and the database's fail-over.
 
 One rule of mine was wrong. It objected when a new ledger, with no gateway yet, answered 404 for an enrolled account. The
-contract promises only `status` and `dump` of a ledger. Its 404 is now judged only once the mesh has settled.
+contract promises only `status` and `dump` of a ledger. Its 404 was then judged only once the mesh had settled.
+
+A second reader found that excuse too wide: a ledger could have forgotten an account in mid-run, unnoticed. Now its 404 is
+excused only until it has told of that account itself, or any node has shown a final balance for it.
