@@ -1,0 +1,239 @@
+"""The mesh of storm.py: its nodes and clients, how a fault strikes, and the record of them all."""
+import http.client
+import itertools
+import json
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from collections import Counter
+
+import rig
+import rule
+
+PHONES = range(1, 8)  # the accounts that run on nodes; they sign nothing in the trace
+PATIENCE_S = 300
+
+
+def spawn(work, *args):
+    thread = threading.Thread(target=work, args=args, daemon=True)
+    thread.start()
+    return thread
+
+
+def write_trace(path, rng, accounts, payments, cheats):
+    """Two valleys trade apart. Each cheat pays a phone in both, and then trades in both."""
+    rows = [(0, "all", 0, who, 10**9, 1) for who in range(1, accounts)]
+    for parity, (side, count) in enumerate(payments.items()):
+        rows += [(1, side, cheat, 1 + 2 * parity + cheat % 2, 500, 0) for cheat in cheats]
+        people = [*cheats, *range(20 + parity, accounts, 2)]
+        rows += [(2 + n, side, *rng.sample(people, 2), rng.randint(1, 9999), 1) for n in range(count)]
+    path.write_text("time,side,payer,payee,amount,received\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
+
+
+class Storm:
+    """A mesh, its clients, its faults, and the record of them all."""
+
+    running = []
+
+    def __init__(self, args, folder, accounts, payments):
+        self.args, self.folder, self.forged, self.rng = args, folder, folder / "net", random.Random(args.seed)
+        self.cheats = () if args.case == "prune" else range(8, 20)
+        write_trace(folder / "trace.csv", self.rng, accounts, payments, self.cheats)
+        self.addresses = rig.forge(args.kestrel, folder / "trace.csv", self.forged, [0, *PHONES])
+        self.nodes, self.record, self.ids, self.struck = {}, [], [], Counter()
+        self.calm, self.amounts, self.threads = threading.Event(), itertools.count(1000), []
+        self.ledger = self.add("ledger", "ledger", "ledger", role="ledger")
+        self.running.append(self)
+
+    def end(self):
+        self.calm.set()
+        views = {name: node.process and node.status() for name, node in self.nodes.items()}
+        for node in self.nodes.values():
+            node.start = lambda: None  # a fault that is under way must not bring it back
+            node.kill()
+        (self.folder / "last-status.json").write_text(json.dumps(views, indent=1))
+        (self.folder / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in list(self.record)))
+
+    def add(self, name, side, key, *flags, role="node"):
+        data = shutil.copytree(self.forged / side, self.folder / name) if side else self.folder / name
+        node = self.nodes[name] = rig.Node(self.args.kestrel, self.forged, data, key, role)
+        node.flags += flags
+        node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
+        return node
+
+    def link(self, node, to, up=True, rate=1_000_000, delay_s=0.005, loss=0.0):
+        link = rig.Link(to, rate, delay_s, loss, self.rng.random())
+        link.up = up
+        node.flags += ["--ledger" if to is self.ledger else "--peer", link.address]
+        node.links.append(link)
+        to.links.append(link)
+        return link
+
+    def note(self, event, node, **fields):
+        self.record.append({"t": time.monotonic(), "event": event, "node": node.name, "disk": node.disk} | fields)
+
+    def run(self, *words, text=None):
+        command = [self.args.kestrel, *map(str, words)]
+        return subprocess.run(command, input=text, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+    def start(self, *nodes):
+        for node in nodes:
+            node.start()
+        for node in nodes:
+            rig.wait_for(node.status, PATIENCE_S, f"start of {node.name}")
+
+    def ask(self, node, event, about="", order=None, disk=None):
+        """One recorded call. The token is read first: it dies with the disk, so no call strays onto the next disk."""
+        sent, status, told, disk = time.monotonic(), 0, None, node.disk if disk is None else disk
+        connection = http.client.HTTPConnection(rig.HOST, node.api_port, timeout=10)
+        try:
+            headers = {"Authorization": "Bearer " + (node.data / "api-token").read_text().strip()}
+            if disk != node.disk:
+                return None
+            if order:
+                headers |= {"Content-Type": "application/json", "Idempotency-Key": str(order["amount"])}
+                connection.request("POST", "/v1/payments", json.dumps(order), headers)
+            else:
+                connection.request("GET", f"/v1/{event}/{about}", headers=headers)
+            answer = connection.getresponse()
+            told, status = json.load(answer), answer.status
+        except (OSError, ValueError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+        self.note(event, node, disk=disk, sent=sent, about=about, order=order, status=status, told=told)
+        return told if 200 <= status < 300 else None
+
+    def pay(self, payer, payees):
+        """No two payments have one amount, so the ledger shows which key each send came from."""
+        while not self.calm.wait(random.expovariate(8)):
+            payee, disk, told = random.choice(payees), payer.disk, None
+            order = {"to": payee.address, "amount": next(self.amounts)}
+            for _ in range(20):
+                told = self.ask(payer, "pay", order=order, disk=disk) or told
+                if told and told["saved"] or self.calm.wait(0.3):
+                    break
+            if told:
+                self.ids.append((told["id"], payer, payee))
+                self.ask(payee, "history", told["id"])
+
+    def question(self, old):
+        while not self.calm.wait(0.04):
+            node = random.choice(list(self.nodes.values()))
+            self.ask(node, "accounts", self.addresses[random.randrange(random.choice((20, len(self.addresses))))])
+            block, payee = random.choice(old)
+            self.ask(node, "payments", block)
+            if payee:
+                self.ask(payee, "history", block)
+            if self.ids:
+                block, payer, payee = random.choice(self.ids[-random.choice((20, 10**6)) :])
+                self.ask(random.choice((node, payer)), "payments", block)
+                self.ask(payee, "history", block)
+
+    def load(self, payers):
+        owners = {node.address: node for node in payers}
+        self.before = {side: rule.read(self.run("dump", "--data", self.forged / side).splitlines()) for side in "ab"}
+        sends = [block for blocks in self.before.values() for block in blocks.values() if block.kind == "send"]
+        self.old = [(block.id, owners.get(block.to)) for block in sends if block.to in owners or random.random() < 200 / len(sends)]
+        self.threads += [spawn(self.question, self.old) for _ in range(2)]
+        for payer in payers * 2:
+            self.threads.append(spawn(self.pay, payer, [node for node in payers if node is not payer]))
+
+    def aim(self, node, plan):
+        """Strike each (moment, fault) in turn, as soon as that moment is seen on this node."""
+
+        def work():
+            for moment, fault in plan:
+                while not (moment(node) and self.take_turn(node, fault)):
+                    if self.calm.wait(0.002):
+                        return
+                self.note(fault, node, moment=moment.__name__)
+                self.struck[f"{fault} {moment.__name__}"] += 1
+                try:
+                    self.strike(node, fault)
+                except (rule.Wrong, subprocess.CalledProcessError) as wrong:
+                    self.note("trouble", node, what=str(wrong))
+                node.busy = False
+
+        self.threads.append(spawn(work))
+        return self.threads[-1]
+
+    def take_turn(self, node, fault, lock=threading.Lock()):
+        """While a phone that lost its disk has yet to recall its chain, its neighbours must stay in reach."""
+        with lock:
+            others = [other for other in self.nodes.values() if other is not node]
+            if any(other.disk and not other.recalled for other in others):
+                return False
+            if fault in ("wipe", "restore") and any(other.busy for other in others):
+                return False
+            node.busy, node.recalled = True, fault not in ("wipe", "restore") and getattr(node, "recalled", True)
+            return True
+
+    def strike(self, node, fault):
+        rule.require(node.process.poll() is None, f"{node.name} died by itself")
+        if fault == "pause":
+            node.process.send_signal(signal.SIGSTOP)
+            time.sleep(self.rng.uniform(1, 8))
+            return node.process.send_signal(signal.SIGCONT)
+        if fault == "cut":
+            cut = [link for link in node.links if link.up]
+            for up in (False, True):
+                time.sleep(up * self.rng.uniform(1, 8))
+                for link in cut:
+                    link.up = up
+            return None
+        node.kill()
+        if fault == "kill" and "--stamp-every" not in self.ledger.flags:
+            file = self.folder / f"crash-{node.name}.csv"
+            file.write_text(self.run("dump", "--data", node.data))
+        if fault != "kill":
+            shutil.rmtree(node.data)
+            node.disk += 1
+        if fault == "restore":
+            key, peer = node.flags[3], node.flags[node.flags.index("--peer") + 1]
+            phrase = self.run("key", "phrase", "--key", key)
+            key.unlink()
+            self.run("key", "restore", "--key", key, *node.flags[:2], "--peer", peer, text=phrase)
+        self.start(node)
+        if fault != "kill":
+            spawn(self.await_recall, node, node.disk)
+
+    def await_recall(self, node, disk):
+        while node.disk == disk and not (node.status() or {}).get("may_sign"):
+            time.sleep(0.2)
+        node.recalled = node.disk == disk
+
+    def settle(self):
+        """Stop the load, heal, wait until all is final everywhere, and ask the last questions."""
+        self.calm.set()
+        for thread in self.threads:
+            thread.join()
+        for link in (link for node in self.nodes.values() for link in node.links):
+            link.up = True
+
+        def views():
+            rule.require(all(node.process.poll() is None for node in self.nodes.values()), "a node died by itself")
+            views = [node.status() for node in self.nodes.values()]
+            ready = all(view and not view["provisional"] and (view["may_sign"] or view["settlement"]) for view in views)
+            return ready and len({view["digest"] for view in views}) == 1 and views
+
+        def settled():
+            first = views()
+            return first and not time.sleep(4) and (last := views()) and last[0]["digest"] == first[0]["digest"] and last
+
+        self.views = dict(zip(self.nodes, rig.wait_for(settled, PATIENCE_S, "agreement on a settled state")))
+        self.note("settled", self.ledger)
+        for node in self.nodes.values():
+            for who in range(min(60, len(self.addresses))):
+                self.ask(node, "accounts", self.addresses[who])
+            for block, *_ in getattr(self, "old", [])[:100] + self.ids[::10]:
+                self.ask(node, "payments", block)
+        for block, *_, payee in getattr(self, "old", []) + self.ids:
+            if payee:
+                self.ask(payee, "history", block)
+        for node in self.nodes.values():
+            node.stop()
+            rule.require(node.process.returncode == 0, f"{node.name} did not stop cleanly")
