@@ -4,7 +4,7 @@
 hash that each lane follows would take 64 bytes for each of about 200,000 accounts: twice the bodies. Yet a bundle must
 be usable by any device that holds its past, so it cannot use one peer's local numbers.
 
-All figures are from `crates/sync/examples/bundles.rs`, on `economy.py` traces with seed 4711. The machine was shared
+All figures are from `crates/store/examples/bundles.rs`, on `economy.py` traces with seed 4711. The machine was shared
 and overloaded, so times are CPU seconds.
 
 ## Guess, and let the signature confirm

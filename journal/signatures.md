@@ -29,7 +29,7 @@ bytes and the CPU seconds more than the wall times. Each figure is from one run.
 | bytes on the link | 4.19 MB | 3.07 MB | **1.94 MB** |
 | CPU seconds a node (limit 30) | 8 | 8 | 17 |
 
-The figures below are from `crates/sync/examples/bundles.rs`: a bundle's bytes, and the CPU seconds to verify it.
+The figures below are from `crates/store/examples/bundles.rs`: a bundle's bytes, and the CPU seconds to verify it.
 
 | | Ed25519 | Half-aggregated | BLS |
 |---|---|---|---|

@@ -1,102 +1,57 @@
-//! From a lattice and a peer's lack to the contents of a bundle.
+//! From a lattice and a peer's lack to the contents of a bundle, in passes that can each be interrupted.
+
+use std::ops::Range;
 
 use kestrel_coder::{Lane, Step};
-use kestrel_lattice::{BlockId, Deed, Lattice, Proof, Ref, Shelf, Signed};
+use kestrel_lattice::{BlockId, Deed, Hash, Lattice, Proof, Ref, Shelf, Signed};
 
 use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
-use super::names::Names;
-use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing};
+use super::names::{Entry, Mentioned, Names};
 use crate::Lack;
 
-/// A bundle that is not coded yet.
-#[derive(Debug)]
-pub struct Draft {
-    contents: Contents,
-    mark: u32,
+/// A lane takes about as long to look up as this many blocks, which are read in order.
+const BLOCKS_A_LANE: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(super) enum Pass {
+    Checkpoints,
+    Heirs,
+    Lanes,
+    Owners,
+    Steps,
+    Bases,
+    Bodies,
+    Anchors,
+    Proofs,
 }
 
-impl Draft {
-    /// Copies out what the peer lacks, or the older part of that if it is more than one bundle holds.
-    ///
-    /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
-    pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
-        Self::within(lattice, lack, heap::AIM)
-    }
-
-    /// Tries fewer blocks until they take no more memory than `aim`, or cannot be cut any shorter.
-    fn within<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, aim: usize) -> Self {
-        let mut most = MOST_BLOCKS;
-        loop {
-            let draft = Self::of_at_most(lattice, lack, most);
-            let (heap, blocks) = (draft.heap(), lack.blocks.partition_point(|at| at.0 < draft.mark));
-            if heap <= aim || blocks > most {
-                return if heap <= MOST_HEAP { draft } else { Self { contents: Contents::default(), mark: 0 } };
-            }
-            let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
-            most = (most.min(blocks.max(heads)) as u64 * aim as u64 / heap as u64) as usize * 9 / 10;
-        }
-    }
-
-    fn of_at_most<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, blocks: usize) -> Self {
-        let cut = (lack.blocks.len() > blocks).then(|| lack.cut(lattice, blocks));
-        let lack = cut.as_ref().unwrap_or(lack);
-        let mut packer = Packer {
-            lattice,
-            lack,
-            names: Names::new(lattice, lack),
-            steps: Vec::new(),
-            contents: Contents::default(),
-        };
-        let heads = packer.copy_checkpoints(2 * blocks);
-        let lanes = packer.lay_lanes(&heads);
-        packer.copy_bodies();
-        packer.point_at_heads(heads);
-        packer.copy_proofs(&lanes);
-        Self { contents: packer.finish(), mark: lack.mark }
-    }
-
-    /// How many blocks it holds.
-    pub fn blocks(&self) -> usize {
-        self.contents.bodies.steps.len() + self.contents.roster.opens.len()
-    }
-
-    /// How much memory it is reckoned to take to unpack.
-    pub fn heap(&self) -> usize {
-        self.contents.heap()
-    }
-
-    /// It has the blocks lacked that are below this.
-    pub fn mark(&self) -> u32 {
-        self.mark
-    }
-
-    /// Whether it holds no block and no checkpoint.
-    pub fn is_empty(&self) -> bool {
-        self.blocks() == 0 && self.contents.checkpoints.is_empty()
-    }
-
-    /// The bytes.
-    pub fn encode(self) -> Vec<u8> {
-        self.encode_at(crate::Scale::REAL)
-    }
-
-    /// The bytes, with seals of another size.
-    pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
-        sealing::seal(&mut self.contents, scale.seal);
-        format::encode(self.contents)
-    }
+impl Pass {
+    pub const ALL: [Self; 9] = {
+        use Pass::*;
+        [Checkpoints, Heirs, Lanes, Owners, Steps, Bases, Bodies, Anchors, Proofs]
+    };
 }
 
-struct Packer<'a, S> {
-    lattice: &'a Lattice<S>,
-    lack: &'a Lack,
-    names: Names<'a, S>,
-    /// For each block lacked, its step. [`NONE`] for an `open`, and for a block that nothing proves.
+/// What the passes so far have made. Blocks go by their place in the list of those lacked.
+#[derive(Default)]
+pub(super) struct Copied {
+    /// The heads that checkpoints name and that are held here, each with its checkpoint.
+    named: Vec<(u32, Ref)>,
+    /// For each block, whether some proof covers it, and the block that goes on with its lane.
+    proved: Vec<bool>,
+    heirs: Vec<u32>,
+    /// For each block its lane, and later its step. [`NONE`] for an `open`, and for a block that nothing proves.
     steps: Vec<u32>,
+    lanes: Vec<Stretch>,
+    /// What the lanes are sorted by, and then each one's account and number.
+    order: Vec<(Entry, u32, Hash, u32, usize)>,
+    sources: Vec<(u32, Pointer)>,
+    /// The step and the block of each head that needs a proof, and the proof.
+    heads: Vec<(u32, Ref)>,
+    proofs: Vec<Option<Proof>>,
     contents: Contents,
 }
 
-/// A lane, as places in the list of blocks lacked.
 #[derive(Clone, Copy)]
 struct Stretch {
     first: usize,
@@ -104,11 +59,48 @@ struct Stretch {
     len: u32,
 }
 
-impl<S: Shelf> Packer<'_, S> {
-    /// Stops short of `most` checkpoints and heads. Returns the heads that are held here, each with its checkpoint.
-    fn copy_checkpoints(&mut self, most: usize) -> Vec<(u32, Ref)> {
+pub(super) struct Packer<'a, S> {
+    lattice: &'a Lattice<S>,
+    lack: &'a Lack,
+    names: Names<'a, S>,
+    copied: &'a mut Copied,
+}
+
+impl<'a, S: Shelf> Packer<'a, S> {
+    pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack, mentioned: &'a mut Mentioned, copied: &'a mut Copied) -> Self {
+        Self { lattice, lack, names: Names::new(lattice, lack, mentioned), copied }
+    }
+
+    /// How many parts a pass has, and as how many blocks each counts.
+    pub fn size(&self, pass: Pass) -> (usize, usize) {
+        match pass {
+            Pass::Checkpoints | Pass::Steps | Pass::Anchors => (1, self.lack.blocks.len().max(1)),
+            Pass::Heirs | Pass::Lanes | Pass::Bodies => (self.lack.blocks.len(), 1),
+            Pass::Owners | Pass::Bases => (self.copied.lanes.len(), BLOCKS_A_LANE),
+            Pass::Proofs => (self.copied.heads.len(), BLOCKS_A_LANE),
+        }
+    }
+
+    /// Does some parts of a pass.
+    pub fn work(&mut self, pass: Pass, parts: Range<usize>, most_blocks: usize) {
+        match pass {
+            Pass::Checkpoints => self.copy_checkpoints(2 * most_blocks),
+            // A block arrives after the one before it, so this meets every child before its parent.
+            Pass::Heirs => parts.for_each(|part| self.offer_as_heir(self.lack.blocks.len() - 1 - part)),
+            Pass::Lanes => parts.for_each(|index| self.join_lane(index)),
+            Pass::Owners => parts.for_each(|lane| self.name_owner(lane)),
+            Pass::Steps => self.number_steps(),
+            Pass::Bases => parts.for_each(|lane| self.point_at_base(lane)),
+            Pass::Bodies => parts.for_each(|index| self.copy_body(index)),
+            Pass::Anchors => self.point_at_heads(),
+            Pass::Proofs => parts.for_each(|head| self.copy_proof(head)),
+        }
+    }
+
+    /// Stops short of `most` checkpoints and heads.
+    fn copy_checkpoints(&mut self, most: usize) {
         let (shelf, mark) = (self.lattice.shelf(), self.lack.mark);
-        let (mut held, mut last, mut size) = (Vec::new(), None, 0);
+        let (mut last, mut size) = (None, 0);
         for index in self.lattice.checkpoints_after(self.lack.checkpoint).filter(|at| shelf.blocks_before(*at) <= mark)
         {
             let checkpoint = shelf.checkpoint(index);
@@ -121,155 +113,153 @@ impl<S: Shelf> Packer<'_, S> {
             let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature: checkpoint.signature };
             for head in &checkpoint.heads {
                 match self.lattice.find(head).filter(|at| at.0 < mark) {
-                    Some(at) => held.push((self.contents.checkpoints.len() as u32, at)),
+                    Some(at) => self.copied.named.push((self.copied.contents.checkpoints.len() as u32, at)),
                     None => stub.other_heads.push(self.names.whole(head)),
                 }
             }
-            self.contents.checkpoints.push(stub);
+            self.copied.contents.checkpoints.push(stub);
         }
-        held
+        let blocks = self.lack.blocks.len();
+        let mut proved = vec![false; blocks];
+        self.copied.named.iter().filter_map(|(_, at)| self.index(*at)).for_each(|index| proved[index] = true);
+        (self.copied.proved, self.copied.heirs, self.copied.steps) = (proved, vec![NONE; blocks], vec![NONE; blocks]);
     }
 
-    /// Gives each block its step. At a fork, the lane goes on with the lowest hash.
-    fn lay_lanes(&mut self, named: &[(u32, Ref)]) -> Vec<Stretch> {
+    /// At a fork, the lane goes on with the lowest hash.
+    fn offer_as_heir(&mut self, index: usize) {
         let (lattice, blocks) = (self.lattice, &self.lack.blocks);
-        let hash = |index: usize| lattice.record(blocks[index]).hash;
-        let mut proved = vec![false; blocks.len()];
-        named.iter().filter_map(|(_, at)| self.index(*at)).for_each(|index| proved[index] = true);
-
-        // A block arrives after the one before it, so this meets every child before its parent.
-        let mut heirs = vec![NONE; blocks.len()];
-        for (index, &at) in blocks.iter().enumerate().rev() {
-            let record = lattice.record(at);
-            let Some(prev) = record.prev else {
-                proved[index] = false;
-                self.names.account(record.account);
-                continue;
-            };
-            proved[index] = proved[index] || lattice.proof(at).is_some();
-            if let Some(parent) = self.index(prev).filter(|_| proved[index] && record.seq > 1) {
-                proved[parent] = true;
-                if heirs[parent] == NONE || record.hash < hash(heirs[parent] as usize) {
-                    heirs[parent] = index as u32;
-                }
+        let record = lattice.record(blocks[index]);
+        let Some(prev) = record.prev else {
+            self.copied.proved[index] = false;
+            self.names.account(record.account);
+            return;
+        };
+        let parent = self.index(prev);
+        let Copied { proved, heirs, .. } = self.copied;
+        proved[index] = proved[index] || lattice.proof(blocks[index]).is_some();
+        if let Some(parent) = parent.filter(|_| proved[index] && record.seq > 1) {
+            proved[parent] = true;
+            if heirs[parent] == NONE || record.hash < lattice.record(blocks[heirs[parent] as usize]).hash {
+                heirs[parent] = index as u32;
             }
         }
+    }
 
-        let (mut lanes, mut lane_of) = (Vec::new(), vec![NONE; blocks.len()]);
-        for index in (0..blocks.len()).filter(|index| proved[*index]) {
-            if lane_of[index] == NONE {
-                lane_of[index] = lanes.len() as u32;
-                lanes.push(Stretch { first: index, last: index, len: 0 });
-            }
-            let lane = &mut lanes[lane_of[index] as usize];
-            (lane.last, lane.len) = (index, lane.len + 1);
-            if heirs[index] != NONE {
-                lane_of[heirs[index] as usize] = lane_of[index];
-            }
+    fn join_lane(&mut self, index: usize) {
+        let Copied { proved, heirs, steps: lane_of, lanes, .. } = self.copied;
+        if !proved[index] {
+            return;
         }
+        if lane_of[index] == NONE {
+            lane_of[index] = lanes.len() as u32;
+            lanes.push(Stretch { first: index, last: index, len: 0 });
+        }
+        let lane = &mut lanes[lane_of[index] as usize];
+        (lane.last, lane.len) = (index, lane.len + 1);
+        if heirs[index] != NONE {
+            lane_of[heirs[index] as usize] = lane_of[index];
+        }
+    }
 
-        let mut order: Vec<_> = (lanes.iter().zip(0usize..))
-            .map(|(lane, number)| {
-                let record = lattice.record(blocks[lane.first]);
-                let account = self.names.account(record.account);
-                (*self.names.entry(account), record.seq, record.hash, account, number)
-            })
-            .collect();
+    fn name_owner(&mut self, lane: usize) {
+        let record = self.lattice.record(self.lack.blocks[self.copied.lanes[lane].first]);
+        let account = self.names.account(record.account);
+        self.copied.order.push((*self.names.entry(account), record.seq, record.hash, account, lane));
+    }
+
+    /// Sorts the lanes, and gives each block its step.
+    fn number_steps(&mut self) {
+        let Copied { proved, heirs, steps, lanes, order, contents, .. } = self.copied;
+        (*proved, *heirs) = Default::default();
+        let mut order = std::mem::take(order);
         order.sort_unstable();
         let (mut next_step, mut total) = (vec![0; lanes.len()], 0);
         for &(.., account, number) in &order {
-            self.contents.bodies.lanes.push(Lane { account, len: lanes[number].len });
+            contents.bodies.lanes.push(Lane { account, len: lanes[number].len });
             next_step[number] = total;
             total += lanes[number].len;
         }
-        self.steps = lane_of;
-        for lane_then_step in self.steps.iter_mut().filter(|lane| **lane != NONE) {
+        for lane_then_step in steps.iter_mut().filter(|lane| **lane != NONE) {
             let next = &mut next_step[*lane_then_step as usize];
             (*lane_then_step, *next) = (*next, *next + 1);
         }
-        self.contents.bodies.steps = vec![Step::ReceiveOutside; total as usize];
-
-        let lanes: Vec<Stretch> = order.iter().map(|(.., number)| lanes[*number]).collect();
-        let bases = lanes.iter().filter_map(|lane| lattice.record(blocks[lane.first]).prev);
-        self.contents.bases = bases.map(|base| self.point_at(base)).collect();
-        lanes
+        contents.bodies.steps = vec![Step::ReceiveOutside; total as usize];
+        *lanes = order.iter().map(|(.., number)| lanes[*number]).collect();
     }
 
-    fn copy_bodies(&mut self) {
-        let mut sources = Vec::new();
-        for (index, &at) in self.lack.blocks.iter().enumerate() {
-            let (step, record) = (self.steps[index], self.lattice.record(at));
-            if step == NONE {
-                continue;
-            }
-            self.contents.bodies.steps[step as usize] = match record.deed {
-                Deed::Open | Deed::Pruned => unreachable!("these follow nothing"),
-                Deed::Mint { amount } => Step::Mint { amount: amount.cents() },
-                Deed::Send { to, amount, minute } => {
-                    Step::Send { to: self.names.account(to), amount: amount.cents(), minute }
-                }
-                Deed::Receive { .. } => {
-                    let source = match self.lattice.source(at, &record) {
-                        Some(source) => self.point_at(source),
-                        None => self.names.whole(&self.source_id(at)),
-                    };
-                    if let Pointer::Step(source) = source {
-                        Step::Receive { source }
-                    } else {
-                        sources.push((step, source));
-                        Step::ReceiveOutside
-                    }
-                }
-            };
-        }
-        sources.sort_unstable_by_key(|(step, _)| *step);
-        self.contents.sources = sources.into_iter().map(|(_, source)| source).collect();
+    fn point_at_base(&mut self, lane: usize) {
+        let base = self.lattice.record(self.lack.blocks[self.copied.lanes[lane].first]).prev;
+        let base = self.point_at(base.expect("only a block that follows another is in a lane"));
+        self.copied.contents.bases.push(base);
     }
 
-    fn point_at_heads(&mut self, heads: Vec<(u32, Ref)>) {
-        if self.contents.checkpoints.is_empty() {
+    fn copy_body(&mut self, index: usize) {
+        let (at, step) = (self.lack.blocks[index], self.copied.steps[index]);
+        if step == NONE {
             return;
         }
-        let mut anchors = vec![NONE; self.contents.bodies.steps.len()];
-        for (checkpoint, at) in heads {
+        let record = self.lattice.record(at);
+        self.copied.contents.bodies.steps[step as usize] = match record.deed {
+            Deed::Open | Deed::Pruned => unreachable!("these follow nothing"),
+            Deed::Mint { amount } => Step::Mint { amount: amount.cents() },
+            Deed::Send { to, amount, minute } => {
+                Step::Send { to: self.names.account(to), amount: amount.cents(), minute }
+            }
+            Deed::Receive { .. } => {
+                let source = match self.lattice.source(at, &record) {
+                    Some(source) => self.point_at(source),
+                    None => self.names.whole(&self.source_id(at)),
+                };
+                if let Pointer::Step(source) = source {
+                    Step::Receive { source }
+                } else {
+                    self.copied.sources.push((step, source));
+                    Step::ReceiveOutside
+                }
+            }
+        };
+    }
+
+    /// Gives checkpoints their heads, and lists the lanes' heads that are left to prove.
+    fn point_at_heads(&mut self) {
+        let has_checkpoints = !self.copied.contents.checkpoints.is_empty();
+        let mut anchors = vec![NONE; if has_checkpoints { self.copied.contents.bodies.steps.len() } else { 0 }];
+        for (checkpoint, at) in std::mem::take(&mut self.copied.named) {
             match self.point_at(at) {
                 Pointer::Step(step) if anchors[step as usize] == NONE => anchors[step as usize] = checkpoint,
-                other => self.contents.checkpoints[checkpoint as usize].other_heads.push(other),
+                other => self.copied.contents.checkpoints[checkpoint as usize].other_heads.push(other),
             }
         }
-        for step in spans(&self.contents.bodies).flat_map(|span| (span.start..span.end - 1).rev()) {
+        let Copied { steps, lanes, heads, proofs, contents, .. } = self.copied;
+        for step in
+            spans(&contents.bodies).filter(|_| has_checkpoints).flat_map(|span| (span.start..span.end - 1).rev())
+        {
             if anchors[step] == NONE {
                 anchors[step] = anchors[step + 1];
             }
         }
-        self.contents.anchors = anchors;
+        let lasts = lanes.iter().map(|lane| (steps[lane.last], self.lack.blocks[lane.last]));
+        *heads = lasts.filter(|(step, _)| anchors.get(*step as usize).is_none_or(|by| *by == NONE)).collect();
+        (*proofs, contents.anchors) = (vec![None; heads.len()], anchors);
     }
 
-    fn copy_proofs(&mut self, lanes: &[Stretch]) {
-        let (lattice, anchors) = (self.lattice, &self.contents.anchors);
-        let heads = lanes.iter().map(|lane| (self.steps[lane.last], self.lack.blocks[lane.last]));
-        let heads: Vec<_> =
-            heads.filter(|(step, _)| anchors.get(*step as usize).is_none_or(|by| *by == NONE)).collect();
-        let mut proofs = vec![None; heads.len()];
-        for (index, &(_, head)) in heads.iter().enumerate() {
-            if proofs[index].is_some() {
-                continue;
-            }
-            match lattice.proof(head).expect("a lane ends at a block with a proof") {
-                Proof::Signed(signed) => {
-                    // Without its share it is never sealed, so the proof of the fork stays small.
-                    let share = signed.share.filter(|_| !self.is_forked(head));
-                    proofs[index] = Some(Proof::Signed(Signed { share, ..signed }));
-                }
-                Proof::Sealed(seal) => self.copy_seal(seal, &heads, &mut proofs),
-            }
+    fn copy_proof(&mut self, index: usize) {
+        if self.copied.proofs[index].is_some() {
+            return;
         }
-        self.contents.proofs =
-            proofs.into_iter().map(|proof| proof.expect("a seal names the heads it proves")).collect();
+        let (_, head) = self.copied.heads[index];
+        match self.lattice.proof(head).expect("a lane ends at a block with a proof") {
+            Proof::Signed(signed) => {
+                // Without its share it is never sealed, so the proof of the fork stays small.
+                let share = signed.share.filter(|_| !self.is_forked(head));
+                self.copied.proofs[index] = Some(Proof::Signed(Signed { share, ..signed }));
+            }
+            Proof::Sealed(seal) => self.copy_seal(seal),
+        }
     }
 
-    /// Passes a seal on whole, as the proof of those of `heads` that need it.
-    fn copy_seal(&mut self, index: u32, heads: &[(u32, Ref)], proofs: &mut [Option<Proof>]) {
+    /// Passes a seal on whole, as the proof of the heads that need it.
+    fn copy_seal(&mut self, index: u32) {
         let seal = self.lattice.shelf().seal(index);
         let mut stub = SealStub { other_heads: Vec::new(), sum: seal.sum };
         for id in &seal.heads {
@@ -277,17 +267,18 @@ impl<S: Shelf> Packer<'_, S> {
                 Some(at) => self.point_at(at),
                 None => self.names.whole(id),
             };
+            let Copied { heads, proofs, contents, .. } = self.copied;
             let head = if let Pointer::Step(step) = pointer {
                 heads.binary_search_by_key(&step, |head| head.0).ok()
             } else {
                 None
             };
             match head.filter(|head| proofs[*head].is_none() && self.lattice.signed(heads[*head].1).is_none()) {
-                Some(head) => proofs[head] = Some(Proof::Sealed(self.contents.seals.len() as u32)),
+                Some(head) => proofs[head] = Some(Proof::Sealed(contents.seals.len() as u32)),
                 None => stub.other_heads.push(pointer),
             }
         }
-        self.contents.seals.push(stub);
+        self.copied.contents.seals.push(stub);
     }
 
     fn is_forked(&self, head: Ref) -> bool {
@@ -296,10 +287,14 @@ impl<S: Shelf> Packer<'_, S> {
             || self.lattice.is_forked(account) && self.lattice.heads(account, self.lack.mark).count() > 1
     }
 
-    /// Replaces each account's provisional number by its place in the roster.
-    fn finish(self) -> Contents {
+    /// After the last pass. Replaces each account's provisional number by its place in the roster.
+    pub fn finish(self) -> Contents {
         let (roster, places) = self.names.finish();
-        let mut contents = Contents { roster, ..self.contents };
+        let Copied { mut sources, proofs, contents, .. } = std::mem::take(self.copied);
+        sources.sort_unstable_by_key(|(step, _)| *step);
+        let sources = sources.into_iter().map(|(_, source)| source).collect();
+        let proofs = proofs.into_iter().map(|proof| proof.expect("a seal names the heads it proves")).collect();
+        let mut contents = Contents { roster, sources, proofs, ..contents };
         let renumber = |account: &mut u32| *account = places[*account as usize];
         contents.bodies.accounts = places.len() as u32;
         contents.bodies.lanes.iter_mut().for_each(|lane| renumber(&mut lane.account));
@@ -323,7 +318,7 @@ impl<S: Shelf> Packer<'_, S> {
     }
 
     fn point_at(&mut self, at: Ref) -> Pointer {
-        match self.index(at).map(|index| self.steps[index]) {
+        match self.index(at).map(|index| self.copied.steps[index]) {
             Some(NONE) if self.lattice.record(at).seq > 0 => self.names.whole(&self.lattice.id(at)),
             Some(NONE) | None if at.0 < self.lack.mark => self.names.held(at),
             Some(step) => Pointer::Step(step),
@@ -342,31 +337,5 @@ impl<S: Shelf> Packer<'_, S> {
         let (low, high) =
             ((blocks.len() - 1).saturating_sub(to_last as usize), (blocks.len() - 1).min(from_first as usize));
         blocks[low..=high].binary_search(&at).ok().map(|offset| low + offset)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use kestrel_lattice::fixture::Fixture;
-    use kestrel_lattice::{Block, Body, Hash, MemoryShelf};
-
-    use super::*;
-
-    #[test]
-    fn a_packer_cuts_what_a_reader_has_no_memory_for() {
-        let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
-        let mut block = fixture.open(0);
-        for _ in 0..1000 {
-            let id = fixture.network.id(&block);
-            lattice.insert(&id, &block, Some(&Proof::default()));
-            block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
-        }
-        let lack = Lack { mark: 1000, blocks: (0..1000).map(Ref).collect(), ..Lack::default() };
-        let [whole, cut] = [250_000, 100_000].map(|aim| Draft::within(&lattice, &lack, aim));
-        assert_eq!(whole.blocks(), 1000);
-        assert!((400..520).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
-        let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 100_000).map(drop);
-        assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
     }
 }

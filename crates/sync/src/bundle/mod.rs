@@ -6,7 +6,7 @@
 //!
 //! | Stage | Needs the lattice | Gives |
 //! |---|---|---|
-//! | [`Draft::extract`] | yes | what to say |
+//! | [`Extraction::advance`] | yes | what to say |
 //! | [`Draft::encode`] | no | the bytes |
 //! | [`Decoded::decode`] | no | what was said |
 //! | [`Decoded::resolve`] | yes | the accounts and blocks that it seems to name |
@@ -17,6 +17,7 @@ mod admit;
 mod anchors;
 mod contents;
 mod cut;
+mod draft;
 mod extract;
 mod format;
 mod graph;
@@ -30,7 +31,7 @@ mod sealing;
 mod verify;
 
 pub use admit::{Admission, Admitted};
-pub use extract::Draft;
+pub use draft::{Draft, Extraction};
 pub use heap::MOST_HEAP;
 use kestrel_lattice::{Lattice, RECENTLY_ANCHORED, Shelf};
 pub use mend::{Doubted, Inquiry, Mend, Plea};

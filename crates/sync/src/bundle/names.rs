@@ -12,16 +12,21 @@ use crate::Lack;
 const FEW_ACCOUNTS: usize = 64;
 const SPARE_BITS: u32 = 8;
 
-/// The accounts mentioned so far, under provisional numbers.
+/// Chooses names, and notes the accounts in them.
 pub(super) struct Names<'a, S> {
     lattice: &'a Lattice<S>,
     lack: &'a Lack,
-    strangers: Vec<u64>,
     /// Each account's height at the floor of the lack.
     heights: &'a [u32],
+    mentioned: &'a mut Mentioned,
+}
+
+/// The accounts mentioned so far, under provisional numbers.
+#[derive(Default)]
+pub(super) struct Mentioned {
     /// For each of the lattice's accounts, its number plus 1, or 0. Zeroed memory costs little until it is touched.
     numbers: Vec<u32>,
-    /// The same for addresses that the lattice has no number for.
+    /// The same for addresses that the lattice had no number for when the packing began.
     unheard_of: BTreeMap<Address, u32>,
     entries: Vec<Entry>,
 }
@@ -36,24 +41,24 @@ pub(super) enum Entry {
 }
 
 impl<'a, S: Shelf> Names<'a, S> {
-    pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack) -> Self {
-        let mut strangers = lack.strangers.clone();
-        strangers.sort_unstable();
-        let numbers = vec![0; lattice.shelf().addresses() as usize];
-        let heights = lattice.heights_at(lack.floor).unwrap_or_default();
-        Self { lattice, lack, strangers, heights, numbers, unheard_of: BTreeMap::new(), entries: Vec::new() }
+    pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack, mentioned: &'a mut Mentioned) -> Self {
+        if mentioned.numbers.is_empty() {
+            mentioned.numbers = vec![0; lattice.shelf().addresses() as usize];
+        }
+        Self { lattice, lack, heights: lattice.heights_at(lack.floor).unwrap_or_default(), mentioned }
     }
 
     pub fn account(&mut self, account: Acct) -> u32 {
-        if self.numbers[account.0 as usize] == 0 {
-            self.entries.push(self.choose(account));
-            self.numbers[account.0 as usize] = self.entries.len() as u32;
+        if self.mentioned.numbers[account.0 as usize] == 0 {
+            let entry = self.choose(account);
+            self.mentioned.entries.push(entry);
+            self.mentioned.numbers[account.0 as usize] = self.mentioned.entries.len() as u32;
         }
-        self.numbers[account.0 as usize] - 1
+        self.mentioned.numbers[account.0 as usize] - 1
     }
 
     pub fn entry(&self, number: u32) -> &Entry {
-        &self.entries[number as usize]
+        &self.mentioned.entries[number as usize]
     }
 
     /// Names a block that the peer does not lack, or an `open` in the roster.
@@ -74,11 +79,12 @@ impl<'a, S: Shelf> Names<'a, S> {
 
     /// Names any block.
     pub fn whole(&mut self, id: &BlockId) -> Pointer {
-        let account = match self.lattice.account(&id.account) {
+        let Mentioned { numbers, unheard_of, entries } = &mut self.mentioned;
+        let account = match self.lattice.account(&id.account).filter(|account| (account.0 as usize) < numbers.len()) {
             Some(account) => self.account(account),
-            None => *self.unheard_of.entry(id.account).or_insert_with(|| {
-                self.entries.push(Entry::Spelt(id.account));
-                self.entries.len() as u32 - 1
+            None => *unheard_of.entry(id.account).or_insert_with(|| {
+                entries.push(Entry::Spelt(id.account));
+                entries.len() as u32 - 1
             }),
         };
         Pointer::Whole(Place { account, seq: id.seq }, Box::new(id.hash))
@@ -86,8 +92,9 @@ impl<'a, S: Shelf> Names<'a, S> {
 
     /// The roster, and each provisional number's place in it.
     pub fn finish(self) -> (Roster, Vec<u32>) {
-        let spare = if self.entries.len() <= FEW_ACCOUNTS { SPARE_BITS } else { 0 };
-        let mut order: Vec<(Entry, usize)> = self.entries.into_iter().zip(0..).collect();
+        let Mentioned { entries, .. } = std::mem::take(self.mentioned);
+        let spare = if entries.len() <= FEW_ACCOUNTS { SPARE_BITS } else { 0 };
+        let mut order: Vec<(Entry, usize)> = entries.into_iter().zip(0..).collect();
         order.sort_unstable();
         let (mut roster, mut places) = (Roster::default(), vec![0; order.len()]);
         for (entry, number) in order {
@@ -123,8 +130,8 @@ impl<'a, S: Shelf> Names<'a, S> {
         let is_rival = |(_, other): &(u64, Acct)| *other != account && self.open(*other).is_some();
         let below = self.lattice.accounts_in(0..=prefix).rfind(is_rival);
         let above = self.lattice.accounts_in(prefix..=u64::MAX).find(is_rival);
-        let next = self.strangers.partition_point(|stranger| *stranger < prefix);
-        let strangers = self.strangers[next.saturating_sub(1)..].iter().take(2).copied();
+        let next = self.lack.strangers.partition_point(|stranger| *stranger < prefix);
+        let strangers = self.lack.strangers[next.saturating_sub(1)..].iter().take(2).copied();
         let neighbours = below.into_iter().chain(above).map(|(prefix, _)| prefix).chain(strangers);
         neighbours.map(|other| (other ^ prefix).leading_zeros()).max().unwrap_or(0)
     }

@@ -5,6 +5,10 @@ use rayon::prelude::*;
 
 use super::contents::{Contents, NONE, SealStub};
 
+/// In place of this many seals or more, there are half as many of twice the size. Their bytes then matter more than
+/// what it costs to pass one on for the sake of a few heads.
+const MANY_SEALS: usize = 64;
+
 /// Seals the heads that have shares, if there are enough to fill a seal. The shares are not checked: the reader does
 /// that anyway, and pleads if one was garbled.
 pub(super) fn seal(contents: &mut Contents, heads_a_seal: usize) {
@@ -16,6 +20,7 @@ pub(super) fn seal(contents: &mut Contents, heads_a_seal: usize) {
     if shares.len() < heads_a_seal {
         return;
     }
+    let heads_a_seal = if shares.len() < MANY_SEALS * heads_a_seal { heads_a_seal } else { 2 * heads_a_seal };
     let sums: Vec<_> = shares.par_chunks(heads_a_seal).map(sum_what_adds_up).collect();
     for (index, _) in shares {
         if let Proof::Signed(signed) = &mut contents.proofs[index] {

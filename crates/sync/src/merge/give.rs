@@ -5,15 +5,28 @@ use std::time::Duration;
 use kestrel_lattice::{Lattice, Shelf};
 
 use super::Merge;
-use super::job::{Errand, Job, Packed, Work};
+use super::job::{Errand, Job, Packed, Packer, Work};
 use super::message::{Delivery, Word};
-use super::talk::{Giving, Offer, Stage};
-use crate::bundle::Draft;
+use super::talk::{Giving, Offer, Stage, Talk};
+use crate::bundle::Extraction;
 use crate::swarm::{Depot, Sample};
 use crate::{Peer, Policy};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
+/// So many blocks can be copied out in the time that it takes to admit one.
+const COPIES_AN_ADMISSION: usize = 8;
+
+/// A bundle that is being copied out, and what its packing will need.
+pub(super) struct Copying {
+    errand: Errand,
+    extraction: Extraction,
+    /// The lattice's era and floor. If either changes, blocks may be gone.
+    history: (u32, u64),
+    /// How many blocks there are, if the peer is being sent all.
+    widened: Option<usize>,
+    packer: Box<Packer>,
+}
 
 impl<D: Depot> Merge<D> {
     /// Starts packing for a peer that has asked, if there is room for that.
@@ -46,24 +59,40 @@ impl<D: Depot> Merge<D> {
                 (widened, lack) = (Some(all.blocks.len()), all);
             }
         }
-        let draft = Draft::extract(lattice, &lack);
-        lack.blocks.truncate(lack.blocks.partition_point(|at| at.0 < draft.mark()));
-        if is_heavy {
-            neighbour.packed = (lack.blocks.len(), now + REPACK * lack.blocks.len() as u32);
-        }
-        // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
-        let is_honest_count = widened.is_none_or(|all| draft.blocks() == all);
-        neighbour.talk.caught_up &= is_honest_count;
-        let errand = Errand { question: question.filter(|_| is_honest_count), ..errand };
-        if draft.is_empty() {
-            return self.answer(errand, Delivery::Empty);
-        }
         self.is_labouring |= is_heavy;
-        let (sample, mut packer) = (Sample::of(lattice, &lack.blocks), Box::new(self.packer.clone()));
+        let mut packer = Box::new(self.packer.clone());
         if is_heavy && Policy::of(lattice.network(), &errand.key).keeps_desk {
             packer.scale.inline = 0;
         }
-        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));
+        let (extraction, history) = (Extraction::new(lattice, lack), (lattice.era(), lattice.floor()));
+        self.copy_slice(now, lattice, Copying { errand, extraction, history, widened, packer });
+    }
+
+    /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
+    pub(super) fn copy_slice<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, mut copying: Copying) {
+        let errand = copying.errand;
+        if copying.history != (lattice.era(), lattice.floor()) {
+            self.is_labouring &= !errand.is_heavy;
+            return self.answer(errand, Delivery::Refused);
+        }
+        let slice = if errand.is_heavy { COPIES_AN_ADMISSION * self.packer.scale.slice } else { usize::MAX };
+        let Some(draft) = copying.extraction.advance(lattice, slice) else {
+            return self.jobs.push(Job(Box::new(Work::Copy(copying))));
+        };
+        if let Some(neighbour) = self.neighbours.get_mut(&errand.peer).filter(|_| errand.is_heavy) {
+            let blocks = copying.extraction.blocks().len();
+            neighbour.packed = (blocks, now + REPACK * blocks as u32);
+        }
+        // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
+        let is_honest_count = copying.widened.is_none_or(|all| draft.blocks() == all);
+        self.talk_of(errand).into_iter().for_each(|talk| talk.caught_up &= is_honest_count);
+        let errand = Errand { question: errand.question.filter(|_| is_honest_count), ..errand };
+        if draft.is_empty() {
+            self.is_labouring &= !errand.is_heavy;
+            return self.answer(errand, Delivery::Empty);
+        }
+        let sample = Sample::of(lattice, copying.extraction.blocks());
+        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, copying.packer))));
     }
 
     pub(super) fn deliver(&mut self, now: Duration, errand: Errand, packed: Packed) {
@@ -82,11 +111,15 @@ impl<D: Depot> Merge<D> {
     }
 
     fn answer(&mut self, errand: Errand, bundle: Delivery) {
-        let talk = self.neighbours.get_mut(&errand.peer).map(|neighbour| &mut neighbour.talk);
-        let Some(talk) = talk.filter(|talk| talk.id == errand.talk) else { return };
+        let Some(talk) = self.talk_of(errand) else { return };
         if let Stage::Trading(giving) = &mut talk.stage {
             *giving = Giving::Done;
-            self.out.push((errand.peer, talk.say(Word::Answer { caught_up: talk.caught_up, bundle })));
+            let answer = talk.say(Word::Answer { caught_up: talk.caught_up, bundle });
+            self.out.push((errand.peer, answer));
         }
+    }
+
+    fn talk_of(&mut self, errand: Errand) -> Option<&mut Talk> {
+        self.neighbours.get_mut(&errand.peer).map(|neighbour| &mut neighbour.talk).filter(|talk| talk.id == errand.talk)
     }
 }

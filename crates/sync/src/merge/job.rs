@@ -2,6 +2,7 @@
 
 use kestrel_lattice::{Address, Enrolment, Network, SecretKey, Snapshot};
 
+use super::give::Copying;
 use super::plead::Case;
 use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
 use crate::swarm::{Name, Parcel, Sample};
@@ -69,8 +70,9 @@ pub(super) enum Work {
     Verify(Origin, usize, Resolved),
     Inquire(Peer, u32, Inquiry),
     Mend(Case, Peer, Mend),
-    /// Nothing to do: the next slice just goes to the back of the queue.
+    /// Nothing to do in these two: the next slice just goes to the back of the queue.
     Pause(Name, usize, Admission),
+    Copy(Copying),
     Wrap(Peer, Snapshot, Box<Packer>),
     Read(Name, Network, Vec<u8>),
 }
@@ -84,6 +86,7 @@ pub(super) enum Product {
     /// The peer's answer was false.
     Unmended(Case, Peer),
     Paused(Name, usize, Admission),
+    Copying(Copying),
     Wrapped(Peer, u64, Option<Parcel>),
     Read(Name, Option<Snapshot>),
 }
@@ -100,9 +103,9 @@ impl Job {
         match &*self.0 {
             Work::Pack(_, draft, ..) => 1 + draft.blocks() / 4096,
             Work::Decode(_, bytes) => 1 + bytes.len() / 8192,
-            Work::Verify(_, blocks, _) => 1 + blocks / 256,
+            Work::Verify(_, blocks, _) => 1 + blocks / 64,
             Work::Inquire(..) | Work::Mend(..) => usize::MAX,
-            Work::Pause(..) | Work::Wrap(..) | Work::Read(..) => 1,
+            Work::Pause(..) | Work::Copy(..) | Work::Wrap(..) | Work::Read(..) => 1,
         }
     }
 
@@ -134,6 +137,7 @@ impl Job {
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
             Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
             Work::Pause(name, blocks, admission) => Product::Paused(name, blocks, admission),
+            Work::Copy(copying) => Product::Copying(copying),
             Work::Inquire(peer, number, inquiry) => Product::Concluded(peer, number, inquiry.conclude()),
             Work::Mend(mut case, peer, mend) => match case.doubted.mend(mend) {
                 Ok(()) => Product::Checked(case.origin, case.blocks, Ok(case.doubted.review())),

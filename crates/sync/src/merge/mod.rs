@@ -313,6 +313,7 @@ impl<D: Depot> Merge<D> {
                 self.refuse(now, lattice, origin, error)
             }
             Product::Paused(name, blocks, admission) => self.admit_slice(now, lattice, name, blocks, admission),
+            Product::Copying(copying) => self.copy_slice(now, lattice, copying),
             Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
             Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
             Product::Wrapped(peer, number, parcel) => self.offer_snapshot(now, peer, number, parcel),

@@ -228,6 +228,10 @@ impl Transfer {
         self.tell(now, out);
         for link in self.neighbours.keys().copied().collect::<Vec<_>>() {
             self.ask(now, link, out);
+            if !self.stock.held.contains(0) {
+                // That was for the index, and this is for what follows it.
+                self.ask(now, link, out);
+            }
         }
     }
 
@@ -364,7 +368,9 @@ impl Transfer {
             }
             _ => return None,
         }
-        if !self.stock.held.contains(0) && wanted.count() > 0 {
+        // A piece cannot be checked before the index has come. From a whole copy, it comes straight behind that.
+        let follows_index = stance.distance == Some(0) && self.neighbours[&link].asked.contains_key(&0);
+        if !self.stock.held.contains(0) && wanted.count() > 0 && !follows_index {
             return Some(Pieces::all(1)).filter(|_| stance.distance.is_some() || wanted.contains(0));
         }
         Some(wanted.without(&self.stock.held))

@@ -2,7 +2,7 @@
 
 use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Checkpoint, Hash, Ref, Shelf, plain};
-use kestrel_sync::bundle::{Admitted, Draft};
+use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
@@ -138,6 +138,13 @@ proptest! {
         let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
         let bytes = Draft::extract(&packer, &lack).encode();
         let schism = packer.schism();
+        let (mut extraction, mut arrivals) = (Extraction::new(&packer, lack.clone()), 0..late.len());
+        let in_slices = std::iter::repeat_with(|| {
+            let draft = extraction.advance(&packer, 7);
+            arrivals.next().map(|at| tangle.world.hear(&mut packer, &late.block(Ref(at))));
+            draft
+        });
+        prop_assert_eq!(&in_slices.flatten().next().unwrap().encode(), &bytes);
         hear_late(&mut packer);
         let again = Draft::extract(&packer, &lack).encode();
         if packer.schism() == schism {

@@ -1,6 +1,6 @@
 //! What bundles cost on a trace, stage by stage, with no link.
 //!
-//! `cargo run --release -p kestrel-sync --example bundles -- TRACE.csv a+100 b+40 a:b b:c` has side a make all its payments and b the
+//! `cargo run --release -p kestrel-store --example bundles -- TRACE.csv a+100 b+40 a:b b:c` has side a make all its payments and b the
 //! first 40% of its own; then a packs for b, and b for c. A side that makes no payments holds the shared history.
 //! `--settled` has a ledger anchor them once a second. `--garble=N` spoils the share of every Nth account.
 

@@ -1,0 +1,142 @@
+//! A bundle before it is coded, and the copying of one out of the lattice, at once or a slice at a time.
+
+use kestrel_lattice::{Lattice, Ref, Shelf};
+
+use super::contents::Contents;
+use super::extract::{Copied, Packer, Pass};
+use super::names::Mentioned;
+use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing};
+use crate::Lack;
+
+/// A bundle that is not coded yet.
+#[derive(Debug)]
+pub struct Draft {
+    contents: Contents,
+    mark: u32,
+}
+
+/// A draft that is being copied out a slice at a time, so that the device can do other things in between.
+///
+/// The lattice may grow meanwhile. It must not be pruned.
+pub struct Extraction {
+    lack: Lack,
+    /// Fewer blocks are tried until they take no more memory than this, or cannot be cut any shorter.
+    aim: usize,
+    most_blocks: usize,
+    mentioned: Mentioned,
+    copied: Copied,
+    /// Which pass it is in, and how far along.
+    pass: usize,
+    done: usize,
+}
+
+impl Extraction {
+    /// Starts on what the peer lacks, or the older part of that if it is more than one bundle holds.
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, lack: Lack) -> Self {
+        Self::within(lattice, lack, heap::AIM, MOST_BLOCKS)
+    }
+
+    fn within<S: Shelf>(lattice: &Lattice<S>, lack: Lack, aim: usize, most_blocks: usize) -> Self {
+        let mut lack = if lack.blocks.len() > most_blocks { lack.cut(lattice, most_blocks) } else { lack };
+        lack.strangers.sort_unstable();
+        let (mentioned, copied) = Default::default();
+        Self { lack, aim, most_blocks, mentioned, copied, pass: 0, done: 0 }
+    }
+
+    /// The blocks that it is trying to fit in.
+    pub fn blocks(&self) -> &[Ref] {
+        &self.lack.blocks
+    }
+
+    /// Does about as much work as reading so many blocks. Returns the draft when that is all.
+    pub fn advance<S: Shelf>(&mut self, lattice: &Lattice<S>, mut slice: usize) -> Option<Draft> {
+        while slice > 0 {
+            let mut packer = Packer::new(lattice, &self.lack, &mut self.mentioned, &mut self.copied);
+            if let Some(&pass) = Pass::ALL.get(self.pass) {
+                let (len, cost) = packer.size(pass);
+                let end = len.min(self.done.saturating_add(slice.div_ceil(cost)));
+                packer.work(pass, self.done..end, self.most_blocks);
+                slice = slice.saturating_sub((end - self.done) * cost);
+                (self.pass, self.done) = if end == len { (self.pass + 1, 0) } else { (self.pass, end) };
+                continue;
+            }
+            let draft = Draft { contents: packer.finish(), mark: self.lack.mark };
+            let (heap, blocks) = (draft.heap(), self.lack.blocks.len());
+            if heap <= self.aim || blocks > self.most_blocks {
+                return Some(if heap <= MOST_HEAP { draft } else { Draft { contents: Contents::default(), mark: 0 } });
+            }
+            let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
+            let fewer = self.most_blocks.min(blocks.max(heads)) as u64 * self.aim as u64 / heap as u64;
+            *self = Self::within(lattice, std::mem::take(&mut self.lack), self.aim, fewer as usize * 9 / 10);
+        }
+        None
+    }
+}
+
+impl Draft {
+    /// An [`Extraction`] in one slice.
+    ///
+    /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
+    pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
+        Extraction::new(lattice, lack.clone()).advance(lattice, usize::MAX).expect("that slice has room for everything")
+    }
+
+    /// How many blocks it holds.
+    pub fn blocks(&self) -> usize {
+        self.contents.bodies.steps.len() + self.contents.roster.opens.len()
+    }
+
+    /// How much memory it is reckoned to take to unpack.
+    pub fn heap(&self) -> usize {
+        self.contents.heap()
+    }
+
+    /// It has the blocks lacked that are below this.
+    pub fn mark(&self) -> u32 {
+        self.mark
+    }
+
+    /// Whether it holds no block and no checkpoint.
+    pub fn is_empty(&self) -> bool {
+        self.blocks() == 0 && self.contents.checkpoints.is_empty()
+    }
+
+    /// The bytes.
+    pub fn encode(self) -> Vec<u8> {
+        self.encode_at(crate::Scale::REAL)
+    }
+
+    /// The bytes, with seals of another size.
+    pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
+        sealing::seal(&mut self.contents, scale.seal);
+        format::encode(self.contents)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+    use kestrel_lattice::{Block, BlockId, Body, Hash, MemoryShelf, Proof};
+
+    use super::*;
+
+    #[test]
+    fn a_packer_cuts_what_a_reader_has_no_memory_for() {
+        let fixture = Fixture::new(1);
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut block = fixture.open(0);
+        for _ in 0..1000 {
+            let id = fixture.network.id(&block);
+            lattice.insert(&id, &block, Some(&Proof::default()));
+            block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
+        }
+        let lack = Lack { mark: 1000, blocks: (0..1000).map(Ref).collect(), ..Lack::default() };
+        let [whole, cut] = [250_000, 100_000].map(|aim| {
+            Extraction::within(&lattice, lack.clone(), aim, MOST_BLOCKS).advance(&lattice, usize::MAX).unwrap()
+        });
+        assert_eq!(whole.blocks(), 1000);
+        assert!((400..520).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
+        let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 100_000).map(drop);
+        assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
+    }
+}
