@@ -124,6 +124,8 @@ pub trait Shelf {
     fn key(&self, index: u32) -> (Acct, PublicKey);
     /// Reads a block's record.
     fn record(&self, at: Ref) -> Record;
+    /// Says that these records are about to be read, so that they can be fetched from memory all at once.
+    fn warm(&self, _blocks: &[Ref]) {}
     /// Reads the whole block, if it was pushed with one.
     fn whole(&self, at: Ref) -> Option<Block>;
     /// Reads a block's proof, if it was pushed with one.

@@ -8,6 +8,8 @@ use kestrel_lattice::{Acct, Amount, Deed, Hash, Record, Ref};
 use serde::{Deserialize, Serialize};
 
 pub const UNIT: usize = 16;
+/// The bytes of a block's record.
+pub const RECORD: usize = 64;
 const HEADER: usize = 4;
 const NONE: u32 = u32::MAX;
 
@@ -82,7 +84,7 @@ impl<'a> Entry<'a> {
 
     #[inline]
     pub fn record(&self) -> Option<Record> {
-        let bytes: &[u8; 64] = self.bytes.try_into().ok()?;
+        let bytes: &[u8; RECORD] = self.bytes.try_into().ok()?;
         let word = |at: usize| u32::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
         let held = |at: usize| Some(Ref(word(at))).filter(|held| held.0 != NONE);
         let cents = u64::from_le_bytes(std::array::from_fn(|i| bytes[24 + i]));

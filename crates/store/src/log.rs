@@ -7,7 +7,7 @@ use std::io;
 
 use kestrel_lattice::{Acct, Address, Block, Checkpoint, Floor, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
 
-use crate::entry::{self, Entry, Tag};
+use crate::entry::{self, Entry, RECORD, Tag, UNIT};
 use crate::index::List;
 use crate::recovery::{self, DRAFT, Found, OPEN};
 use crate::segment::{Head, ROT, SPILL, Segment};
@@ -257,6 +257,12 @@ impl<F: File> Shelf for Log<F> {
     #[inline]
     fn record(&self, at: Ref) -> Record {
         self.entry(List::Blocks, at.0).record().expect(ROT)
+    }
+
+    fn warm(&self, blocks: &[Ref]) {
+        let located = blocks.iter().map(|at| self.locate(List::Blocks, at.0));
+        let records: Vec<&[u8]> = located.map(|(segment, start)| segment.bytes_from(start as usize * UNIT)).collect();
+        std::hint::black_box(records.iter().fold(0, |sum, record| sum ^ record[0] ^ record[RECORD - 1]));
     }
 
     fn whole(&self, at: Ref) -> Option<Block> {

@@ -238,7 +238,7 @@ impl<F: File> Segment<F> {
     }
 
     #[inline]
-    fn bytes_from(&self, at: usize) -> &[u8] {
+    pub fn bytes_from(&self, at: usize) -> &[u8] {
         match at.checked_sub(self.written) {
             Some(in_tail) => &self.tail[in_tail..],
             None => &self.file.bytes()[at..self.written],

@@ -16,6 +16,7 @@ mod standing;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hint::black_box;
 
 use anchor::Checkpoints;
 pub use anchor::RECENTLY_ANCHORED;
@@ -26,6 +27,8 @@ pub use standing::{Standing, Verdict};
 use crate::{
     Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Stamp, Warrant,
 };
+
+const REPLAYED_AT_ONCE: usize = 64;
 
 /// A set of blocks and checkpoints, and the rule's verdict on each block.
 ///
@@ -259,8 +262,18 @@ impl<S: Shelf> Lattice<S> {
             self.take_in(at, &self.record(at));
         }
         self.arrived = self.arrived.max(end.min(mark));
-        for at in self.arrived..end {
-            self.arrive(&self.shelf.record(Ref(at)));
+        let mut batch = Vec::new();
+        while self.arrived < end {
+            batch.extend((self.arrived..end).take(REPLAYED_AT_ONCE).map(|at| self.shelf.record(Ref(at))));
+            // Each of these two loops waits for many reads from memory at once. `arrive` would wait for each in turn.
+            let accounts = || batch.iter().map(|record| self.of(record.account));
+            black_box(
+                accounts().fold(0, |sum, account| {
+                    sum ^ account.effected ^ account.chain.len() as u32 ^ account.balance as u32
+                }),
+            );
+            black_box(accounts().filter_map(|account| account.chain.last()).fold(0, |sum, last| sum ^ last.0));
+            batch.drain(..).for_each(|record| _ = self.arrive(&record));
         }
     }
 

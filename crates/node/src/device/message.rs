@@ -103,6 +103,8 @@ impl Message {
             Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..)) | merge::Message::Keys(..)) => Lane::Bulk,
             // A talk's words must stay in order, so all that a tunnel carries has one lane.
             Self::Merge(merge::Message::Tunnel(..)) => Lane::Bulk,
+            // They go before their bundle's pieces, and what is said about that bundle goes past them.
+            Self::Merge(merge::Message::Forks(_)) => Lane::Bulk,
             // On a full link these pile up, and the round that would put an end to that must not wait behind them.
             Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Merge(_) => Lane::News,

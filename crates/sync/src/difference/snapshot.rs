@@ -68,11 +68,13 @@ impl Snapshot {
                 slots[slot].tip = None;
             }
         }
-        let mut hashes = Vec::new();
+        let mut tips = Vec::new();
         for batch in slots.chunks_mut(BATCH) {
-            hashes.extend(batch.iter().filter_map(|slot| slot.tip).map(|tip| lattice.record(tip.head).hash));
-            for (tip, hash) in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()).zip(hashes.drain(..)) {
-                tip.print = snapshot.hasher.hash(&hash.0);
+            tips.clear();
+            tips.extend(batch.iter().filter_map(|slot| Some(slot.tip?.head)));
+            lattice.shelf().warm(&tips);
+            for tip in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()) {
+                tip.print = snapshot.print(lattice, tip.head);
             }
         }
         snapshot.slots = slots;
