@@ -90,9 +90,9 @@ impl<D: Depot> Swarm<D> {
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         let mut progress = Progress::default();
         for stock in self.transfers.values().filter(|one| one.role == Role::Fetch).map(|one| &one.stock) {
-            let size = u64::from(stock.manifest.size);
-            progress.total += size;
-            progress.held += size * u64::from(stock.held.count()) / u64::from(stock.manifest.pieces());
+            let held = (1..stock.manifest.pieces()).filter(|piece| stock.held.contains(*piece));
+            progress.held += held.map(|piece| stock.manifest.place(piece).len() as u64).sum::<u64>();
+            progress.total += u64::from(stock.manifest.size);
         }
         let pieces_left = (progress.total - progress.held).div_ceil(PIECE as u64) as u32;
         let since = self.arrivals.front().filter(|_| self.arrivals.len() > 1);
