@@ -66,9 +66,11 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
             |at: &Ref| device.find_in(of.record(*at).account, of.record(*at).seq, &of.record(*at).hash).is_none();
         (0..of.len()).into_par_iter().map(Ref).filter(is_missing).collect()
     };
-    let theirs = lacks(peer, packer).into_iter().map(|at| peer.record(at));
-    let forked =
-        theirs.filter(|record| packer.at_seq(record.account, record.seq).next().is_some()).map(|record| record.account);
+    // Latest first, so that each account is left with its lowest rival.
+    let theirs = lacks(peer, packer).into_iter().rev().map(|at| peer.record(at));
+    let forked = theirs
+        .filter(|record| packer.at_seq(record.account, record.seq).next().is_some())
+        .map(|record| (record.account, record.seq));
     let (blocks, checkpoint) = (lacks(packer, peer), peer.last_checkpoint().0);
     let lack = Lack { mark: packer.len(), blocks, forked: forked.collect(), checkpoint, ..Lack::default() };
 

@@ -1,6 +1,6 @@
 //! What a round finds out, and what a bundle is packed from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Acct, Ref};
 
@@ -12,7 +12,8 @@ pub struct Lack {
     /// Ascending. The peer holds each one's prev, or it is listed too.
     pub blocks: Vec<Ref>,
     /// Accounts where the peer holds a branch that we do not: a block that we lack, at a sequence number that we hold.
-    pub forked: BTreeSet<Acct>,
+    /// Each has a sequence number below which there is no such block.
+    pub forked: BTreeMap<Acct, u32>,
     /// The `Address::prefix` of enrolled accounts that only the peer has, ascending. If it has far more accounts than
     /// we do, only those that sort next to one of ours, which is enough to name ours without ambiguity.
     pub strangers: Vec<u64>,

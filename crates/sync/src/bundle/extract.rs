@@ -283,7 +283,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
 
     fn is_forked(&self, head: Ref) -> bool {
         let account = self.lattice.record(head).account;
-        self.lack.forked.contains(&account)
+        self.lack.forked.contains_key(&account)
             || self.lattice.is_forked(account) && self.lattice.heads(account, self.lack.mark).count() > 1
     }
 

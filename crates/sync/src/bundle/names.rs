@@ -70,7 +70,8 @@ impl<'a, S: Shelf> Names<'a, S> {
         }
         let place = Place { account: self.account(account), seq };
         let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.lack.mark);
-        if seq > 0 && (self.lack.forked.contains(&account) || self.lattice.is_forked(account) && has_rival()) {
+        let peer_may_have_rival = self.lack.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
+        if seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival()) {
             Pointer::Tagged(place, Box::new(std::array::from_fn(|i| hash.0[i])))
         } else {
             Pointer::First(place)

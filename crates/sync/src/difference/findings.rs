@@ -1,6 +1,6 @@
 //! What a round has decided so far, and the check that ends it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use kestrel_lattice::{Lattice, Ref, Shelf};
 
@@ -13,8 +13,8 @@ pub(super) struct Findings {
     /// A bit for each block: the peer lacks it.
     lacked: Vec<u64>,
     strangers: Vec<u64>,
-    /// Slots where the peer has a branch that we do not.
-    forked: BTreeSet<usize>,
+    /// Slots where the peer has a branch that we do not, and the lowest row that has shown one.
+    forked: BTreeMap<usize, u32>,
     /// Slots, with the peer's height, where we may have a branch that no row will show it.
     pub unseen: Vec<(usize, u32)>,
 }
@@ -39,7 +39,7 @@ pub(super) struct Shared {
 
 impl Findings {
     pub fn new(mark: u32, strangers: Vec<u64>) -> Self {
-        Self { lacked: vec![0; mark.div_ceil(64) as usize], strangers, forked: BTreeSet::new(), unseen: Vec::new() }
+        Self { lacked: vec![0; mark.div_ceil(64) as usize], strangers, forked: BTreeMap::new(), unseen: Vec::new() }
     }
 
     pub fn lacks(&mut self, blocks: impl IntoIterator<Item = Ref>) {
@@ -50,7 +50,7 @@ impl Findings {
 
     /// The peer has a block there that we do not.
     pub fn found_branch(&mut self, snapshot: &Snapshot, slot: usize, seq: u32) {
-        self.forked.insert(slot);
+        self.forked.entry(slot).and_modify(|lowest| *lowest = seq.min(*lowest)).or_insert(seq);
         if seq == 0 {
             // An account has one `open`, so this is a twin.
             self.strangers.push(snapshot.prefix(slot));
@@ -134,9 +134,11 @@ impl Shared {
         }
         let wanted = peer.blocks.checked_sub(theirs.blocks).ok_or(Error::Disagreement)?;
         for prefix in &theirs.forked {
-            findings.forked.extend(snapshot.find(u64::from_be_bytes(*prefix)));
+            findings.forked.extend(snapshot.find(u64::from_be_bytes(*prefix)).map(|slot| (slot, 0)));
         }
-        let forked = findings.forked.iter().flat_map(|slot| snapshot.accounts(lattice, *slot)).collect();
+        let place = |row: u32| move |account| (account, if row == 0 { 0 } else { snapshot.frame.root(account) + row });
+        let forked =
+            findings.forked.iter().flat_map(|(slot, row)| snapshot.accounts(lattice, *slot).map(place(*row))).collect();
 
         let mut blocks = Vec::with_capacity(findings.count() as usize);
         for (start, word) in (0u32..).step_by(64).zip(&findings.lacked).filter(|(_, word)| **word != 0) {

@@ -10,7 +10,7 @@ use crate::bundle::{self, Draft, Error};
 use crate::gossip::{Gossip, Item};
 use crate::{BadRun, Lack, Peer};
 
-/// A fork point takes 60 times the bytes of a block in a large bundle. With one for so many blocks, that adds 6% at most.
+/// A fork point takes 50 times the bytes of a block in a large bundle. With one for so many blocks, that adds 5% at most.
 const BLOCKS_A_FORK: usize = 1000;
 const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
@@ -72,7 +72,8 @@ fn part<S: Shelf>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack 
         };
         let open = named.and_then(|address| lattice.winner(lattice.account(&address)?, 0));
         part.blocks.extend(open.filter(is_lacked).into_iter().chain([at]));
-        part.forked.insert(lattice.record(at).account);
+        let record = lattice.record(at);
+        part.forked.entry(record.account).or_insert(record.seq);
     }
     part.blocks.sort_unstable();
     part.blocks.dedup();

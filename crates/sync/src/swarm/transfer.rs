@@ -369,7 +369,8 @@ impl Transfer {
             _ => return None,
         }
         // A piece cannot be checked before the index has come. From a whole copy, it comes straight behind that.
-        let follows_index = stance.distance == Some(0) && self.neighbours[&link].asked.contains_key(&0);
+        let follows_index =
+            (self.role, stance.distance) == (Role::Fetch, Some(0)) && self.neighbours[&link].asked.contains_key(&0);
         if !self.stock.held.contains(0) && wanted.count() > 0 && !follows_index {
             return Some(Pieces::all(1)).filter(|_| stance.distance.is_some() || wanted.contains(0));
         }

@@ -87,7 +87,9 @@ pub fn lack(packer: &Device, peer: &Device) -> Lack {
             lack.strangers.push(id.account.prefix());
         }
         let rivalled = |account: &_| packer.at_seq(*account, id.seq).next().is_some();
-        lack.forked.extend(packer.account(&id.account).filter(rivalled));
+        if let Some(account) = packer.account(&id.account).filter(rivalled) {
+            lack.forked.entry(account).and_modify(|lowest| *lowest = id.seq.min(*lowest)).or_insert(id.seq);
+        }
     }
     lack
 }

@@ -136,8 +136,10 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
     let is_twin = |account: &Address| twins.contains(&account.prefix());
 
     let rivals = theirs.difference(&ours).filter(|id| our_places.contains(&(id.account, id.seq)));
+    let lowest = |id: &BlockId| lack.forked.get(&device.account(&id.account)?);
+    assert!(rivals.clone().all(|id| lowest(id).is_some_and(|lowest| id.seq >= *lowest)), "a rival is lower than said");
     let forked: BTreeSet<Address> = rivals.map(|id| id.account).collect();
-    let said: BTreeSet<Address> = lack.forked.iter().map(|account| device.address(*account)).collect();
+    let said: BTreeSet<Address> = lack.forked.keys().map(|account| device.address(*account)).collect();
     assert!(said.is_superset(&forked) && said.difference(&forked).all(is_twin), "{said:?} are not {forked:?}");
 
     let is_point = |at: &Ref| {
