@@ -35,7 +35,7 @@ blocks) would have no moment to end at where every head has its proof, and a new
 pruned to the latest, a neighbour that was away for a minute would need a whole snapshot.
 
 ## Figures
-`crates/node/examples/month.rs` runs one real device on a real folder, in one process, with filler for keys and
+`crates/node/examples/month/` runs one real device on a real folder, in one process, with filler for keys and
 signatures. Every block arrives live, and there is a checkpoint each second. These runs had their folder in memory, on a
 machine loaded to four times its cores, with a build from shortly before the feature landed.
 

@@ -31,19 +31,19 @@ pub use sweep::{Plan, Sweep};
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// See the message.
+    /// Its lock is held.
     #[error("the data folder is in use by another process")]
     InUse,
-    /// See the message.
+    /// Its log names other keys.
     #[error("the data folder belongs to another network")]
     OtherNetwork,
-    /// See the message.
+    /// It was to be read, and no node has written there.
     #[error("the data folder holds no log of blocks")]
     NoLog,
-    /// See the message.
+    /// Its log has that other format.
     #[error("the data folder was written in format {0}, which this version cannot read")]
     OtherFormat(u32),
-    /// See the message.
+    /// A read, a write or a sync failed.
     #[error("the disk failed: {0}")]
     Disk(#[from] std::io::Error),
 }

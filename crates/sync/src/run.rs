@@ -23,16 +23,16 @@ pub enum BadRun {
     /// An honest peer can cause this, and the next.
     #[error("the block before it is not held")]
     Unrooted,
-    /// See the message.
+    /// It cannot be judged here and now, which is no fault of its sender.
     #[error("it ends where history is pruned, needs a key that is not held, or came with too many seals")]
     Unchecked,
-    /// See the message.
+    /// It has no block, or more than a run may have.
     #[error("it is empty or too long")]
     Length,
-    /// See the message.
+    /// Its proof is false.
     #[error("its owner did not sign it")]
     Signature,
-    /// See the message.
+    /// One of its blocks may not be held, whoever signed it.
     #[error(transparent)]
     Inadmissible(#[from] Inadmissible),
 }

@@ -69,10 +69,10 @@ pub enum Answer {
 /// What no honest peer sends.
 #[derive(Debug, thiserror::Error)]
 pub enum Offence {
-    /// See the message.
+    /// Blocks that are not authentic, or not well formed.
     #[error("a bad run of blocks: {0}")]
     Run(#[from] BadRun),
-    /// See the message.
+    /// A checkpoint that is not authentic.
     #[error("a checkpoint that the ledger did not sign")]
     Checkpoint,
 }
