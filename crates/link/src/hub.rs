@@ -147,7 +147,7 @@ impl Hub {
 
     /// Does what is due.
     pub fn tick(&mut self, now: Instant) {
-        for (&handle, link) in &mut self.links {
+        for (&handle, link) in self.links.iter_mut().filter(|(_, link)| !link.is_resting(now)) {
             link.tick(now);
             while let Some(event) = link.connection.poll_endpoint_events() {
                 // `sweep` says this, once, when it drops the link.
@@ -228,7 +228,7 @@ impl Hub {
     fn doubt_older(&mut self, new: LinkId) {
         let Some(address) = self.find(new).map(|link| link.connection.remote_address()) else { return };
         let others = self.links.values_mut().filter(|link| link.id != new && link.is_up());
-        others.filter(|link| link.connection.remote_address() == address).for_each(|link| link.connection.ping());
+        others.filter(|link| link.connection.remote_address() == address).for_each(Link::ping);
     }
 
     /// Drops the links that have ended, with one goodbye each. If that is lost, the peer's next packet earns a reset.

@@ -67,6 +67,11 @@ pub(crate) struct Link {
     pub(crate) connection: Connection,
     pub(crate) end: Option<End>,
     pub(crate) is_unread: bool,
+    /// Set once it has nothing to send, and nothing to do until then. Any input clears it. Most wake-ups concern one
+    /// link, and asking QUIC about all the others would cost more than the datagram itself.
+    rests_until: Option<Instant>,
+    /// Whether all that has arrived has been given out.
+    is_read_dry: bool,
     /// Present once the peer is proven.
     up: Option<Up>,
     flight: Option<Flight>,
@@ -102,6 +107,8 @@ impl Link {
             connection,
             end: None,
             is_unread: false,
+            rests_until: None,
+            is_read_dry: false,
             up: None,
             flight: Some(flight),
             began: now,
@@ -118,6 +125,7 @@ impl Link {
     }
 
     pub(crate) fn send(&mut self, now: Instant, lane: Lane, message: &[u8]) {
+        self.rests_until = None;
         if self.up.as_mut().is_some_and(|up| up.outbox.push(lane, message).is_err()) {
             tracing::warn!(link = self.id.0, bytes = message.len(), "closing a link that cannot take a message");
             self.close(now, End::Closed);
@@ -125,10 +133,17 @@ impl Link {
     }
 
     pub(crate) fn close(&mut self, now: Instant, end: End) {
+        self.rests_until = None;
         self.connection.close(now, (*self.end.get_or_insert(end) as u32).into(), Default::default());
     }
 
+    pub(crate) fn ping(&mut self) {
+        self.rests_until = None;
+        self.connection.ping();
+    }
+
     pub(crate) fn receive(&mut self, now: Instant, event: ConnectionEvent, datagram: &[u8]) {
+        (self.rests_until, self.is_read_dry) = (None, false);
         self.connection.handle_event(event);
         while let Some(event) = self.connection.poll() {
             if let quinn_proto::Event::ConnectionLost { reason } = event {
@@ -158,14 +173,17 @@ impl Link {
 
     /// `Up` once the peer is proven, and after that its messages.
     pub(crate) fn event<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
-        if self.end.is_some() || self.is_unread || self.connection.is_handshaking() {
+        if self.is_read_dry || self.end.is_some() || self.is_unread || self.connection.is_handshaking() {
             return None;
         }
+        // Reading makes room, of which the peer must hear.
+        self.rests_until = None;
         let Some(up) = &mut self.up else { return self.admit(now, gate) };
         let message = up.inbox.next(&mut self.connection).unwrap_or_else(|_| {
             self.close(now, End::Refused);
             None
         });
+        self.is_read_dry = message.is_none();
         message.map(|bytes| Event::Message { link: self.id, bytes })
     }
 
@@ -189,6 +207,17 @@ impl Link {
 
     /// Writes the next datagram to `buffer`, if there is one and the pacer allows it.
     pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
+        if self.rests_until.is_some() {
+            return None;
+        }
+        let route = self.next_datagram(now, buffer);
+        if route.is_none() && self.end.is_none() {
+            self.rests_until = Some(self.deadline());
+        }
+        route
+    }
+
+    fn next_datagram(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
         buffer.clear();
         let route = Route { remote: self.connection.remote_address(), local: self.connection.local_ip() };
         if let Some(repeat) = self.flight.as_mut().filter(|_| self.end.is_none()).and_then(|flight| flight.repeat(now))
@@ -231,7 +260,12 @@ impl Link {
         }
     }
 
+    pub(crate) fn is_resting(&self, now: Instant) -> bool {
+        self.rests_until.is_some_and(|until| now < until)
+    }
+
     pub(crate) fn tick(&mut self, now: Instant) {
+        self.rests_until = None;
         self.connection.handle_timeout(now);
         if now >= self.give_up_at() {
             self.close(now, End::Gone);
@@ -242,6 +276,9 @@ impl Link {
     }
 
     pub(crate) fn deadline(&mut self) -> Instant {
+        if let Some(until) = self.rests_until {
+            return until;
+        }
         let paced = self.up.as_ref().filter(|up| up.held).map(Up::ready_at);
         let repeat = self.flight.as_ref().and_then(Flight::deadline);
         [self.connection.poll_timeout(), self.ping_at(), paced, repeat]

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::{Error, Event, Gate, Hub, Lane, LinkId, Route, Stats};
 
 /// Events that may wait for the owner. Each can hold a message of the largest size.
-const EVENTS: usize = 32;
+const EVENTS: usize = 16;
 /// Datagrams handled in each direction before other tasks get a turn.
 const BATCH: usize = 32;
 /// The kernel may hand over this much in one read, as a run of datagrams.
@@ -99,8 +99,17 @@ impl Links {
     /// [`MAX_MESSAGE`]: crate::MAX_MESSAGE
     /// [`MAX_QUEUED`]: crate::MAX_QUEUED
     pub fn send(&self, link: LinkId, lane: Lane, bytes: Vec<u8>) {
-        self.hub().send(Instant::now(), link, lane, &bytes);
-        self.0.wake.notify_one();
+        self.send_all(&[(link, lane, bytes)]);
+    }
+
+    /// Queues several messages at once, so that those for one link share datagrams.
+    pub fn send_all(&self, messages: &[(LinkId, Lane, Vec<u8>)]) {
+        if !messages.is_empty() {
+            let (mut hub, now) = (self.hub(), Instant::now());
+            messages.iter().for_each(|(link, lane, bytes)| hub.send(now, *link, *lane, bytes));
+            drop(hub);
+            self.0.wake.notify_one();
+        }
     }
 
     /// Ends a link at once, dropping what is queued. Both ends get `Down`, and its dialler tries again in a second.
@@ -133,20 +142,18 @@ impl Links {
     async fn run<G: Gate>(self, socket: Socket, gate: G, events: mpsc::Sender<Event<G::Peer>>) {
         let (mut incoming, mut outgoing) = (vec![0; READ_BYTES], Vec::new());
         loop {
-            for _ in 0..BATCH {
-                let Ok(meta) = socket.receive(&mut incoming) else { break };
-                let route = Route { remote: meta.addr, local: meta.dst_ip };
-                for datagram in incoming[..meta.len].chunks(meta.stride.max(1)) {
-                    self.hub().receive(Instant::now(), route, datagram);
-                }
-            }
+            let more_to_read = (0..BATCH).all(|_| self.receive(&socket, &mut incoming));
             self.hub().tick(Instant::now());
             let owner_is_behind = !self.deliver(&gate, &events);
             let more_to_send = (0..BATCH).all(|_| self.transmit(&socket, &mut outgoing));
             let deadline = self.hub().deadline(Instant::now());
 
-            // Waiting on a socket that is always ready would never let another task run.
-            tokio::task::yield_now().await;
+            // Waiting on what is always ready would never let another task run. Yielding costs a system call.
+            if more_to_read || more_to_send {
+                tokio::task::yield_now().await;
+            } else {
+                tokio::task::coop::consume_budget().await;
+            }
             tokio::select! {
                 biased;
                 () = self.0.stop.notified() => break,
@@ -161,6 +168,15 @@ impl Links {
         self.hub().shutdown(Instant::now());
         self.hub().tick(Instant::now());
         while self.transmit(&socket, &mut outgoing) {}
+    }
+
+    fn receive(&self, socket: &Socket, buffer: &mut [u8]) -> bool {
+        let Ok(meta) = socket.receive(buffer) else { return false };
+        let route = Route { remote: meta.addr, local: meta.dst_ip };
+        for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
+            self.hub().receive(Instant::now(), route, datagram);
+        }
+        true
     }
 
     /// Hands events to the owner, and says whether there was room for all.
