@@ -139,14 +139,19 @@ impl Feed {
         }
     }
 
-    /// The messages that are due.
-    pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration) -> Vec<(Peer, Message)> {
+    /// The messages that are due. A block that the gossip `withholds` is not taken to have been heard.
+    pub fn poll(
+        &mut self,
+        lattice: &Lattice<impl Shelf>,
+        now: Duration,
+        withholds: impl Fn(Ref) -> bool,
+    ) -> Vec<(Peer, Message)> {
         if now >= self.marks.2 + HEARD {
             self.marks = (self.marks.1, lattice.len(), now);
         }
         for peer in self.peers.keys().copied().collect::<Vec<_>>() {
             self.tell_count(lattice, peer);
-            self.push(lattice, peer);
+            self.push(lattice, peer, &withholds);
         }
         self.choose_source(lattice.last_checkpoint().0, now);
         std::mem::take(&mut self.outbox)
@@ -162,6 +167,11 @@ impl Feed {
         self.fed_at.is_some_and(|at| now < at + PATIENCE)
     }
 
+    /// The neighbour that they are arriving from.
+    pub fn upstream(&self, now: Duration) -> Option<Peer> {
+        self.source.as_ref().filter(|_| self.is_flowing(now)).map(|source| source.peer)
+    }
+
     fn tell_count(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
         let counted = lattice.last_checkpoint().0;
         if let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| neighbour.told < counted) {
@@ -170,7 +180,7 @@ impl Feed {
         }
     }
 
-    fn push(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
+    fn push(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, withholds: impl Fn(Ref) -> bool) {
         let Some(Neighbour { counted: theirs, follows: Some((form, sent)), left_at, .. }) = self.peers.get_mut(&peer)
         else {
             return;
@@ -188,7 +198,7 @@ impl Feed {
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));
         let delivery = known.map(|(_, delivery)| delivery.clone()).unwrap_or_else(|| {
             let heard_below = if form == Form::Lean && self.relays_blocks { self.marks.0 } else { 0 };
-            let mut blocks = unheard(lattice, anchored.collect(), heard_below);
+            let mut blocks = unheard(lattice, anchored.collect(), |at| at.0 < heard_below && !withholds(at));
             blocks.sort_unstable();
             let lack = Lack { mark: lattice.len(), blocks, checkpoint: after, ..Lack::default() };
             let delivery = Delivery { after, form, bundle: Draft::extract(lattice, &lack).encode() };
@@ -232,9 +242,9 @@ impl Feed {
     }
 }
 
-/// Drops each account's blocks up to the last that came live before the mark, since its signature carried them all.
-fn unheard(lattice: &Lattice<impl Shelf>, mut blocks: Vec<Ref>, mark: u32) -> Vec<Ref> {
-    let heard = blocks.iter().filter(|at| at.0 < mark && lattice.signed(**at).is_some());
+/// Drops each account's blocks up to the last that came live and `was_told`, since its signature carried them all.
+fn unheard(lattice: &Lattice<impl Shelf>, mut blocks: Vec<Ref>, was_told: impl Fn(Ref) -> bool) -> Vec<Ref> {
+    let heard = blocks.iter().filter(|at| was_told(**at) && lattice.signed(**at).is_some());
     // An account's blocks come in order, so its last one stays in the map.
     let heads: BTreeMap<_, _> = heard.map(|at| (lattice.record(*at).account, *at)).collect();
     blocks.retain(|at| heads.get(&lattice.record(*at).account).is_none_or(|head| at > head));

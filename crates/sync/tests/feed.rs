@@ -22,7 +22,8 @@ fn fate_of(enrolments: u64) -> (bool, bool) {
     let mut feed = Feed::new(Policy::LEDGER);
     feed.meet(follower);
     feed.receive(&mut lattice, follower, Message::Follow(Some(Form::Full)), Duration::ZERO);
-    let is_pushed = feed.poll(&lattice, Duration::ZERO).iter().any(|(_, said)| matches!(said, Message::Settled(_)));
+    let is_pushed =
+        feed.poll(&lattice, Duration::ZERO, |_| false).iter().any(|(_, said)| matches!(said, Message::Settled(_)));
     (is_pushed, feed.take_left_behind() == [follower])
 }
 

@@ -90,6 +90,16 @@ impl Message {
         )
     }
 
+    /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.
+    pub(crate) fn can_wait(&self) -> bool {
+        matches!(
+            self,
+            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_))
+                | Self::Feed(feed::Message::Counted(_))
+                | Self::Merge(merge::Message::Pulse(_))
+        )
+    }
+
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {

@@ -208,11 +208,11 @@ impl<D: Disk> Device<D> {
         self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
         self.prune()?;
-        for (peer, message) in self.feed.poll(&self.lattice, now) {
+        for (peer, message) in self.feed.poll(&self.lattice, now, |at| self.gossip.withholds(at)) {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
-        for (peer, message) in self.gossip.poll(&self.lattice, now, self.feed.is_flowing(now)) {
+        for (peer, message) in self.gossip.poll(&self.lattice, now, self.feed.upstream(now)) {
             if let gossip::Message::Want(wants) = &message
                 && let Some(keys) = merge::want_keys(&self.lattice, wants.iter().map(|(item, _)| item))
             {
@@ -254,6 +254,11 @@ impl<D: Disk> Device<D> {
     /// The bytes received since the start, by [`Message::purpose`].
     pub fn heard(&self) -> &BTreeMap<&'static str, u64> {
         &self.heard
+    }
+
+    /// Whether checkpoints are arriving.
+    pub(crate) fn is_fed(&self) -> bool {
+        self.feed.is_flowing(self.now)
     }
 
     /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Ref};
+use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{BadRun, Peer, Run};
@@ -87,6 +87,7 @@ impl<D: Disk> Device<D> {
             Ok(last) => {
                 if last.0 >= known {
                     self.gossip.announce(Item::head(&self.lattice, last), Some(peer));
+                    self.press_payees(run);
                 }
                 if self.lattice.has_its_past(last) {
                     let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
@@ -98,6 +99,16 @@ impl<D: Disk> Device<D> {
             Err(bad) => return Err(gossip::Offence::Run(bad).into()),
         }
         Ok(())
+    }
+
+    /// A payee who is out of the payer's range, but in ours, should not have to wait for the gossip's beat.
+    fn press_payees(&mut self, run: &Run) {
+        for (&peer, neighbour) in &self.neighbours {
+            let address = neighbour.key.address();
+            if run.bodies.iter().any(|body| matches!(body, Body::Send { to, .. } if *to == address)) {
+                self.gossip.press(peer);
+            }
+        }
     }
 
     pub(super) fn resend_from(&mut self, peer: Peer, seq: u32) {

@@ -12,6 +12,7 @@ use kestrel_sync::Peer;
 use kestrel_sync::merge::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
+use super::tray::Tray;
 use super::turns::Turns;
 use crate::{Action, Device};
 
@@ -93,8 +94,9 @@ pub fn spawn(
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
+    let tray = Tray::start(events);
     let driver =
-        Driver { device, links, events, turns: Turns::new(), calls: incoming, saved, stop, started: Instant::now() };
+        Driver { device, links, tray, turns: Turns::new(), calls: incoming, saved, stop, started: Instant::now() };
     let thread = std::thread::Builder::new()
         .name("device".into())
         .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
@@ -104,7 +106,7 @@ pub fn spawn(
 struct Driver {
     device: Device<Folder>,
     links: Links,
-    events: Events<PublicKey>,
+    tray: Tray,
     turns: Turns,
     calls: mpsc::Receiver<Call>,
     saved: broadcast::Sender<BlockId>,
@@ -123,15 +125,13 @@ impl Driver {
                 () = self.stop.notified() => return self.device.sync(),
                 Some(finished) = finished.recv() => self.device.finish(finished),
                 Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
-                Some(event) = self.events.recv() => self.hear(event),
+                Some(event) = self.tray.next(self.device.is_fed()) => self.hear(event),
                 () = std::future::ready(()), if self.turns.has_one(self.started.elapsed()) => {}
                 () = tokio::time::sleep(TICK) => {}
             }
             let began = Instant::now();
             while began.elapsed() < BATCH {
-                for _ in 0..self.events.len() {
-                    self.events.try_recv().into_iter().for_each(|event| self.hear(event));
-                }
+                self.tray.take().into_iter().for_each(|event| self.hear(event));
                 let call = self.calls.try_recv().ok();
                 if call.is_none() && !self.turns.has_one(self.started.elapsed()) {
                     break;
@@ -139,9 +139,8 @@ impl Driver {
                 replies.extend(call.map(|call| call(&mut self.device)));
                 self.take_turn();
             }
-            for action in self.device.flush(self.started.elapsed())? {
-                self.act(action);
-            }
+            let actions = self.device.flush(self.started.elapsed())?;
+            self.act(actions);
             replies.into_iter().for_each(|reply| reply());
             for job in self.device.take_jobs() {
                 let finish = finish.clone();
@@ -178,12 +177,16 @@ impl Driver {
         self.turns.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
     }
 
-    fn act(&self, action: Action) {
-        match action {
-            Action::Send(peer, message) => self.links.send(LinkId(peer.0), message.lane(), message.encode()),
-            Action::Close(peer) => self.links.close(LinkId(peer.0)),
-            Action::Saved(id) => _ = self.saved.send(id),
+    fn act(&self, actions: Vec<Action>) {
+        let mut messages = Vec::new();
+        for action in actions {
+            match action {
+                Action::Send(peer, message) => messages.push((LinkId(peer.0), message.lane(), message.encode())),
+                Action::Close(peer) => self.links.close(LinkId(peer.0)),
+                Action::Saved(id) => _ = self.saved.send(id),
+            }
         }
+        self.links.send_all(&messages);
     }
 }
 

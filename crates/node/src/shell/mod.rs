@@ -4,6 +4,7 @@ mod drive;
 mod gate;
 mod nearby;
 mod restore;
+mod tray;
 mod turns;
 
 use std::io;

@@ -5,21 +5,25 @@
 mod brief;
 mod item;
 mod untold;
+mod withheld;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 pub use brief::Brief;
 pub use item::Item;
-use kestrel_lattice::{Checkpoint, Lattice, Shelf, Warrant};
+use kestrel_lattice::{Checkpoint, Lattice, Ref, Shelf, Warrant};
 use serde::{Deserialize, Serialize};
-use untold::Untold;
+use untold::{NEAR, Untold};
+use withheld::Withheld;
 
 use crate::bounded::at_most;
 use crate::{BadRun, Peer, Policy, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
 const TELL_EVERY: Duration = Duration::from_millis(300);
+/// While checkpoints flow, most news leaves with the word of the next one, or else after this long.
+const LONGEST_BEAT: Duration = Duration::from_millis(1200);
 /// How long a peer may leave all our questions unanswered before they go to others.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The most items asked of one peer at a time.
@@ -83,14 +87,23 @@ pub struct Gossip {
     peers: BTreeMap<Peer, Neighbour>,
     /// What is being fetched, the hops that it will have made, and who else has it.
     fetching: BTreeMap<Item, (u8, Vec<Peer>)>,
+    /// The neighbour that checkpoints are arriving from, who is therefore nearer the ledger.
+    upstream: Option<Peer>,
+    withheld: Withheld,
+    /// How many checkpoints counted at the last beat, and when that was.
+    beat: (u64, Duration),
     outbox: Vec<(Peer, Message)>,
 }
 
 #[derive(Default)]
 struct Neighbour {
     seals: bool,
+    /// It passes blocks on. One that does not is where they are going.
+    relays: bool,
     untold: Untold,
     told_at: Option<Duration>,
+    /// Some of its news should not wait for a beat.
+    is_pressing: bool,
     is_on_hold: bool,
     /// What it has and we have not asked for yet, with its hops, and where to start if a first try has shown that.
     offered: VecDeque<(Item, u8, Option<u32>)>,
@@ -100,15 +113,33 @@ struct Neighbour {
     is_choked: bool,
 }
 
+impl Neighbour {
+    fn queue(&mut self, item: Item, hops: u8, is_pressing: bool) {
+        if self.untold.len() < BACKLOG {
+            self.untold.add(item, hops);
+            self.is_pressing |= is_pressing;
+        }
+    }
+}
+
 impl Gossip {
     /// Gossip with no peers.
     pub fn new(policy: Policy) -> Self {
-        Self { policy, peers: BTreeMap::new(), fetching: BTreeMap::new(), outbox: Vec::new() }
+        Self {
+            policy,
+            peers: BTreeMap::new(),
+            fetching: BTreeMap::new(),
+            upstream: None,
+            withheld: Withheld::default(),
+            beat: Default::default(),
+            outbox: Vec::new(),
+        }
     }
 
     /// A link has come up.
     pub fn meet(&mut self, peer: Peer, theirs: Policy) {
-        self.peers.insert(peer, Neighbour { seals: theirs.seals, ..Neighbour::default() });
+        self.peers
+            .insert(peer, Neighbour { seals: theirs.seals, relays: theirs.relays_blocks, ..Neighbour::default() });
     }
 
     /// A link has gone down.
@@ -123,11 +154,26 @@ impl Gossip {
     /// Tells every peer, but the one that it came from, of something new.
     pub fn announce(&mut self, item: Item, from: Option<Peer>) {
         let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
+        let is_withheld = hops > NEAR && self.upstream.is_some();
+        if is_withheld {
+            self.withheld.add((item, hops));
+        }
         for (peer, neighbour) in &mut self.peers {
-            if Some(*peer) != from && !holders.contains(peer) && neighbour.untold.len() < BACKLOG {
-                neighbour.untold.add(item, hops);
+            let is_upward = !neighbour.relays || Some(*peer) == self.upstream;
+            if Some(*peer) != from && !holders.contains(peer) && (is_upward || !is_withheld) {
+                neighbour.queue(item, hops, is_upward);
             }
         }
+    }
+
+    /// This peer is waiting for some of its news, such as a payment to it.
+    pub fn press(&mut self, peer: Peer) {
+        self.peers.entry(peer).and_modify(|neighbour| neighbour.is_pressing = true);
+    }
+
+    /// Whether this block came live, and the neighbours have not been told of it.
+    pub fn withholds(&self, at: Ref) -> bool {
+        self.withheld.contains(at)
     }
 
     /// Keeps news from a peer for now, or lets it go again.
@@ -219,8 +265,15 @@ impl Gossip {
         Ok(())
     }
 
-    /// The messages that are due. `is_fed` says whether checkpoints are arriving.
-    pub fn poll(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) -> Vec<(Peer, Message)> {
+    /// The messages that are due. `upstream` is the neighbour that checkpoints are arriving from, if they are.
+    pub fn poll(
+        &mut self,
+        lattice: &Lattice<impl Shelf>,
+        now: Duration,
+        upstream: Option<Peer>,
+    ) -> Vec<(Peer, Message)> {
+        self.upstream = upstream;
+        self.tell(lattice, now);
         let silent = self.peers.values_mut().filter(|neighbour| now > neighbour.answered_at + PATIENCE);
         let unanswered = silent.flat_map(|neighbour| {
             neighbour.is_choked |= neighbour.asked.len() > WINDOW / 2;
@@ -230,12 +283,6 @@ impl Gossip {
             self.ask_another(item);
         }
         for (&peer, neighbour) in &mut self.peers {
-            let may_tell = !neighbour.is_on_hold && neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
-            if may_tell && neighbour.untold.len() > 0 {
-                neighbour.told_at = Some(now);
-                let news = neighbour.untold.take(lattice, self.policy.relays_blocks, is_fed);
-                self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
-            }
             if neighbour.asked.is_empty() {
                 neighbour.answered_at = now;
             }
@@ -266,6 +313,27 @@ impl Gossip {
             }
         }
         std::mem::take(&mut self.outbox)
+    }
+
+    fn tell(&mut self, lattice: &Lattice<impl Shelf>, now: Duration) {
+        let (is_fed, counted) = (self.upstream.is_some(), lattice.last_checkpoint().0);
+        for (item, hops) in self.withheld.release(lattice, now, is_fed) {
+            let others = self.peers.values_mut().filter(|neighbour| neighbour.relays);
+            others.for_each(|neighbour| neighbour.queue(item, hops, true));
+        }
+        let is_beat = counted != self.beat.0 || now >= self.beat.1 + LONGEST_BEAT;
+        if is_beat {
+            self.beat = (counted, now);
+        }
+        for (&peer, neighbour) in &mut self.peers {
+            let has_rested = neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
+            let is_due = is_fed && is_beat || has_rested && (!is_fed || neighbour.is_pressing);
+            if is_due && !neighbour.is_on_hold && neighbour.untold.len() > 0 {
+                let news = neighbour.untold.take(lattice, self.policy.relays_blocks, is_fed);
+                (neighbour.told_at, neighbour.is_pressing) = (Some(now), neighbour.untold.len() > 0);
+                self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
+            }
+        }
     }
 
     fn answer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, wants: &[(Item, Wish)]) {

@@ -1,8 +1,8 @@
 //! The news that one neighbour has not been told yet, and which of it to tell.
 //!
 //! At a peak, telling everybody everything fills the links. While checkpoints flow that is needless: what was signed
-//! far away has a gateway nearer to it, and will soon come anchored, at a twentieth of the bytes. So far news is
-//! rationed, nearest first, and most of it is never told.
+//! far away has a gateway nearer to it, and will soon come anchored, at a twentieth of the bytes. So what far
+//! news is not withheld altogether is rationed, nearest first.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use kestrel_lattice::{Lattice, Ref, Shelf};
 use super::Item;
 
 /// News that has made no more hops than this is never held back.
-const NEAR: u8 = 2;
+pub(super) const NEAR: u8 = 2;
 /// How much of the rest is told at a time: somewhat more than an ordinary day brings.
 const RATION: usize = 20;
 /// Far news that has been passed over this often has evidently found no gateway.

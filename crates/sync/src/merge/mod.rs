@@ -370,8 +370,9 @@ impl<D: Depot> Merge<D> {
             }
         }
         self.collect_swarm();
+        let fed_to = self.is_fed.then(|| lattice.last_checkpoint().0);
         for (&peer, neighbour) in &mut self.neighbours {
-            self.out.extend(neighbour.pulse(now, us).map(|pulse| (peer, Message::Pulse(pulse))));
+            self.out.extend(neighbour.pulse(now, us, fed_to).map(|pulse| (peer, Message::Pulse(pulse))));
         }
         let out = std::mem::take(&mut self.out);
         out.into_iter().filter_map(|(peer, message)| self.route(peer, message)).collect()

@@ -22,6 +22,8 @@ const BUSY: Duration = Duration::from_secs(45);
 const AT_THE_LEAST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 const PULSE_GAP: Duration = Duration::from_secs(1);
+/// While checkpoints flow the digest never rests, and goes in the datagram that tells of the next one, if that is soon.
+const FED_PULSE_GAP: Duration = Duration::from_millis(1500);
 const HEARTBEAT: Duration = Duration::from_secs(10);
 
 pub(super) struct Neighbour {
@@ -47,6 +49,8 @@ pub(super) struct Neighbour {
     pub rulings: rulings::Conversation,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
+    /// How many checkpoints counted when it was last asked for a pulse.
+    counted: u64,
     talked_at: Option<Duration>,
     /// Whether it was we who began the last talk.
     led: bool,
@@ -87,6 +91,7 @@ impl Neighbour {
             rulings: rulings::Conversation::default(),
             theirs: None,
             ours: None,
+            counted: 0,
             talked_at: None,
             led: false,
             due_since: None,
@@ -112,8 +117,11 @@ impl Neighbour {
         self.theirs.is_none_or(|pulse| pulse.hush)
     }
 
-    /// Our pulse, if one is due.
-    pub fn pulse(&mut self, now: Duration, us: Us) -> Option<Pulse> {
+    /// Our pulse, if one is due. `fed_to` is how many checkpoints count, if they are flowing.
+    pub fn pulse(&mut self, now: Duration, us: Us, fed_to: Option<u64>) -> Option<Pulse> {
+        let fed_gap = fed_to.map(|counted| {
+            if std::mem::replace(&mut self.counted, counted) == counted { FED_PULSE_GAP } else { PULSE_GAP / 2 }
+        });
         let (said, heard) = self.talk.counts();
         let pulse = Pulse {
             digest: us.digest,
@@ -126,7 +134,13 @@ impl Neighbour {
             reach: us.reach,
         };
         let is_due = self.ours.is_none_or(|(last, at)| {
-            let gap = if last != pulse || self.talk.is_lively() { PULSE_GAP } else { HEARTBEAT };
+            let gap = if self.talk.is_lively() || pulse != (Pulse { digest: pulse.digest, ..last }) {
+                PULSE_GAP
+            } else if pulse == last {
+                HEARTBEAT
+            } else {
+                fed_gap.unwrap_or(PULSE_GAP)
+            };
             (last.hush, last.later) != (pulse.hush, pulse.later) || now >= at + gap
         });
         is_due.then(|| self.ours.insert((pulse, now)).0)
