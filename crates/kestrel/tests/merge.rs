@@ -120,6 +120,14 @@ fn a_merge_goes_on_from_where_it_was_when_either_end_dies_or_another_phone_takes
     let carried = relay.carried.load(Relaxed);
     assert!(carried < total - held + total / 8, "{carried} bytes crossed, with {held} of {total} held");
 
+    // A pool that outlived its job would keep a thread for each core, and a thousand phones would run out of them.
+    #[cfg(target_os = "linux")]
+    for phone in [&heir, &getter] {
+        PATIENCE.wait_for(|| {
+            (fs::read_dir(format!("/proc/{}/task", phone.process.0.id())).ok()?.count() <= 2).then_some(())
+        });
+    }
+
     drop(heir);
     let relay = valleys.relay(&getter, u64::MAX);
     agree(&getter, &valleys.start(4, "all", Some(&relay.address)));

@@ -228,6 +228,20 @@ fn a_transfer_resumes_after_cuts_and_restarts_and_refetches_what_the_disk_spoilt
 }
 
 #[test]
+fn requests_that_are_lost_after_a_long_sleep_are_soon_made_again() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, SLOW);
+    mesh.pack(0, link, 1000, 0);
+    mesh.run(30.0);
+    // The pieces on their way now seem to have taken an hour.
+    mesh.now += Duration::from_secs(3600);
+    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Ask(..)));
+    mesh.run(5.0);
+    mesh.meddler = Box::new(|_, _| true);
+    at_most(mesh.run(999.0), ALONE + 120.0);
+}
+
+#[test]
 fn the_packers_neighbour_takes_over() {
     let mut mesh = Mesh::new(3);
     mesh.give(1, 1010);
