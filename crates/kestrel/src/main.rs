@@ -8,6 +8,7 @@ mod folder;
 mod forge;
 mod key;
 mod ledger;
+mod memory;
 mod node;
 mod sim;
 mod spinner;
@@ -75,24 +76,13 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    give_back_large_buffers();
+    memory::give_back_large_buffers();
     match start_logging().and_then(|()| config::parse::<Cli>()).and_then(|cli| run(cli.command)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("kestrel: {error:#}");
             ExitCode::FAILURE
         }
-    }
-}
-
-/// Left to itself, glibc soon keeps freed buffers of up to 32 MB, in a heap for each thread. A merge then takes a fifth
-/// more memory.
-#[allow(unsafe_code)]
-fn give_back_large_buffers() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: it sets one number in the allocator, and no other thread exists yet.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use kestrel_node::{Config, Node, Retention, files};
 
-use crate::{client, key};
+use crate::{client, key, memory};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,6 +61,7 @@ pub fn run(Args { device, peer, ledger, discover, storage_budget }: Args) -> Res
         site = site.merge(kestrel_web::console::site(node.handle(), &config));
     }
     client::offer_page(&config.data)?;
+    memory::let_go_of_starting_code();
     Ok(node.run(site)?)
 }
 
