@@ -15,6 +15,8 @@ pub struct Policy {
     pub seals: bool,
     /// It decides when each peer may talk, and has even a small bundle described first, to compare it with others'.
     pub keeps_desk: bool,
+    /// It gives all the heights in a round, so that its peer sends little.
+    pub answers_all: bool,
     /// It tells of a bundle even peers who have not spoken of it.
     pub advertises: bool,
     /// A bundle waits for another that shares a tenth of its blocks, and not only for one that has most of them.
@@ -34,6 +36,7 @@ impl Policy {
         chases_checkpoints: false,
         seals: true,
         keeps_desk: false,
+        answers_all: false,
         advertises: true,
         shuns_overlap: false,
         second_ask: Duration::from_secs(2),
@@ -47,6 +50,7 @@ impl Policy {
         chases_checkpoints: true,
         seals: false,
         keeps_desk: true,
+        answers_all: true,
         advertises: false,
         shuns_overlap: true,
         second_ask: Duration::from_secs(15),

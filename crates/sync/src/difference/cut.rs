@@ -64,6 +64,8 @@ pub(super) struct Log {
     opens: Sketch,
     slots: u32,
     finer: u32,
+    /// How many blocks are final. In whatever order each got them, two logs often begin with just those of one.
+    settled: u32,
 }
 
 /// Part of the log, and how many of its blocks have each flag.
@@ -99,6 +101,7 @@ impl Log {
             opens: Sketch::default(),
             slots: snapshot.len() as u32,
             finer: 0,
+            settled: snapshot.frame.blocks.saturating_sub(lattice.provisional()),
         };
         let (salt, mut chains) = (snapshot.salt(), Vec::new());
         for start in (0..snapshot.len()).step_by(BATCH) {
@@ -117,6 +120,14 @@ impl Log {
         log
     }
 
+    /// A ladder of these cuts, and of one where the final blocks end if that is far from the end of the log.
+    pub fn ladder_about(&self, mut cuts: Vec<u32>) -> Ladder {
+        if self.blocks.len() as u32 - self.settled > 4 * CLOSE_ENOUGH {
+            cuts.insert(cuts.partition_point(|cut| *cut < self.settled), self.settled);
+        }
+        self.ladder(&cuts)
+    }
+
     pub fn ladder(&self, cuts: &[u32]) -> Ladder {
         let starts = std::iter::once(&0).chain(cuts);
         let rungs = starts.zip(cuts).map(|(start, cut)| (*cut, self.between(*start, *cut).sketch)).collect();
@@ -125,7 +136,7 @@ impl Log {
 
     pub fn choose(&mut self, theirs: &Ladder, peer: &Hello) -> Result<Choice, Error> {
         let rungs = &theirs.rungs;
-        if rungs.len() > RUNGS as usize + 1 || !rungs.is_sorted_by_key(|(cut, _)| cut) {
+        if rungs.len() > RUNGS as usize + 2 || !rungs.is_sorted_by_key(|(cut, _)| cut) {
             return Err(Error::Malformed);
         }
         let mark = self.blocks.len() as u32;
@@ -147,7 +158,7 @@ impl Log {
         if width > CLOSE_ENOUGH && self.finer < MOST_FINER {
             self.finer += 1;
             let step = |rung| cut + (u64::from(width) * u64::from(rung) / u64::from(RUNGS)) as u32;
-            return Ok(Choice::Closer(self.ladder(&(0..=RUNGS).map(step).collect::<Vec<_>>())));
+            return Ok(Choice::Closer(self.ladder_about((0..=RUNGS).map(step).collect())));
         }
         let strangers = self.opens.plus(&theirs.opens, -1).size();
         let newcomers = self.slots.max(peer.slots).saturating_sub(self.between(0, cut).opens);

@@ -11,12 +11,12 @@ use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
 use kestrel_lattice::{Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
-use super::Error;
 use super::cut::Cut;
 use super::findings::{Findings, Suspect};
 use super::note::Prefix;
 use super::rateless::Found;
 use super::snapshot::{Part, Snapshot};
+use super::{Asker, Error};
 
 pub(super) struct Heights {
     asks: Asks,
@@ -30,8 +30,8 @@ pub(super) struct Heights {
 pub(super) enum Asks {
     All,
     Nothing,
-    /// Those whose prefix is even, or those whose prefix is odd.
-    Half(bool),
+    /// Whether about those whose prefix is even, and whether about the odd. Heights come only in the reply.
+    Part([bool; 2]),
 }
 
 /// What an end has above the cut.
@@ -80,14 +80,9 @@ impl Heights {
     }
 
     /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
-    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, leads: bool, found: Found) -> Self {
+    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, asks: Asks, found: Found) -> Self {
         let slot = |slot| Slot::new(Base::Different, snapshot.height(lattice, slot));
-        let mut heights = Self {
-            asks: Asks::Half(leads),
-            cut: 0,
-            slots: (0..snapshot.len()).map(slot).collect(),
-            strangers: Vec::new(),
-        };
+        let mut heights = Self { asks, cut: 0, slots: (0..snapshot.len()).map(slot).collect(), strangers: Vec::new() };
         heights.note(snapshot, found);
         heights
     }
@@ -146,7 +141,7 @@ impl Heights {
     /// Reads the peer's answer, and writes our reply if it needs one.
     pub fn reply(&mut self, snapshot: &Snapshot, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let (mut reader, mut odds, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
-        let (mut writer, mut lead) = (None, Number::default());
+        let (mut writer, mut lead) = (None, Lead::default());
         for slot in self.asks.slots(snapshot) {
             let slot = &mut self.slots[slot];
             if slot.base == Base::Same && slot.we_changed {
@@ -156,7 +151,7 @@ impl Heights {
                 slot.theirs = height(growth.code(&mut reader, slot, slot.floor))?;
             }
             if slot.needs_reply(self.asks) {
-                lead.code_signed(writer.get_or_insert_with(Writer::new), i64::from(slot.ours) - i64::from(slot.theirs));
+                lead.code(writer.get_or_insert_with(Writer::new), slot.floor, slot.theirs, slot.ours);
             }
         }
         reader.check()?;
@@ -164,11 +159,11 @@ impl Heights {
     }
 
     pub fn read_reply(&mut self, snapshot: &Snapshot, reply: &[u8]) -> Result<(), Error> {
-        let (mut reader, mut lead) = (Reader::new(reply), Number::default());
+        let (mut reader, mut lead) = (Reader::new(reply), Lead::default());
         for slot in self.asks.other().slots(snapshot) {
             let slot = &mut self.slots[slot];
             if slot.needs_reply(self.asks.other()) {
-                slot.theirs = height(i128::from(slot.ours) + i128::from(lead.code_signed(&mut reader, 0)))?;
+                slot.theirs = height(lead.code(&mut reader, slot.floor, slot.ours, slot.ours))?;
             }
         }
         Ok(reader.check()?)
@@ -227,16 +222,21 @@ impl Slot {
 }
 
 impl Asks {
+    pub fn of(asker: Asker, leads: bool) -> Self {
+        let leaders = Self::Part([asker != Asker::Follower, asker == Asker::Leader]);
+        if leads { leaders } else { leaders.other() }
+    }
+
     fn other(self) -> Self {
         match self {
             Self::All => Self::Nothing,
             Self::Nothing => Self::All,
-            Self::Half(even) => Self::Half(!even),
+            Self::Part(part) => Self::Part(part.map(|asks| !asks)),
         }
     }
 
     fn about(self, prefix: u64) -> bool {
-        self == Self::All || self == Self::Half(prefix & 1 == 0)
+        self == Self::All || matches!(self, Self::Part(part) if part[prefix as usize & 1])
     }
 
     fn slots(self, snapshot: &Snapshot) -> impl Iterator<Item = usize> {
@@ -269,6 +269,25 @@ impl Growth {
     fn code(&mut self, coder: &mut impl Coder, slot: &Slot, height: u32) -> i128 {
         let model = &mut self.0[(u32::BITS - slot.floor.leading_zeros()).min(7) as usize];
         i128::from(slot.floor) + i128::from(model.code(coder, (height - slot.floor).into()))
+    }
+}
+
+/// Codes a height by the peer's, or by the floor if that is nearer: an end that is far behind has hardly moved.
+#[derive(Default)]
+struct Lead {
+    is_low: Bit,
+    growth: Number,
+    lead: Number,
+}
+
+impl Lead {
+    fn code(&mut self, coder: &mut impl Coder, floor: u32, known: u32, height: u32) -> i128 {
+        let (growth, lead) = (height - floor, i64::from(height) - i64::from(known));
+        if self.is_low.code(coder, i64::from(growth) < -lead) {
+            i128::from(floor) + i128::from(self.growth.code(coder, growth.into()))
+        } else {
+            i128::from(known) + i128::from(self.lead.code_signed(coder, lead))
+        }
     }
 }
 

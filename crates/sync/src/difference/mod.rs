@@ -30,12 +30,24 @@ use frame::Frame;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 pub use note::Message;
 use note::Post;
+use serde::{Deserialize, Serialize};
 use talk::{Awaited, Talk};
 
 use crate::Lack;
 
 /// Keys every short name in a round. It must be fresh and secret, so that no one can have prepared collisions.
 pub type Key = [u8; 16];
+
+/// Who asks which accounts have changed. Answering takes the more bytes, since a reply can lean on the answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Asker {
+    /// Each about half, which fills both directions of the link and so is quickest.
+    Both,
+    /// It then sends least.
+    Leader,
+    /// Likewise.
+    Follower,
+}
 
 /// Why a round failed. Start another, with a new key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -91,18 +103,24 @@ enum Stage {
 impl Round {
     /// Starts a round, and returns its first messages. One end leads and the other follows.
     pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_between(lattice, lattice.floor(), lattice.len(), key)
+        Self::lead_between(lattice, lattice.floor(), lattice.len(), key, Asker::Both)
     }
 
     /// [`Round::lead`], as if only the blocks below `mark` were held, and above `floor`. That is 0 if neither end has
     /// pruned, or else a milestone that counted here at the mark, counts there, and is pruned at neither end.
-    pub fn lead_between<S: Shelf>(lattice: &Lattice<S>, floor: u64, mark: u32, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, (floor, mark), key, None)
+    pub fn lead_between<S: Shelf>(
+        lattice: &Lattice<S>,
+        floor: u64,
+        mark: u32,
+        key: Key,
+        asker: Asker,
+    ) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, (floor, mark), key, None, asker)
     }
 
     /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
     pub fn lead_at<S: Shelf>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, (lattice.floor(), lattice.len()), key, Some(cut))
+        Self::lead_with(lattice, (lattice.floor(), lattice.len()), key, Some(cut), Asker::Both)
     }
 
     /// Joins a round whose first message is about to be given to [`Round::receive`].
@@ -168,9 +186,10 @@ impl Round {
         (floor, mark): (u64, u32),
         key: Key,
         cut: Option<u32>,
+        asker: Asker,
     ) -> (Self, Vec<Message>) {
         let frame = Frame::new(lattice, floor, mark).expect("a leader chooses a milestone that it knows");
-        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, frame, key, cut));
+        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, frame, key, cut, asker));
         let messages = round.go_on(talk, awaited);
         (round, messages)
     }

@@ -6,7 +6,7 @@ use super::cut::{Cut, Ladder};
 use super::heights::Changed;
 use super::rateless::Cell;
 use super::roster::Strangers;
-use super::{Error, Key};
+use super::{Asker, Error, Key};
 
 /// Small enough for urgent traffic to pass between messages.
 const MOST_MESSAGE: usize = 16_000;
@@ -24,6 +24,7 @@ pub(super) enum Note {
     Open {
         key: Key,
         floor: u64,
+        asker: Asker,
         digest: u64,
         hello: Hello,
         ladder: Ladder,

@@ -10,12 +10,13 @@ use super::note::{Confirm, Hello, Note};
 use super::rateless::Rateless;
 use super::rows::Search;
 use super::snapshot::Snapshot;
-use super::{Error, Key, Outcome, roster};
+use super::{Asker, Error, Key, Outcome, roster};
 
 /// What is kept from the first note to the last.
 pub(super) struct Talk {
     snapshot: Snapshot,
-    leads: bool,
+    /// What we ask about, unless the cut is brief.
+    asks: Asks,
     peer: Hello,
     /// The peer's last word, if its search ended before ours.
     confirmed: Option<Confirm>,
@@ -40,17 +41,29 @@ pub(super) enum Awaited {
 }
 
 impl Talk {
-    pub fn lead<S: Shelf>(lattice: &Lattice<S>, frame: Frame, key: Key, cut: Option<u32>) -> (Box<Self>, Awaited) {
-        let cuts = cut.map_or_else(|| first_cuts(frame.blocks), |cut| vec![cut]);
-        let (floor, mut talk) = (frame.floor, Self::new(lattice, key, frame, true));
+    pub fn lead<S: Shelf>(
+        lattice: &Lattice<S>,
+        frame: Frame,
+        key: Key,
+        cut: Option<u32>,
+        asker: Asker,
+    ) -> (Box<Self>, Awaited) {
+        let cuts = first_cuts(frame.blocks);
+        let (floor, mut talk) = (frame.floor, Self::new(lattice, key, frame, Asks::of(asker, true)));
         let (digest, log) = (talk.snapshot.digest(lattice, |_| true), Log::new(lattice, &talk.snapshot));
-        talk.out.push(Note::Open { key, floor, digest, hello: talk.hello(lattice), ladder: log.ladder(&cuts) });
+        let ladder = cut.map_or_else(|| log.ladder_about(cuts), |cut| log.ladder(&[cut]));
+        talk.out.push(Note::Open { key, floor, asker, digest, hello: talk.hello(lattice), ladder });
         (talk, Awaited::Hello(log, digest))
     }
 
     pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
-        let Note::Open { key, floor, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
-        let mut talk = Self::new(lattice, key, Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?, false);
+        let Note::Open { key, floor, asker, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
+        let mut talk = Self::new(
+            lattice,
+            key,
+            Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?,
+            Asks::of(asker, false),
+        );
         let ours = (hello.blocks == talk.snapshot.frame.blocks).then(|| talk.snapshot.digest(lattice, |_| true));
         talk.peer = hello;
         talk.out.push(Note::Hello(talk.hello(lattice), ours));
@@ -73,11 +86,11 @@ impl Talk {
             (Awaited::Roster, Note::Roster(roster)) => {
                 let (overlap, strangers) = roster::compare(&self.snapshot, &roster)?;
                 self.out.push(Note::Strangers(strangers));
-                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.leads, overlap))?
+                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.asks, overlap))?
             }
             (Awaited::Strangers, Note::Strangers(strangers)) => {
                 let overlap = roster::read(&self.snapshot, &strangers)?;
-                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.leads, overlap))?
+                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.asks, overlap))?
             }
             (Awaited::Changed(heights, rateless), Note::Changed(changed)) => Awaited::Base(heights, rateless, changed),
             (Awaited::Base(mut heights, mut rateless, changed), Note::Cells(cells)) => {
@@ -133,10 +146,10 @@ impl Talk {
         self.peer.blocks.saturating_sub(ours.confirm.blocks)
     }
 
-    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, leads: bool) -> Box<Self> {
+    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, asks: Asks) -> Box<Self> {
         Box::new(Self {
             snapshot: Snapshot::new(lattice, key, frame),
-            leads,
+            asks,
             peer: Hello::default(),
             confirmed: None,
             out: Vec::new(),
@@ -183,7 +196,7 @@ impl Talk {
         // It is a byte a block, and memory is about to peak.
         drop(log);
         let cut = Cut { blocks: self.snapshot.frame.place(cut.blocks), ..cut };
-        let asks = if cut.is_brief { if_brief } else { Asks::Half(self.leads) };
+        let asks = if cut.is_brief { if_brief } else { self.asks };
         let (heights, base) = Heights::above(lattice, &self.snapshot, asks, cut);
         let mut rateless = Rateless::new(self.snapshot.salt(), base, cut.distance);
         self.out.extend([Note::Changed(heights.changed(&self.snapshot)), Note::Cells(rateless.more())]);

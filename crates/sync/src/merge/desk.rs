@@ -25,6 +25,8 @@ const EARNED: Duration = Duration::from_millis(600);
 const COUNTERS: usize = 12;
 /// A gateway that has been called keeps the next one waiting no longer than this, unless it waits for the packer.
 const VISIT: Duration = Duration::from_secs(45);
+/// During a hold, so many gateways are asked for the rest of a bundle that they share: one to spare, for a crash.
+const SOURCES: usize = 2;
 const MOST_PACKED: usize = 64;
 
 #[derive(Default)]
@@ -109,11 +111,15 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Whether the desk would have no talk begin with this peer now.
-    pub(super) fn is_kept_waiting<S: Shelf>(&self, lattice: &Lattice<S>, peer: Peer) -> bool {
+    pub(super) fn is_kept_waiting<S: Shelf>(&self, now: Duration, lattice: &Lattice<S>, peer: Peer) -> bool {
+        let Some(them) = self.neighbours.get(&peer) else { return true };
+        let is_busy = |other: &Peer| {
+            self.neighbours.get(other).is_some_and(|it| !it.talk.is_over()) || self.swarm.is_bringing(now, *other)
+        };
+        let is_wanted =
+            || self.may_have_news(lattice, peer) && self.swarm.rivals(lattice, peer).filter(is_busy).count() < SOURCES;
         // What a gateway has to settle does not wait for what it has to fetch.
-        self.neighbours.get(&peer).is_some_and(|them| {
-            them.is_put_off && !self.may_have_news(lattice, peer) || self.swarm.is_behind(peer) && !them.hush
-        })
+        them.is_put_off && !is_wanted() || self.swarm.is_behind(peer) && !them.hush
     }
 
     /// A gateway whose bundle is all here has none, though its link is new and no round has shown that.

@@ -55,7 +55,7 @@ pub use tunnels::Passage;
 use tunnels::Tunnels;
 
 use crate::bundle::Checked;
-use crate::difference::{self, Round};
+use crate::difference::{self, Asker, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::{Depot, Name, Progress, Swarm};
 use crate::{BadRun, Budgets, Peer, Policy, Scale, bundle};
@@ -448,7 +448,7 @@ impl<D: Depot> Merge<D> {
     fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
         let floor = self.common_floor(now, lattice, peer);
         let must_wait = match self.desk {
-            Some(_) => self.is_kept_waiting(lattice, peer),
+            Some(_) => self.is_kept_waiting(now, lattice, peer),
             None => self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER),
         };
         let is_bringing = self.is_bringing(now, peer);
@@ -475,7 +475,12 @@ impl<D: Depot> Merge<D> {
         if leads {
             let mut key = difference::Key::default();
             self.keys.fill(&mut key);
-            let (round, messages) = Round::lead_between(lattice, floor, mark, key);
+            let asker = match (self.policy, Policy::of(lattice.network(), &neighbour.key)) {
+                (ours, _) if ours.answers_all => Asker::Follower,
+                (_, theirs) if theirs.answers_all => Asker::Leader,
+                _ => Asker::Both,
+            };
+            let (round, messages) = Round::lead_between(lattice, floor, mark, key, asker);
             neighbour.talk = Talk::new(now, neighbour.next_talk());
             neighbour.begin(now, us, mark, round, true);
             self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));

@@ -75,6 +75,16 @@ impl<D: Depot> Swarm<D> {
         theirs().next().is_some() && theirs().all(|one| one.is_held(lattice))
     }
 
+    /// The other peers whose bundles have some of the blocks that we lack of this one's.
+    pub fn rivals<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> impl Iterator<Item = Peer> {
+        let theirs = self.transfers.values().filter(|one| one.is_whole_at(link) && !one.is_held(lattice));
+        let overlap =
+            |one: &Transfer, other: &Transfer| one.stock.manifest.sample.overlaps(&other.stock.manifest.sample);
+        let alike = theirs.flat_map(|one| self.transfers.values().filter(move |other| overlap(one, other)));
+        let alike: Vec<_> = alike.filter(|other| !other.is_held(lattice)).collect();
+        self.peers.keys().copied().filter(move |peer| *peer != link && alike.iter().any(|one| one.is_whole_at(*peer)))
+    }
+
     /// The peers who say that they have this bundle's blocks.
     pub fn servers(&self, name: Name) -> impl Iterator<Item = Peer> {
         let serves = move |link: &Peer| Some(self.transfers.get(&name)?.stance_of(*link)?.role == Role::Serve);

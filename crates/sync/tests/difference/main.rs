@@ -3,11 +3,11 @@
 mod world;
 
 use kestrel_lattice::Ref;
-use kestrel_sync::difference::{Error, Message};
+use kestrel_sync::difference::{Asker, Error, Message};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use world::{Device, Wire, World, check, reconcile};
+use world::{Device, Wire, World, check, finish, reconcile};
 
 /// Two devices with a partly shared past, in different orders, and a cut to force or none.
 fn tangle(world: &mut World) -> ([Device; 2], Option<u32>) {
@@ -256,4 +256,25 @@ fn a_small_difference_is_found_in_two_and_a_half_round_trips() {
         assert!(crossings < 4 || wire.rounds.iter().all(|round| round.wanted().is_some()));
     }
     assert_eq!((crossings, wire.rounds.map(|round| round.wanted())), (5, [Some(200), Some(300)]));
+}
+
+#[test]
+fn an_end_that_asks_about_all_accounts_sends_little_whether_it_is_far_behind_or_nearly_level() {
+    let (mut world, past) = town(12_000, 0);
+    let valleys = [0..2000, 2000..10_000, 10_000..12_000].map(|people| {
+        let blocks = 20 * people.len();
+        world.trade(people, blocks, 0.0001)
+    });
+    let ledger = || world.device(past.iter().chain(valleys.iter().rev().flatten()).copied());
+    let gateways = [&valleys[0][..30_000], &valleys[..2].concat()];
+    let cases = gateways.map(|held| [world.device(past.iter().chain(held).copied()), ledger()]);
+    let mut sent = Vec::new();
+    for mut ends in cases {
+        for (asker, gateway) in [(Asker::Leader, 0), (Asker::Follower, 1)] {
+            sent.push(finish(Wire::asked_by(&ends, world.rng.random(), asker), &ends, &mut world.rng).bytes[gateway]);
+            ends.reverse();
+        }
+    }
+    // Its half of the heights alone would take 4,000 bytes.
+    assert!(sent.iter().all(|bytes| *bytes < 6000), "{sent:?}");
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryShelf, Ref};
-use kestrel_sync::difference::{Error, Message, Outcome, Round};
+use kestrel_sync::difference::{Asker, Error, Message, Outcome, Round};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -94,6 +94,15 @@ pub struct Wire {
 impl Wire {
     pub fn new(ends: &[Device; 2], key: [u8; 16], cut: Option<u32>) -> Self {
         let (leader, first) = cut.map_or_else(|| Round::lead(&ends[0], key), |cut| Round::lead_at(&ends[0], key, cut));
+        Self::begun(ends, leader, first)
+    }
+
+    pub fn asked_by(ends: &[Device; 2], key: [u8; 16], asker: Asker) -> Self {
+        let (leader, first) = Round::lead_between(&ends[0], 0, ends[0].len(), key, asker);
+        Self::begun(ends, leader, first)
+    }
+
+    fn begun(ends: &[Device; 2], leader: Round, first: Vec<Message>) -> Self {
         assert!(first[0].opens());
         let rounds = [leader, Round::follow(&ends[1])];
         Self { rounds, queues: [VecDeque::new(), first.into()], bytes: [0; 2], messages: 0 }
@@ -165,7 +174,11 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
 
 /// Runs an undisturbed round and checks both outcomes.
 pub fn reconcile(ends: &[Device; 2], rng: &mut StdRng, cut: Option<u32>) -> Wire {
-    let mut wire = Wire::new(ends, rng.random(), cut);
+    finish(Wire::new(ends, rng.random(), cut), ends, rng)
+}
+
+/// The same, for a round that has begun.
+pub fn finish(mut wire: Wire, ends: &[Device; 2], rng: &mut StdRng) -> Wire {
     while let Some(end) = wire.ready(rng) {
         wire.deliver(ends, end).expect("an honest round succeeds");
     }
