@@ -18,6 +18,7 @@ import argparse
 import csv
 import itertools
 import json
+import multiprocessing
 import random
 import shutil
 import sys
@@ -37,7 +38,7 @@ from gateways import Office, Share, fingerprint
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
 RADIO = {"rate": 20_000, "delay_s": 0.025}
-PEAK, FOLLOWED, PATIENCE_S = 230, 20, 120
+PEAK, FOLLOWED, PATIENCE_S, CLIENTS = 230, 20, 120, 7
 CASES = ("same", "valleys", "history", "peak")
 
 
@@ -227,23 +228,22 @@ class Run:
         for phone in phones:
             rig.wait_for(lambda: (phone.status() or {}).get("may_sign"), 600, "wallet that may sign")
         blocks, before = ledger.status()["blocks"], {way: carried(links, way) for way in ("far", "near")}
-        rng, due, calls, waits = random.Random(self.args.seed), time.monotonic(), [], []
-        weights, end = [rng.lognormvariate(0, 0.5) for _ in phones], due + self.args.peak
-        while (due := due + rng.expovariate(PEAK)) < end:
-            time.sleep(max(0, due - time.monotonic()))
+        rng, due, orders = random.Random(self.args.seed), 0, []
+        weights = [rng.lognormvariate(0, 0.5) for _ in phones]
+        while (due := due + rng.expovariate(PEAK)) < self.args.peak:
             (i,), amount = rng.choices(range(len(phones)), weights), rng.randint(1, 15)
             payee = rng.choice([who for who in self.payers if who != self.payers[i]])
             self.paid.append((self.payers[i], payee, amount, 1))
-            order, followed = {"to": self.addresses[payee], "amount": amount}, len(calls) % FOLLOWED == 0
-            arguments = (phones[i], gateways[i], order, str(len(calls)), due, waits if followed else None)
-            calls.append(threading.Thread(target=pay, args=arguments, daemon=True))
-            calls[-1].start()
-        for call in calls:
-            call.join()
-        self.payments, self.new_blocks = len(calls), 2 * len(calls)
+            order = {"to": self.addresses[payee], "amount": amount}
+            orders.append((due, phones[i].client(), gateways[i].client(), order, len(orders)))
+        # One Python process cannot keep up with so many calls, and would hold up the links' threads too.
+        with multiprocessing.get_context("spawn").Pool(CLIENTS) as pool:
+            shares = [(time.monotonic() + 3, orders[i::CLIENTS]) for i in range(CLIENTS)]
+            waits = sum(pool.starmap(pay_all, shares, chunksize=1), [])
+        self.payments, self.new_blocks = len(orders), 2 * len(orders)
         drained = self.drain(ledger, gateways, links, blocks + self.new_blocks)
         figures = {"up": drained["up"] - before["far"], "down": drained["down"] - before["near"], "followed": len(waits)}
-        for name, values in zip(("gateway_to_final_s", "pay_to_final_s"), zip(*waits)):
+        for name, values in zip(("gateway_to_final_s", "pay_to_final_s", "pay_to_saved_s"), zip(*waits)):
             figures[name] = {"p50": busy.quantile(values, 0.5), "p99": busy.quantile(values, 0.99), "max": busy.quantile(values, 1)}
         figures |= {"processes": len(self.nodes), "ledger_heard": ledger.status()["heard_bytes"]}
         return ledger, self.close(ledger, gateways), figures
@@ -275,6 +275,18 @@ class Run:
         return {"checkpoints": max(block.anchored for block in blocks.values())}
 
 
+def pay_all(began, orders):
+    calls, waits = [], []
+    for due, phone, gateway, order, number in orders:
+        time.sleep(max(0, began + due - time.monotonic()))
+        arguments = (phone, gateway, order, str(number), began + due, None if number % FOLLOWED else waits)
+        calls.append(threading.Thread(target=pay, args=arguments))
+        calls[-1].start()
+    for call in calls:
+        call.join()
+    return waits
+
+
 def pay(phone, gateway, order, key, due, waits):
     """The gateway is the phone's only witness, so a payment is saved just after it has reached the gateway."""
 
@@ -286,7 +298,7 @@ def pay(phone, gateway, order, key, due, waits):
     saved, saved_at = until(lambda: phone.call("payments", order, key), "saved")
     if waits is not None:
         there, here = (until(lambda: saved and node.call(f"payments/{saved['id']}"), "final")[1] for node in (gateway, phone))
-        waits.append((there - saved_at + RADIO["delay_s"] if saved and saved["saved"] else PATIENCE_S, here - due))
+        waits.append((there - saved_at + RADIO["delay_s"] if saved and saved["saved"] else PATIENCE_S, here - due, saved_at - due))
 
 
 def carried(links, way):
