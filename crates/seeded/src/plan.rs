@@ -58,6 +58,7 @@ impl Plan {
                 // A seal takes a long time to check, so few seeds have them.
                 seal: if dice.percent(25) { dice.within(2..=4) as usize } else { Scale::REAL.seal },
                 slice: dice.skewed(1..=60) as usize,
+                bundle: if dice.percent(30) { dice.skewed(5..=200) as usize } else { Scale::REAL.bundle },
             },
             storm: dice.millis(6_000..=30_000),
             bursts: dice.within(4..=20),

@@ -54,7 +54,7 @@ impl Policy {
         advertises: false,
         shuns_overlap: true,
         second_ask: Duration::from_secs(15),
-        most_bundles: 256,
+        most_bundles: 512,
         room: 16,
     };
 

@@ -14,12 +14,21 @@ pub struct Scale {
     pub few: u32,
     /// A large bundle is admitted so many blocks at a time, so that no payment waits for it.
     pub slice: usize,
+    /// A large bundle holds about this many blocks at most.
+    pub bundle: usize,
     /// How many heads go under one seal, or twice as many in a large bundle.
     pub seal: usize,
 }
 
 impl Scale {
     /// Inline is five seconds of a radio link.
-    pub const REAL: Self =
-        Self { inline: 96 << 10, piece: crate::swarm::PIECE, heavy: 4096, few: 256, slice: 25_000, seal: 64 };
+    pub const REAL: Self = Self {
+        inline: 96 << 10,
+        piece: crate::swarm::PIECE,
+        heavy: 4096,
+        few: 256,
+        slice: 25_000,
+        bundle: crate::bundle::MOST_BLOCKS,
+        seal: 64,
+    };
 }

@@ -25,7 +25,7 @@ fn anchor(mesh: &mut Mesh) {
 }
 
 /// The ledger, and two gateways for each of three valleys. The second valley's also hold most of the first.
-fn star() -> Mesh {
+fn star(bundle: usize) -> Mesh {
     let first = SHARED.trade(0..130, 6000);
     let valleys: [History; 3] = [first, SHARED.trade(0..130, 4000).trade(130..260, 6000), SHARED.trade(260..400, 6000)];
     let mut histories = vec![Some(&*SHARED)];
@@ -33,7 +33,7 @@ fn star() -> Mesh {
     let mut mesh = Mesh::new(&histories);
     mesh.make_ledger(LEDGER);
     mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
-    let scale = Scale { heavy: 400, inline: 2000, piece: 2000, ..Scale::REAL };
+    let scale = Scale { heavy: 400, inline: 2000, piece: 2000, bundle, ..Scale::REAL };
     mesh.phones.iter_mut().for_each(|phone| phone.set_scale(scale));
     (1..=6).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
     mesh
@@ -41,7 +41,8 @@ fn star() -> Mesh {
 
 #[test]
 fn a_backlog_goes_up_once_and_comes_down_in_one_bundle_that_a_valley_shares() {
-    let (mut mesh, pieces_up, names_down) = (star(), Rc::new(Cell::new(0)), Rc::new(Cell::new(Vec::new())));
+    let (mut mesh, pieces_up, names_down) =
+        (star(Scale::REAL.bundle), Rc::new(Cell::new(0)), Rc::new(Cell::new(Vec::new())));
     let (up, down) = (pieces_up.clone(), names_down.clone());
     mesh.meddler = Box::new(move |from, message| {
         match &message {
@@ -69,8 +70,28 @@ fn a_backlog_goes_up_once_and_comes_down_in_one_bundle_that_a_valley_shares() {
 }
 
 #[test]
+fn what_does_not_fit_one_bundle_follows_with_no_round_in_between() {
+    let talks = [Scale::REAL.bundle, 5000].map(|bundle| {
+        let (mut mesh, talks) = (star(bundle), Rc::new(Cell::new(0)));
+        let counter = talks.clone();
+        mesh.meddler = Box::new(move |_, message| {
+            let is_answer = matches!(message, Message::Merge(merge::Message::Word { word: Word::Answer { .. }, .. }));
+            counter.set(counter.get() + usize::from(is_answer));
+            vec![message]
+        });
+        mesh.until(|mesh| {
+            anchor(mesh);
+            mesh.agrees() && mesh.phones[LEDGER].lattice().provisional() == 0
+        });
+        talks.get()
+    });
+    // Each gateway gives and gets seven or eight bundles in all.
+    assert!(talks[1] <= talks[0] + 4, "{talks:?}");
+}
+
+#[test]
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
-    let mut mesh = star();
+    let mut mesh = star(Scale::REAL.bundle);
     mesh.meddler = Box::new(|from, message| {
         let is_piece = matches!(message, Message::Merge(merge::Message::Swarm(swarm::Message::Piece(..))));
         if from > 4 && is_piece { vec![] } else { vec![message] }

@@ -70,7 +70,14 @@ impl<D: Depot> Merge<D> {
         };
         let (promise, errand) = (
             Promise { blocks, caught_up },
-            Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy: false, question: None },
+            Errand {
+                peer,
+                key: neighbour.key,
+                talk: Some(neighbour.talk.id),
+                follows: None,
+                is_heavy: false,
+                question: None,
+            },
         );
         let strays = neighbour.talk.strays;
         match bundle {

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use super::Merge;
-use super::job::{Errand, Job, Packed, Packer, Work};
+use super::job::{Errand, Job, Packed, Work};
 use super::message::{Delivery, Word};
+use super::sequel::Sequel;
 use super::talk::{Giving, Offer, Stage, Talk};
 use crate::bundle::Extraction;
 use crate::swarm::{Depot, Sample};
-use crate::{Peer, Policy};
+use crate::{Lack, Peer, Policy};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
@@ -20,12 +21,13 @@ const COPIES_AN_ADMISSION: usize = 8;
 /// A bundle that is being copied out, and what its packing will need.
 pub(super) struct Copying {
     errand: Errand,
+    lack: Lack,
     extraction: Extraction,
     /// The lattice's era and floor. If either changes, blocks may be gone.
     history: (u32, u64),
     /// How many blocks there are, if the peer is being sent all.
     widened: Option<usize>,
-    packer: Box<Packer>,
+    after: Option<Ref>,
 }
 
 impl<D: Depot> Merge<D> {
@@ -35,7 +37,8 @@ impl<D: Depot> Merge<D> {
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
         let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > self.packer.scale.heavy);
         let question = if let Giving::Asked(offer) = giving { offer.question } else { None };
-        let errand = Errand { peer, key: neighbour.key, talk: neighbour.talk.id, is_heavy, question };
+        let errand =
+            Errand { peer, key: neighbour.key, talk: Some(neighbour.talk.id), follows: None, is_heavy, question };
         if let Some((desk, question)) = self.desk.as_ref().zip(question) {
             if desk.is_holding() {
                 return self.answer(errand, Delivery::Refused);
@@ -59,13 +62,22 @@ impl<D: Depot> Merge<D> {
                 (widened, lack) = (Some(all.blocks.len()), all);
             }
         }
-        self.is_labouring |= is_heavy;
-        let mut packer = Box::new(self.packer.clone());
-        if is_heavy && Policy::of(lattice.network(), &errand.key).keeps_desk {
-            packer.scale.inline = 0;
-        }
-        let (extraction, history) = (Extraction::new(lattice, lack), (lattice.era(), lattice.floor()));
-        self.copy_slice(now, lattice, Copying { errand, extraction, history, widened, packer });
+        self.start_copying(now, lattice, errand, lack, (widened, None));
+    }
+
+    /// Starts on as much of a lack as one bundle holds. A sequel comes `after` the last block of the bundle before.
+    pub(super) fn start_copying<S: Shelf>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        errand: Errand,
+        lack: Lack,
+        (widened, after): (Option<usize>, Option<Ref>),
+    ) {
+        self.is_labouring |= errand.is_heavy;
+        let most = if errand.is_heavy { self.packer.scale.bundle } else { usize::MAX };
+        let (extraction, history) = (Extraction::new(lattice, lack.clone(), most), (lattice.era(), lattice.floor()));
+        self.copy_slice(now, lattice, Copying { errand, lack, extraction, history, widened, after });
     }
 
     /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
@@ -79,7 +91,10 @@ impl<D: Depot> Merge<D> {
         let Some(draft) = copying.extraction.advance(lattice, slice) else {
             return self.jobs.push(Job(Box::new(Work::Copy(copying))));
         };
+        let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| errand.is_heavy);
+        let end = sequel.as_ref().map(Sequel::last_block);
         if let Some(neighbour) = self.neighbours.get_mut(&errand.peer).filter(|_| errand.is_heavy) {
+            neighbour.sequel = sequel;
             let blocks = copying.extraction.blocks().len();
             neighbour.packed = (blocks, now + REPACK * blocks as u32);
         }
@@ -91,8 +106,13 @@ impl<D: Depot> Merge<D> {
             self.is_labouring &= !errand.is_heavy;
             return self.answer(errand, Delivery::Empty);
         }
-        let sample = Sample::of(lattice, copying.extraction.blocks());
-        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, copying.packer))));
+        let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, end);
+        let mut packer = Box::new(self.packer.clone());
+        let is_of_series = copying.after.or(end).is_some();
+        if is_of_series || errand.is_heavy && Policy::of(lattice.network(), &errand.key).keeps_desk {
+            packer.scale.inline = 0;
+        }
+        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));
     }
 
     pub(super) fn deliver(&mut self, now: Duration, errand: Errand, packed: Packed) {
@@ -103,8 +123,12 @@ impl<D: Depot> Merge<D> {
             Packed::Large(parcel) if self.swarm.add(now, errand.peer, &parcel) => Delivery::Swarm(parcel.name()),
             Packed::Large(_) | Packed::TooLarge => Delivery::Refused,
         };
-        if let (Some(desk), Some(question), Delivery::Swarm(name)) = (&mut self.desk, errand.question, &delivery) {
-            desk.remember(question, *name);
+        let name = if let Delivery::Swarm(name) = delivery { Some(name) } else { None };
+        if let (Some(desk), Some(question), Some(name)) = (&mut self.desk, errand.question, name) {
+            desk.remember(question, name);
+        }
+        if errand.is_heavy {
+            self.note_packed(errand, name);
         }
         self.collect_swarm();
         self.answer(errand, delivery);
@@ -120,6 +144,9 @@ impl<D: Depot> Merge<D> {
     }
 
     fn talk_of(&mut self, errand: Errand) -> Option<&mut Talk> {
-        self.neighbours.get_mut(&errand.peer).map(|neighbour| &mut neighbour.talk).filter(|talk| talk.id == errand.talk)
+        self.neighbours
+            .get_mut(&errand.peer)
+            .map(|neighbour| &mut neighbour.talk)
+            .filter(|talk| Some(talk.id) == errand.talk)
     }
 }

@@ -35,7 +35,10 @@ impl Packer {
 pub(super) struct Errand {
     pub peer: Peer,
     pub key: Address,
-    pub talk: u32,
+    /// None for a sequel.
+    pub talk: Option<u32>,
+    /// For a sequel, the bundle before it.
+    pub follows: Option<Name>,
     pub is_heavy: bool,
     pub question: Option<blake3::Hash>,
 }

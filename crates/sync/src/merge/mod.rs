@@ -10,6 +10,7 @@
 //! | `desk` | the ledger's say in that |
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
+//! | `sequel` | what did not fit one bundle |
 //! | `forks` | the double spends, which go ahead of a large bundle |
 //! | `plead` | what follows when a seal does not hold |
 //! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
@@ -29,6 +30,7 @@ mod message;
 mod neighbour;
 mod plead;
 mod rulings;
+mod sequel;
 mod snapshots;
 mod strays;
 mod talk;
@@ -369,6 +371,7 @@ impl<D: Depot> Merge<D> {
                 self.give(now, lattice, peer);
             }
         }
+        self.pack_sequel(now, lattice);
         self.collect_swarm();
         let fed_to = self.is_fed.then(|| lattice.last_checkpoint().0);
         for (&peer, neighbour) in &mut self.neighbours {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 
 use super::message::{Pulse, Reach};
+use super::sequel::Sequel;
 use super::talk::{Stage, Talk};
 use super::{rulings, snapshots};
 use crate::difference::Round;
@@ -45,6 +46,7 @@ pub(super) struct Neighbour {
     pub packed: (usize, Duration),
     /// A round on this link has spoken of an earlier moment. One is all that can help.
     pub has_rewound: bool,
+    pub sequel: Option<Sequel>,
     pub snapshots: snapshots::Conversation,
     pub rulings: rulings::Conversation,
     theirs: Option<Pulse>,
@@ -87,6 +89,7 @@ impl Neighbour {
             misses: 0,
             packed: (0, now),
             has_rewound: false,
+            sequel: None,
             snapshots: snapshots::Conversation::default(),
             rulings: rulings::Conversation::default(),
             theirs: None,

@@ -204,10 +204,25 @@ impl<D: Depot> Swarm<D> {
         true
     }
 
-    /// Offers a bundle to one more peer. Returns false unless all of it is here.
+    /// Offers a bundle and its sequels to one more peer. Returns false unless all of the first is here.
     pub fn offer(&mut self, link: Peer, name: Name) -> bool {
-        let whole = self.transfers.get_mut(&name).filter(|transfer| transfer.stock.is_complete());
-        whole.map(|transfer| transfer.offer(link, &mut self.out)).is_some()
+        let whole = |name: Name| self.transfers.get(&name).filter(|transfer| transfer.stock.is_complete());
+        let series = std::iter::successors(whole(name), |one| whole(one.sequel?)).take(self.transfers.len());
+        let names: Vec<Name> = series.map(|one| one.stock.name).collect();
+        for name in &names {
+            self.transfers.entry(*name).and_modify(|transfer| transfer.offer(link, &mut self.out));
+        }
+        !names.is_empty()
+    }
+
+    /// One bundle was packed to follow another, so it is offered to all who lack that one.
+    pub fn chain(&mut self, first: Name, sequel: Name) {
+        let Some(transfer) = self.transfers.get_mut(&first) else { return };
+        transfer.sequel = Some(sequel);
+        let lacks = |link: &Peer| transfer.stance_of(*link).is_some_and(|stance| stance.role != Role::Serve);
+        for link in self.peers.keys().copied().filter(lacks).collect::<Vec<_>>() {
+            self.offer(link, sequel);
+        }
     }
 
     /// Fetches this bundle whatever its sample suggests, until any is admitted: it answers our round at `mark`.

@@ -69,19 +69,19 @@ impl<D: Depot> Swarm<D> {
         self.transfers.values().any(|one| one.role == Role::Serve && fetches(one))
     }
 
-    /// Whether this peer has whole bundles, and the blocks of them all seem to be held.
+    /// Whether this peer has whole bundles, and the blocks of them all and of their sequels seem to be held.
     pub fn has_given_all<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> bool {
         let theirs = || self.transfers.values().filter(|one| one.is_whole_at(link));
-        theirs().next().is_some() && theirs().all(|one| one.is_held(lattice))
+        theirs().next().is_some() && theirs().all(|one| one.is_spent(lattice))
     }
 
     /// The other peers whose bundles have some of the blocks that we lack of this one's.
     pub fn rivals<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> impl Iterator<Item = Peer> {
-        let theirs = self.transfers.values().filter(|one| one.is_whole_at(link) && !one.is_held(lattice));
+        let theirs = self.transfers.values().filter(|one| one.is_whole_at(link) && !one.is_spent(lattice));
         let overlap =
             |one: &Transfer, other: &Transfer| one.stock.manifest.sample.overlaps(&other.stock.manifest.sample);
         let alike = theirs.flat_map(|one| self.transfers.values().filter(move |other| overlap(one, other)));
-        let alike: Vec<_> = alike.filter(|other| !other.is_held(lattice)).collect();
+        let alike: Vec<_> = alike.filter(|other| !other.is_spent(lattice)).collect();
         self.peers.keys().copied().filter(move |peer| *peer != link && alike.iter().any(|one| one.is_whole_at(*peer)))
     }
 

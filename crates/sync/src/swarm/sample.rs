@@ -16,6 +16,8 @@ const PAST: usize = 16;
 pub struct Sample {
     news: Vec<Token>,
     past: Vec<Token>,
+    /// The last block of what its packer had to leave for other bundles.
+    rest: Option<Token>,
     /// If the bytes are no bundle but a snapshot, its milestone; or 0.
     pub(super) milestone: u64,
 }
@@ -42,7 +44,18 @@ impl Sample {
                 past.see(&lattice.record(prev).hash, prev);
             }
         }
-        Self { news: news.tokens(lattice), past: past.tokens(lattice), milestone: 0 }
+        Self { news: news.tokens(lattice), past: past.tokens(lattice), ..Self::default() }
+    }
+
+    /// Says that the bundle is one of a series: which block must be held first, and with which the series ends.
+    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<Ref>, end: Option<Ref>) -> Self {
+        self.past.extend(after.map(|at| Token::of(lattice, at)));
+        Self { rest: end.map(|at| Token::of(lattice, at)), ..self }
+    }
+
+    /// Whether the bundle is of a series whose end is not held.
+    pub(super) fn has_rest<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+        self.rest.is_some_and(|token| !token.is_held(lattice))
     }
 
     /// Describes the snapshot at a milestone. It is fetched only by a device that insists.
@@ -79,11 +92,16 @@ impl Sample {
     }
 
     pub(super) fn is_bounded(&self) -> bool {
-        self.news.len() <= NEWS && self.past.len() <= PAST
+        self.news.len() <= NEWS && self.past.len() <= PAST + 1
     }
 }
 
 impl Token {
+    fn of<S: Shelf>(lattice: &Lattice<S>, at: Ref) -> Self {
+        let id = lattice.id(at);
+        Self { account: std::array::from_fn(|i| id.account.0[i]), seq: id.seq, tag: tag(&id.hash) }
+    }
+
     fn is_held<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
         let mut blocks = self.accounts(lattice).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
@@ -118,10 +136,6 @@ impl<const K: usize> Lowest<K> {
     }
 
     fn tokens<S: Shelf>(&self, lattice: &Lattice<S>) -> Vec<Token> {
-        let token = |&(tag, at)| {
-            let id = lattice.id(at);
-            Token { account: std::array::from_fn(|i| id.account.0[i]), seq: id.seq, tag }
-        };
-        self.0.iter().map(token).collect()
+        self.0.iter().map(|(_, at)| Token::of(lattice, *at)).collect()
     }
 }

@@ -39,6 +39,8 @@ pub(super) struct Transfer {
     /// A round has shown that it holds news, whatever its sample suggests.
     pub insisted: bool,
     pub admitted: bool,
+    /// The bundle that was packed here to follow it.
+    pub sequel: Option<Name>,
     pub brisk_until: Duration,
     /// When a piece last came or went, or else when the bundle was first heard of.
     pub moved_at: Duration,
@@ -92,6 +94,7 @@ impl Transfer {
             role: Role::Ignore,
             insisted: false,
             admitted: false,
+            sequel: None,
             brisk_until: now + SLACK,
             moved_at: now,
             neighbours: BTreeMap::new(),
@@ -123,6 +126,11 @@ impl Transfer {
     /// Whether its blocks seem to be here.
     pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
         self.admitted || self.stock.manifest.sample.lacking(lattice) == 0
+    }
+
+    /// Whether they do, and those of its sequels too.
+    pub fn is_spent(&self, lattice: &Lattice<impl Shelf>) -> bool {
+        self.is_held(lattice) && !self.stock.manifest.sample.has_rest(lattice)
     }
 
     pub fn is_whole_at(&self, link: Peer) -> bool {

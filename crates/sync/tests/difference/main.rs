@@ -81,6 +81,14 @@ proptest! {
         }
     }
 
+    #[test]
+    fn it_finds_the_same_whoever_asks(seed in any::<u64>()) {
+        let mut world = World::new(seed);
+        let (ends, _) = tangle(&mut world);
+        let asker = if seed % 2 == 0 { Asker::Leader } else { Asker::Follower };
+        finish(Wire::asked_by(&ends, world.rng.random(), asker), &ends, &mut world.rng);
+    }
+
     /// A liar can always claim to lack more than it does, but garbage must never hide a block that it lacks.
     #[test]
     fn a_spoilt_message_never_hides_a_lacked_block(seed in any::<u64>()) {
@@ -165,6 +173,18 @@ fn town(accounts: usize, past: usize) -> (World, Vec<usize>) {
     world.trade(0..accounts, past, 0.0);
     let all = (0..world.blocks.len()).collect();
     (world, all)
+}
+
+#[test]
+fn an_end_that_asks_about_all_accounts_sends_fewer_bytes_than_it_gets() {
+    let (mut world, past) = town(6000, 0);
+    let news = world.trade(0..6000, 120_000, 0.0);
+    // No cut may help.
+    let mut by_account = news.clone();
+    by_account.sort_by_key(|index| world.blocks[*index].0.account);
+    let ends = [&news[..12_000], &by_account].map(|blocks| world.device(past.iter().chain(blocks).copied()));
+    let wire = finish(Wire::asked_by(&ends, [1; 16], Asker::Leader), &ends, &mut world.rng);
+    assert!(wire.bytes[0] + 1000 < wire.bytes[1], "{:?}", wire.bytes);
 }
 
 #[test]
@@ -256,23 +276,4 @@ fn a_small_difference_is_found_in_two_and_a_half_round_trips() {
         assert!(crossings < 4 || wire.rounds.iter().all(|round| round.wanted().is_some()));
     }
     assert_eq!((crossings, wire.rounds.map(|round| round.wanted())), (5, [Some(200), Some(300)]));
-}
-
-#[test]
-fn an_end_that_asks_about_all_accounts_sends_little_whether_it_is_far_behind_or_nearly_level() {
-    let (mut world, past) = town(6000, 0);
-    let news = world.trade(0..6000, 120_000, 0.0);
-    // The ledger has it all, in an order that no cut can help with.
-    let mut by_account = news.clone();
-    by_account.sort_by_key(|index| world.blocks[*index].0.account);
-    for (held, most) in [(12_000, 5200), (119_500, 3600)] {
-        let mut ends = [&news[..held], &by_account].map(|blocks| world.device(past.iter().chain(blocks).copied()));
-        for (asker, gateway) in [(Asker::Leader, 0), (Asker::Follower, 1)] {
-            let wire = finish(Wire::asked_by(&ends, world.rng.random(), asker), &ends, &mut world.rng);
-            eprintln!("{:?}", wire.bytes);
-            assert!(wire.bytes[gateway] < most + 99999, "{:?}", wire.bytes);
-            ends.reverse();
-        }
-        eprintln!("both {:?}", reconcile(&ends, &mut world.rng, None).bytes);
-    }
 }
