@@ -156,7 +156,7 @@ class Run:
         ledger, office = self.start("ledger", before.data, "ledger", "ledger"), Office((host, int(port)), self.forged)
         links = [rig.Link(ledger, **self.uplink, seed=args.seed + i, host=host) for i in range(args.gateways)]
         office.plan = {
-            "gateways": [(self.sides[i % len(self.sides)], self.keys[i], link.address) for i, link in enumerate(links)],
+            "gateways": [(self.sides[i * len(self.sides) // len(links)], self.keys[i], link.address) for i, link in enumerate(links)],
             "files": [file.name for file in (self.forged / "all").iterdir()],
             "listen": rig.HOST if host == rig.HOST else "0.0.0.0",
             "blocks": blocks + self.new_blocks,
