@@ -76,7 +76,7 @@ impl World {
 
     pub fn open_device(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {
         let mut device = Device::open(disk, &self.fixture.network, self.people[who].clone(), [who as u8; 32])?;
-        device.set_scale(Scale { inline: 1000, piece: 256, heavy: 16, few: 16, seal: 4, slice: 16 });
+        device.set_scale(Scale { inline: 1000, piece: 256, heavy: 16, few: 16, seal: 4, slice: 16, bundle: 200 });
         Ok(device)
     }
 
