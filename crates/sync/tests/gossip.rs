@@ -18,13 +18,23 @@ struct Phone {
 }
 
 impl Phone {
-    fn new() -> Self {
+    /// In a wide mesh, most blocks come by the feed.
+    fn new(is_wide: bool) -> Self {
         let (fixture, mut gossip) = (Fixture::new(1), Gossip::new(Policy::MESH));
         [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.meet(peer, Policy::MESH));
         let mut phone =
             Self { lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture, gossip };
         let open = phone.fixture.open(1);
         phone.lattice.insert(&phone.fixture.network.id(&open), &open, None);
+        let mut block = phone.fixture.open(2);
+        for _ in 0..200 {
+            let id = phone.fixture.network.id(&block);
+            let at = phone.lattice.insert(&id, &block, None);
+            if !is_wide {
+                phone.gossip.announce(Item::head(&phone.lattice, at), None);
+            }
+            block = Block::after(&id, send(phone.fixture.address(1), 1));
+        }
         phone
     }
 
@@ -55,7 +65,7 @@ impl Phone {
 #[test]
 fn near_news_goes_upstream_at_once_and_to_the_rest_at_the_next_beat_unless_they_wait_for_it() {
     for (is_pressed, seconds) in [(false, 1.2), (true, 0.2)] {
-        let mut phone = Phone::new();
+        let mut phone = Phone::new(true);
         phone.fetch(5, 0);
         assert_eq!(phone.told(0.1, Some(UPSTREAM)), [UPSTREAM]);
         if is_pressed {
@@ -68,7 +78,7 @@ fn near_news_goes_upstream_at_once_and_to_the_rest_at_the_next_beat_unless_they_
 #[test]
 fn far_news_goes_only_upstream_until_it_is_overdue_or_the_checkpoints_stop() {
     for (seconds, upstream) in [(10.1, Some(UPSTREAM)), (5.1, None)] {
-        let mut phone = Phone::new();
+        let mut phone = Phone::new(true);
         let at = phone.fetch(5, 9);
         assert_eq!(phone.told(0.1, Some(UPSTREAM)), [UPSTREAM]);
         assert_eq!(phone.told(5.0, Some(UPSTREAM)), []);
@@ -78,8 +88,15 @@ fn far_news_goes_only_upstream_until_it_is_overdue_or_the_checkpoints_stop() {
 }
 
 #[test]
+fn in_a_small_mesh_far_news_goes_to_everybody() {
+    let mut phone = Phone::new(false);
+    phone.fetch(5, 9);
+    assert_eq!(phone.told(0.3, Some(UPSTREAM)), [UPSTREAM, OTHER]);
+}
+
+#[test]
 fn a_far_fork_is_not_withheld() {
-    let mut phone = Phone::new();
+    let mut phone = Phone::new(true);
     phone.fetch(5, 9);
     phone.fetch(6, 9);
     assert!(phone.told(0.5, Some(UPSTREAM)).contains(&OTHER));

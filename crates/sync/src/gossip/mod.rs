@@ -3,6 +3,7 @@
 //! It is only an effort. Whatever it drops, or is tricked into ignoring, a [`crate::merge`] finds.
 
 mod brief;
+mod extent;
 mod item;
 mod untold;
 mod withheld;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 pub use brief::Brief;
+use extent::Extent;
 pub use item::Item;
 use kestrel_lattice::{Checkpoint, Lattice, Ref, Shelf, Warrant};
 use serde::{Deserialize, Serialize};
@@ -22,7 +24,7 @@ use crate::{BadRun, Peer, Policy, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
 const TELL_EVERY: Duration = Duration::from_millis(300);
-/// While checkpoints flow, most news leaves with the word of the next one, or else after this long.
+/// While checkpoints flow in a wide mesh, most news leaves with the word of the next one, or else after this long.
 const LONGEST_BEAT: Duration = Duration::from_millis(1200);
 /// How long a peer may leave all our questions unanswered before they go to others.
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -87,7 +89,8 @@ pub struct Gossip {
     peers: BTreeMap<Peer, Neighbour>,
     /// What is being fetched, the hops that it will have made, and who else has it.
     fetching: BTreeMap<Item, (u8, Vec<Peer>)>,
-    /// The neighbour that checkpoints are arriving from, who is therefore nearer the ledger.
+    extent: Extent,
+    /// In a wide mesh, the neighbour that checkpoints are arriving from, who is therefore nearer the ledger.
     upstream: Option<Peer>,
     withheld: Withheld,
     /// How many checkpoints counted at the last beat, and when that was.
@@ -129,6 +132,7 @@ impl Gossip {
             policy,
             peers: BTreeMap::new(),
             fetching: BTreeMap::new(),
+            extent: Extent::default(),
             upstream: None,
             withheld: Withheld::default(),
             beat: Default::default(),
@@ -154,6 +158,9 @@ impl Gossip {
     /// Tells every peer, but the one that it came from, of something new.
     pub fn announce(&mut self, item: Item, from: Option<Peer>) {
         let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
+        if hops <= NEAR {
+            self.extent.count_near();
+        }
         let is_withheld = hops > NEAR && self.upstream.is_some();
         if is_withheld {
             self.withheld.add((item, hops));
@@ -272,8 +279,9 @@ impl Gossip {
         now: Duration,
         upstream: Option<Peer>,
     ) -> Vec<(Peer, Message)> {
-        self.upstream = upstream;
-        self.tell(lattice, now);
+        let is_wide = self.extent.is_wide(lattice.len());
+        self.upstream = upstream.filter(|_| is_wide);
+        self.tell(lattice, now, upstream.is_some());
         let silent = self.peers.values_mut().filter(|neighbour| now > neighbour.answered_at + PATIENCE);
         let unanswered = silent.flat_map(|neighbour| {
             neighbour.is_choked |= neighbour.asked.len() > WINDOW / 2;
@@ -315,9 +323,9 @@ impl Gossip {
         std::mem::take(&mut self.outbox)
     }
 
-    fn tell(&mut self, lattice: &Lattice<impl Shelf>, now: Duration) {
-        let (is_fed, counted) = (self.upstream.is_some(), lattice.last_checkpoint().0);
-        for (item, hops) in self.withheld.release(lattice, now, is_fed) {
+    fn tell(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) {
+        let (is_sparing, counted) = (self.upstream.is_some(), lattice.last_checkpoint().0);
+        for (item, hops) in self.withheld.release(lattice, now, is_sparing) {
             let others = self.peers.values_mut().filter(|neighbour| neighbour.relays);
             others.for_each(|neighbour| neighbour.queue(item, hops, true));
         }
@@ -327,7 +335,7 @@ impl Gossip {
         }
         for (&peer, neighbour) in &mut self.peers {
             let has_rested = neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
-            let is_due = is_fed && is_beat || has_rested && (!is_fed || neighbour.is_pressing);
+            let is_due = is_sparing && is_beat || has_rested && (!is_sparing || neighbour.is_pressing);
             if is_due && !neighbour.is_on_hold && neighbour.untold.len() > 0 {
                 let news = neighbour.untold.take(lattice, self.policy.relays_blocks, is_fed);
                 (neighbour.told_at, neighbour.is_pressing) = (Some(now), neighbour.untold.len() > 0);

@@ -32,8 +32,8 @@ impl Withheld {
         self.kept.contains_key(&at)
     }
 
-    /// What the feed will not carry: forks, checkpoints, and all that is overdue.
-    pub fn release(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) -> Vec<News> {
+    /// What the feed will not carry: forks, checkpoints, and all that is overdue, or everything unless `is_sparing`.
+    pub fn release(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_sparing: bool) -> Vec<News> {
         let is_contested = |at| lattice.is_forked(lattice.record(at).account);
         let mut released = Vec::new();
         for news in self.fresh.drain(..) {
@@ -42,7 +42,7 @@ impl Withheld {
                 None => released.push(news),
             }
         }
-        while let Some(oldest) = self.kept.first_entry().filter(|oldest| !is_fed || now >= oldest.get().1) {
+        while let Some(oldest) = self.kept.first_entry().filter(|oldest| !is_sparing || now >= oldest.get().1) {
             let (news, _) = oldest.remove();
             // It may have been pruned meanwhile.
             let is_news = |at| is_contested(at) || !lattice.standing(at).is_final;
