@@ -24,7 +24,7 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::Posting;
-pub use prune::{Need, Needs, Pruning};
+pub use prune::{Need, Needs, NotAsStamped, Pruning};
 pub use rule::{Lattice, Proposal, RECENTLY_ANCHORED, Standing, Verdict};
 pub use seal::{Proof, Seal, Share, Signed, Warrant};
 pub use shelf::{Acct, Deed, Floor, MemoryShelf, Record, Ref, Shelf};

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::rule::Survey;
 use crate::{Address, Amount, Block, BlockId, Body, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
 
 /// The ledger's signature on a snapshot.
@@ -57,9 +58,8 @@ pub(crate) struct Unclaimed {
 impl Stamp {
     /// Stamps the state at a milestone that counts.
     pub fn sign(lattice: &Lattice<impl Shelf>, ledger: &SecretKey, number: u64) -> Option<Self> {
-        let (checkpoint, blocks, holdings) = lattice.state_at(number)?;
-        let mut hasher = lattice.network().hasher(b'z');
-        holdings.for_each(|holding| _ = hasher.update(&append(&holding, Vec::new())));
+        let ((checkpoint, blocks), mut hasher) = (lattice.milestone(number)?, state_hasher(lattice.network()));
+        Survey::begin(lattice, number)?.holdings(lattice).for_each(|holding| holding.add_to(&mut hasher));
         let state = Hash(hasher.finalize().into());
         let unsigned = Self { number, checkpoint, blocks, state, signature: Signature::default() };
         Some(Self { signature: ledger.sign(Domain::Stamp, &unsigned.subject(lattice.network())), ..unsigned })
@@ -78,14 +78,15 @@ impl Stamp {
 impl Snapshot {
     /// Computes the state that `stamp` is for, unless its milestone does not count here, is pruned, or differs.
     pub fn take(lattice: &Lattice<impl Shelf>, stamp: &Stamp) -> Option<Self> {
-        let (_, _, holdings) = lattice.state_at(stamp.number).filter(|_| lattice.knows_milestone(stamp))?;
+        let holdings =
+            Survey::begin(lattice, stamp.number).filter(|_| lattice.knows_milestone(stamp))?.holdings(lattice);
         Self::read(lattice.network(), holdings.fold(append(stamp, Vec::new()), |bytes, one| append(&one, bytes)))
     }
 
     /// Checks a peer's bytes.
     pub fn read(network: &Network, bytes: Vec<u8>) -> Option<Self> {
         let (stamp, state): (Stamp, _) = postcard::take_from_bytes(&bytes).ok()?;
-        let is_stamped = network.hasher(b'z').update(state).finalize() == stamp.state.0 && stamp.is_authentic(network);
+        let is_stamped = state_hasher(network).update(state).finalize() == stamp.state.0 && stamp.is_authentic(network);
         is_stamped.then_some(Self { stamp, start: bytes.len() - state.len(), bytes })
     }
 
@@ -119,6 +120,12 @@ impl Snapshot {
     }
 }
 
+impl Holding {
+    pub fn add_to(&self, hasher: &mut blake3::Hasher) {
+        hasher.update(&append(self, Vec::new()));
+    }
+}
+
 impl Unclaimed {
     pub fn of(block: &Block) -> Self {
         let Body::Send { to, amount, minute } = block.body else { panic!("only a send is unclaimed") };
@@ -129,6 +136,10 @@ impl Unclaimed {
         let Self { seq, prev, to, amount, minute } = *self;
         Block { account, seq, prev, body: Body::Send { to, amount, minute } }
     }
+}
+
+pub(crate) fn state_hasher(network: &Network) -> blake3::Hasher {
+    network.hasher(b'z')
 }
 
 fn append(value: &impl Serialize, bytes: Vec<u8>) -> Vec<u8> {

@@ -10,12 +10,13 @@ use kestrel_lattice::{Acct, Address, Block, Checkpoint, Floor, Network, Proof, P
 use crate::entry::{self, Entry, RECORD, Tag, UNIT};
 use crate::index::List;
 use crate::recovery::{self, DRAFT, Found, OPEN};
-use crate::segment::{Head, ROT, SPILL, Segment};
+use crate::segment::{Head, ROT, SPILL, Segment, units};
 use crate::{Disk, Error, File, rest};
 
 /// A signature covers its ancestors, so only heads need theirs. But a bundle is bounded, and can only end where every
-/// head has a proof. So such a moment is noted about once in this many blocks, and its heads keep them.
-const STRETCH: u32 = 1 << 22;
+/// head has a proof. So such a moment is noted about once in this many blocks, and its heads keep them. One bundle holds
+/// that many of 400,000 accounts.
+const STRETCH: u32 = 1 << 21;
 
 /// See the module's notes. Reads panic if a file changes underneath.
 pub struct Log<F> {
@@ -117,16 +118,19 @@ impl<F: File> Log<F> {
         self.open.sync()
     }
 
-    /// Closes the last segment and starts another, if it is committed and has `size` bytes or a floor. After an error
-    /// the caller must stop.
+    /// Closes the last segment and starts another, if it is committed and has `size` bytes or a floor, or ends a
+    /// stretch. After an error the caller must stop.
     pub fn roll(&mut self, disk: &mut impl Disk<File = F>, size: u64) -> io::Result<()> {
-        let is_due = self.open.size() as u64 >= size || !self.open.list(List::Floors).starts.is_empty();
+        let (stretch, has_floor) = (self.end_of_stretch(), !self.open.list(List::Floors).starts.is_empty());
+        let is_due = self.open.size() as u64 >= size || has_floor || stretch.is_some();
         if !is_due || self.open.written != self.open.size() || self.open.written != self.open.committed.0 {
             return Ok(());
         }
         self.sync()?;
         disk.rename(OPEN, &recovery::name(self.open.head.id))?;
-        let mut next = Segment::start(disk.open(OPEN)?, &self.network, next_head(&self.open), self.is_in_parts);
+        let mut head = next_head(&self.open);
+        head.stretches.extend(stretch);
+        let mut next = Segment::start(disk.open(OPEN)?, &self.network, head, self.is_in_parts);
         next.set_caught_up(self.open.caught_up);
         self.open.shrink();
         self.closed.push(std::mem::replace(&mut self.open, next));
@@ -147,6 +151,14 @@ impl<F: File> Log<F> {
     /// How many bytes recovery would not believe.
     pub fn dropped(&self) -> usize {
         self.dropped
+    }
+
+    /// If the stretch at hand is full, the last moment in it at which no bundle was partly in the log.
+    fn end_of_stretch(&self) -> Option<u32> {
+        let start = self.open.head.stretches.last().copied().unwrap_or(0);
+        let (place, (end, _)) = recovery::last_whole(&self.closed, &self.open);
+        let moment = || self.closed.get(place).unwrap_or(&self.open).blocks_before(units(end));
+        (self.blocks().saturating_sub(start) >= STRETCH).then(moment).filter(|moment| *moment > start)
     }
 
     fn is_durably_whole(&self) -> bool {
@@ -283,8 +295,7 @@ impl<F: File> Shelf for Log<F> {
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {
         let (segment, start) = self.locate(List::Checkpoints, checkpoint);
-        let blocks = segment.list(List::Blocks);
-        blocks.number(blocks.starts.partition_point(|block| *block < start))
+        segment.blocks_before(start)
     }
 
     fn floor(&self) -> Option<Floor> {
@@ -296,9 +307,6 @@ impl<F: File> Shelf for Log<F> {
 
 /// The head of the segment that follows this one.
 fn next_head<F: File>(last: &Segment<F>) -> Head {
-    let (mut stretches, blocks) = (last.head.stretches.clone(), last.list(List::Blocks).end);
-    if last.whole == last.committed && blocks.saturating_sub(stretches.last().copied().unwrap_or(0)) >= STRETCH {
-        stretches.push(blocks);
-    }
+    let stretches = last.head.stretches.clone();
     Head { id: last.head.next_id(), merged: 0, relies_on: 0, firsts: last.ends(), stretches }
 }

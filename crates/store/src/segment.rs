@@ -4,6 +4,7 @@
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
 //! Only a large bundle goes in over several groups. Those before its last are *partial*.
 
+use std::cell::Cell;
 use std::io;
 
 use kestrel_lattice::{Network, PublicKey};
@@ -35,6 +36,8 @@ pub struct Segment<F> {
     pub synced: usize,
     lists: [Index; List::ALL.len()],
     pub caught_up: bool,
+    /// How large a sweep would leave it, as last guessed, after the floor and the mark that this depends on.
+    pub guess: Cell<Option<((u32, u32), u64)>>,
 }
 
 /// A segment's place in the log. The very first has the default, and does not say so.
@@ -102,7 +105,7 @@ impl<F: File> Segment<F> {
         lists.iter_mut().zip(ends).for_each(|(list, end)| list.cut(end));
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         let (written, tail, synced, caught_up) = (committed.0, Vec::new(), 0, was_caught_up);
-        Self { file, head, written, tail, committed, whole, synced, lists, caught_up }
+        Self { file, head, written, tail, committed, whole, synced, lists, caught_up, guess: Cell::new(None) }
     }
 
     /// Begins in an empty file. Nothing is written yet.
@@ -145,6 +148,12 @@ impl<F: File> Segment<F> {
     /// The first numbers of the next segment.
     pub fn ends(&self) -> Numbers {
         self.lists.each_ref().map(|list| list.end)
+    }
+
+    /// How many blocks had been pushed before this place, but for any that were given up just after it.
+    pub fn blocks_before(&self, start: u32) -> u32 {
+        let blocks = self.list(List::Blocks);
+        blocks.number(blocks.starts.partition_point(|block| *block < start))
     }
 
     /// Notes that the next entry of a list starts here, and returns where to write it.
@@ -246,7 +255,7 @@ impl<F: File> Segment<F> {
     }
 }
 
-fn units(bytes: usize) -> u32 {
+pub fn units(bytes: usize) -> u32 {
     u32::try_from(bytes / UNIT).expect("a segment is under 64 GiB")
 }
 

@@ -39,7 +39,8 @@ pub struct Sweep<F> {
 
 struct Sieve {
     needs: Needs,
-    first_floor_part: u32,
+    /// The numbers of the entries of the last floor.
+    floor: Range<u32>,
 }
 
 impl Plan {
@@ -55,7 +56,7 @@ impl Plan {
         }
         let mark = mark.min(last.list(List::Blocks).end);
         let marks = log.open.head.stretches.iter().copied().filter(|end| *end < mark).chain([mark]).collect();
-        let sieve = Sieve { needs: Needs { owner, marks }, first_floor_part: floor.start };
+        let sieve = Sieve { needs: Needs { owner, marks }, floor };
 
         let sizes: Vec<_> = sweepable.iter().map(|it| (it.size() as u64, sieve.guess(lattice, it))).collect();
         let gains = sizes.iter().map(|(before, after)| 100 * before.saturating_sub(*after) / before);
@@ -162,16 +163,25 @@ impl Sieve {
             List::Blocks => self.needs.block(lattice, Ref(number)),
             List::Checkpoints => all_if(self.needs.checkpoint(lattice, &entry.value().expect(ROT))),
             List::Seals => all_if(self.needs.seal(lattice, number, &entry.value().expect(ROT))),
-            List::Floors => all_if(number >= self.first_floor_part),
+            List::Floors => all_if(number >= self.floor.start),
         };
         let attachments = (list == List::Blocks && need >= Need::Unproved).then(|| segment.attachments(start));
         let attachments = attachments.into_iter().flatten().filter(move |it| need == Need::All || it.tag != Tag::Proof);
         (need > Need::Nothing).then_some(entry).into_iter().chain(attachments)
     }
 
-    /// About how large a segment would be after a sweep. It errs on the large side where entries are scattered, so
-    /// that one is not swept again and again for nothing.
+    /// About how large a segment would be after a sweep. Once its stretch has ended, only a new floor changes that much.
     fn guess<F: File>(&self, lattice: &Lattice<Log<F>>, segment: &Segment<F>) -> u64 {
+        let mark = self.needs.marks.iter().find(|mark| **mark >= segment.list(List::Blocks).end);
+        let grounds = (self.floor.end, *mark.or(self.needs.marks.last()).expect("there is a last mark"));
+        let known = segment.guess.get().filter(|(known, _)| *known == grounds).map(|(_, size)| size);
+        let size = known.unwrap_or_else(|| self.sample(lattice, segment));
+        segment.guess.set(Some((grounds, size)));
+        size
+    }
+
+    /// It errs on the large side, since a gap may take an entry too.
+    fn sample<F: File>(&self, lattice: &Lattice<Log<F>>, segment: &Segment<F>) -> u64 {
         let mut after = segment.size() as u64;
         for list in [List::Blocks, List::Checkpoints, List::Seals, List::Floors] {
             let index = segment.list(list);

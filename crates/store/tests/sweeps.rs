@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Lattice, Proof, Pruning, Shelf, Snapshot, Stamp};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Lattice, Proof, Pruning, Shelf, Stamp};
 use kestrel_store::{Disk, Error, Log, MemoryDisk, MemoryFile, Plan, Sweep};
 
 const PEOPLE: u32 = 4;
@@ -61,7 +61,7 @@ fn live(
         phone.settle();
         if round % 4 == 3 {
             let stamp = Stamp::sign(&phone, &fixture.ledger, phone.last_milestone().0).unwrap();
-            Pruning::begin(&phone, Snapshot::take(&phone, &stamp).unwrap(), OWNER).finish(&mut phone);
+            Pruning::begin(&phone, stamp, OWNER).finish(&mut phone).unwrap();
         }
         states.push(state(&phone));
         phone.shelf_mut().commit()?;

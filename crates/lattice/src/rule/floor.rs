@@ -174,15 +174,19 @@ impl<S: Shelf> Lattice<S> {
         (account.root, account.anchored, account.effected) = (record.seq, record.seq + 1, record.seq + 1);
     }
 
+    /// The relics that are no `open`, and of which more than the id may be kept.
+    pub(super) fn whole_relics(&self) -> impl Iterator<Item = Ref> {
+        let relics = self.relics.iter().filter(|((_, seq), _)| *seq > 0).map(|(_, at)| *at);
+        let roots = self.accounts.iter().filter(|account| account.root > 0).map(|account| account.chain[0]);
+        relics.chain(roots.filter(|root| !self.standings.is_named(*root)))
+    }
+
     /// An applied block above its root names only held ones, and so does every block that arrives.
     pub(super) fn find_mentioned(&mut self) {
         if self.stamp.is_none() {
             return;
         }
-        let relics = self.relics.iter().filter(|((_, seq), _)| *seq > 0).map(|(_, at)| *at);
-        let roots = self.accounts.iter().filter(|account| account.root > 0).map(|account| account.chain[0]);
-        let whole = relics.chain(roots).chain(self.standings.unapplied()).filter(|at| !self.standings.is_named(*at));
-        let names = whole.flat_map(|at| match self.shelf.record(at) {
+        let names = self.whole_relics().chain(self.standings.unapplied()).flat_map(|at| match self.shelf.record(at) {
             Record { prev, deed: Deed::Receive { source, .. }, .. } => [prev, source],
             Record { prev, .. } => [prev, None],
         });

@@ -13,6 +13,7 @@ mod propose;
 mod read;
 mod settled;
 mod standing;
+mod survey;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +24,7 @@ pub use anchor::RECENTLY_ANCHORED;
 pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};
+pub(crate) use survey::Survey;
 
 use crate::{
     Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Stamp, Warrant,

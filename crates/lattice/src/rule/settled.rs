@@ -1,11 +1,10 @@
-//! Milestones: the checkpoints at which a snapshot can be taken, and the state at one.
+//! Milestones: the checkpoints at which a snapshot can be taken.
 //!
 //! Every device finds the same milestones, because they follow from what each checkpoint anchors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Lattice, Verdict};
-use crate::snapshot::{Holding, Unclaimed};
 use crate::{Acct, Deed, Hash, Record, Ref, Shelf, Stamp};
 
 /// A checkpoint is a milestone once this many blocks for each account have been anchored since the last. Its heights
@@ -62,51 +61,14 @@ impl<S: Shelf> Lattice<S> {
         Some(&self.settled.milestones.get(&milestone)?.heights)
     }
 
-    /// The hash of a milestone's checkpoint, the blocks anchored by then, and what each account held, by address.
-    pub(crate) fn state_at(&self, number: u64) -> Option<(Hash, u64, impl Iterator<Item = Holding>)> {
-        let Milestone { checkpoint, blocks, heights } = self.settled.milestones.get(&number)?;
-        let height = |account: Acct| heights.get(account.0 as usize).copied().unwrap_or(0);
-        let mut accounts: Vec<_> = (0..heights.len() as u32).map(Acct).filter(|account| height(*account) > 0).collect();
-
-        // Take back what has been anchored since.
-        let mut balances = vec![0; heights.len()];
-        let mut sends: Vec<Ref> = self.settled.unclaimed.iter().copied().collect();
-        for account in (0..self.accounts.len() as u32).map(Acct) {
-            let (from, mut balance) = (height(account), i128::from(self.final_balance(account)));
-            for &at in &self.winners_from(account, from)[..(self.anchored(account) - from) as usize] {
-                let change = self.change(at);
-                balance -= i128::from(change);
-                sends.extend(self.source(at, &self.record(at)).filter(|_| change > 0));
-            }
-            if from > 0 {
-                balances[account.0 as usize] = u64::try_from(balance).expect("no balance was ever negative");
-            }
-        }
-        let place = |at: Ref| (self.record(at).account, self.record(at).seq);
-        let unclaimed: BTreeSet<_> =
-            sends.into_iter().map(place).filter(|(account, seq)| *seq < height(*account)).collect();
-
-        accounts.sort_by_cached_key(|account| self.address(*account));
-        let holding = move |account: Acct| {
-            let (seq, below) = (height(account) - 1, (account, 0)..(account, height(account)));
-            let winner = |seq| self.winner(account, seq).expect("heads and unclaimed sends are never pruned");
-            let send = |(_, seq): &(Acct, u32)| Unclaimed::of(&self.block(winner(*seq)));
-            Holding {
-                address: self.address(account),
-                head: (seq > 0).then(|| (seq, self.record(winner(seq)).hash)),
-                balance: balances[account.0 as usize],
-                rejected: self.settled.rejected.range(below.clone()).map(|((_, seq), kind)| (*seq, *kind)).collect(),
-                unclaimed: unclaimed.range(below).map(send).collect(),
-            }
-        };
-        Some((*checkpoint, *blocks, accounts.into_iter().map(holding)))
+    /// The hash of a milestone's checkpoint, and how many blocks were anchored by then.
+    pub(crate) fn milestone(&self, number: u64) -> Option<(Hash, u64)> {
+        self.settled.milestones.get(&number).map(|milestone| (milestone.checkpoint, milestone.blocks))
     }
 
     /// Among these is every anchored send that no anchored receive held here has taken.
     pub(crate) fn loose_ends(&self) -> impl Iterator<Item = Ref> {
-        let roots = self.accounts.iter().filter(|account| account.root > 0).map(|account| &account.chain[0]);
-        let relics = self.relics.iter().filter(|((_, seq), _)| *seq > 0).map(|(_, at)| at);
-        self.settled.unclaimed.iter().chain(relics).chain(roots).copied()
+        self.settled.unclaimed.iter().copied().chain(self.whole_relics())
     }
 
     /// A block has just been anchored.

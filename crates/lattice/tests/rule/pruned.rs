@@ -41,12 +41,6 @@ fn agree(pruned: &Small, full: &Small) -> Result<(), TestCaseError> {
     Ok(())
 }
 
-fn prune(lattice: &mut Small, snapshot: Snapshot, owner: Option<Acct>, work: usize) {
-    let mut pruning = Pruning::begin(lattice, snapshot, owner);
-    while !pruning.step(lattice, work) {}
-    pruning.finish(lattice);
-}
-
 /// Pruning in place must leave what a restart finds.
 fn restart(lattice: &Small) -> Result<Small, TestCaseError> {
     let read = Lattice::new(lattice.network().clone(), lattice.shelf().clone());
@@ -81,7 +75,7 @@ proptest! {
 
         let (mut full, mut pruned, mut stamps) = (empty(&fixture), empty(&fixture), Vec::new());
         let (owner, mut stale) = (fixture.address(rng.random_range(0..3)), empty(&fixture));
-        let away_from = rng.random_range(0..arrivals.len());
+        let (away_from, mut pruning) = (rng.random_range(0..arrivals.len()), None::<Pruning>);
         for (turn, item) in arrivals.iter().enumerate() {
             offer(&mut full, item);
             offer(&mut pruned, item);
@@ -93,11 +87,14 @@ proptest! {
 
             stamps.extend(Stamp::sign(&full, &fixture.ledger, full.last_milestone().0));
             let stamp = stamps.choose(&mut rng).filter(|stamp| stamp.number > pruned.floor() && rng.random_bool(0.3));
-            if let Some(stamp) = stamp {
-                let (snapshot, owner) = (Snapshot::take(&pruned, stamp), pruned.account(&owner));
-                prop_assert!(snapshot.is_some(), "every device computes the state that was stamped");
-                let kept = keepsakes(&pruned, owner);
-                prune(&mut pruned, snapshot.unwrap(), owner, rng.random_range(1..50));
+            if let (None, Some(stamp)) = (&pruning, stamp) {
+                let wrong = Stamp { state: Hash::MAX, ..*stamp };
+                prop_assert!(Pruning::begin(&pruned, wrong, None).finish(&mut pruned).is_err());
+                pruning = Some(Pruning::begin(&pruned, *stamp, pruned.account(&owner)));
+            }
+            if let Some(ready) = pruning.take_if(|pruning| pruning.step(&mut pruned, rng.random_range(1..12))) {
+                let kept = keepsakes(&pruned, pruned.account(&owner));
+                prop_assert!(ready.finish(&mut pruned).is_ok(), "every device computes the state that was stamped");
                 prop_assert!(kept.iter().all(|id| pruned.find(id).is_some_and(|at| pruned.is_whole(at))));
                 agree(&pruned, &full)?;
                 let read = restart(&pruned)?;

@@ -83,16 +83,14 @@ impl<D: Disk> Device<D> {
         if size <= budget || !has_changed || self.lattice.schism().is_some() {
             return Ok(None);
         }
-        let is_pressing = size > budget.saturating_add(budget / 8);
+        let excess = (size - budget) / (budget / 8).max(1);
         let mark = self.merge.oldest_mark().unwrap_or(u32::MAX);
         let plan = Plan::best(&self.lattice, self.owners_account(), mark, segment);
         let gain = plan.as_ref().map_or(0, |plan| plan.gain);
         self.pruner.idle = None;
-        if let Some(stamp) = self.stamp_to_prune_to(is_pressing).filter(|_| gain < WORTHWHILE && self.may_raise()) {
-            let differs = || io::Error::other("ALARM: the settled state here is not the one that the ledger stamped");
-            let snapshot = Snapshot::take(&self.lattice, &stamp).ok_or_else(differs)?;
-            Ok(Some(Task::Raising(Box::new(Pruning::begin(&self.lattice, snapshot, self.owners_account())))))
-        } else if let Some(plan) = plan.filter(|_| gain >= if is_pressing { PRESSING } else { WORTHWHILE }) {
+        if let Some(stamp) = self.stamp_to_prune_to(excess).filter(|_| gain < WORTHWHILE && self.may_raise()) {
+            Ok(Some(Task::Raising(Box::new(Pruning::begin(&self.lattice, stamp, self.owners_account())))))
+        } else if let Some(plan) = plan.filter(|_| gain >= if excess > 0 { PRESSING } else { WORTHWHILE }) {
             Ok(Some(Task::Sweeping(Box::new(Sweep::begin(&mut self.disk, &self.lattice, plan)?))))
         } else {
             self.pruner.idle = Some((size, latest));
@@ -108,13 +106,14 @@ impl<D: Disk> Device<D> {
     }
 
     /// Half of the settled history is kept, and if possible all since the last stamp but one. Otherwise a neighbour that
-    /// had been away for a minute would need a whole snapshot.
-    fn stamp_to_prune_to(&self, is_pressing: bool) -> Option<Stamp> {
+    /// had been away for a minute would need a whole snapshot. `excess` is in whole eighths of the budget.
+    fn stamp_to_prune_to(&self, excess: u64) -> Option<Stamp> {
         let stamps: Vec<&Stamp> = self.merge.stamps().filter(|stamp| stamp.number > self.lattice.floor()).collect();
         let earlier = &stamps[..stamps.len().saturating_sub(1)];
-        let middle = self.lattice.stamp().map_or(0, |floor| floor.blocks).midpoint(self.lattice.settled());
-        let chosen = earlier.iter().find(|stamp| stamp.blocks >= middle).or(earlier.last());
-        chosen.or(stamps.last().filter(|_| is_pressing)).map(|stamp| **stamp)
+        let (floor, settled) = (self.lattice.stamp().map_or(0, |floor| floor.blocks), self.lattice.settled());
+        let chosen = earlier.iter().find(|stamp| stamp.blocks >= floor.midpoint(settled)).or(earlier.last());
+        let has_spread = |stamp: &Stamp| settled - stamp.blocks >= (stamp.blocks - floor) / 8;
+        chosen.or(stamps.last().filter(|stamp| excess > 1 || excess > 0 && has_spread(stamp))).map(|stamp| **stamp)
     }
 
     /// A bundle that is being unpacked may build on any block that is held.
@@ -130,7 +129,9 @@ impl<D: Disk> Device<D> {
         if !is_ready || self.jobs_out > 0 || !self.jobs.is_empty() || self.merge.is_pleading() {
             return Ok(Some(Task::Raising(pruning)));
         }
-        pruning.finish(&mut self.lattice);
+        if let Err(error) = pruning.finish(&mut self.lattice) {
+            return Ok(self.give_up(&io::Error::other(format!("ALARM: {error}"))));
+        }
         self.merge.follow_floor(&self.lattice);
         self.keep_floor().map(|()| None)
     }
