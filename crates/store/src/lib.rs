@@ -26,7 +26,7 @@ pub use dockets::Dockets;
 pub use folder::{Folder, MappedFile};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
-pub use sweep::{Plan, Sweep};
+pub use sweep::{Guesses, Plan, Sweep};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

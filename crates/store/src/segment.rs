@@ -4,7 +4,6 @@
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
 //! Only a large bundle goes in over several groups. Those before its last are *partial*.
 
-use std::cell::Cell;
 use std::io;
 
 use kestrel_lattice::{Network, PublicKey};
@@ -36,8 +35,6 @@ pub struct Segment<F> {
     pub synced: usize,
     lists: [Index; List::ALL.len()],
     pub caught_up: bool,
-    /// How large a sweep would leave it, as last guessed, after the floor and the mark that this depends on.
-    pub guess: Cell<Option<((u32, u32), u64)>>,
 }
 
 /// A segment's place in the log. The very first has the default, and does not say so.
@@ -105,7 +102,7 @@ impl<F: File> Segment<F> {
         lists.iter_mut().zip(ends).for_each(|(list, end)| list.cut(end));
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         let (written, tail, synced, caught_up) = (committed.0, Vec::new(), 0, was_caught_up);
-        Self { file, head, written, tail, committed, whole, synced, lists, caught_up, guess: Cell::new(None) }
+        Self { file, head, written, tail, committed, whole, synced, lists, caught_up }
     }
 
     /// Begins in an empty file. Nothing is written yet.

@@ -3,6 +3,7 @@
 //! What stays of it is copied to a draft, which is synced and renamed over it. Nothing is renumbered, so a crash leaves
 //! the same log either way, and the disk needs room for one segment more, whatever the size of the log.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -37,6 +38,11 @@ pub struct Sweep<F> {
     seen: [usize; List::ALL.len()],
 }
 
+/// How large a sweep would leave each segment, by its id and size and the floor and the mark that this depends on.
+/// So once its stretch has ended, a segment is looked into only after a new floor.
+#[derive(Default)]
+pub struct Guesses(BTreeMap<(u32, usize, u32, u32), u64>);
+
 struct Sieve {
     needs: Needs,
     /// The numbers of the entries of the last floor.
@@ -46,7 +52,13 @@ struct Sieve {
 impl Plan {
     /// Finds the segment with the largest share to give up, and the scraps beside it that fit in `size` bytes too.
     /// The heads among the blocks below `mark` keep their proofs.
-    pub fn best<F: File>(lattice: &Lattice<Log<F>>, owner: Option<Acct>, mark: u32, size: u64) -> Option<Self> {
+    pub fn best<F: File>(
+        lattice: &Lattice<Log<F>>,
+        owner: Option<Acct>,
+        mark: u32,
+        size: u64,
+        guesses: &mut Guesses,
+    ) -> Option<Self> {
         let log = lattice.shelf();
         // Only what is closed is relied on, since only that can be mended. A bundle that is going in is left alone.
         let sweepable = &log.closed[..recovery::last_whole(&log.closed, &log.open).0];
@@ -58,7 +70,13 @@ impl Plan {
         let marks = log.open.head.stretches.iter().copied().filter(|end| *end < mark).chain([mark]).collect();
         let sieve = Sieve { needs: Needs { owner, marks }, floor };
 
-        let sizes: Vec<_> = sweepable.iter().map(|it| (it.size() as u64, sieve.guess(lattice, it))).collect();
+        let known = std::mem::take(&mut guesses.0);
+        let mut guess = |segment: &Segment<F>| {
+            let own_mark = sieve.needs.marks.iter().find(|mark| **mark >= segment.list(List::Blocks).end);
+            let key = (segment.head.id, segment.size(), sieve.floor.end, own_mark.copied().unwrap_or(mark));
+            *guesses.0.entry(key).or_insert(known.get(&key).copied().unwrap_or_else(|| sieve.guess(lattice, segment)))
+        };
+        let sizes: Vec<_> = sweepable.iter().map(|segment| (segment.size() as u64, guess(segment))).collect();
         let gains = sizes.iter().map(|(before, after)| 100 * before.saturating_sub(*after) / before);
         let (best, gain) = gains.enumerate().max_by_key(|(place, gain)| (*gain, std::cmp::Reverse(*place)))?;
         let (mut places, mut total) = (best..best + 1, sizes[best].1);
@@ -170,18 +188,8 @@ impl Sieve {
         (need > Need::Nothing).then_some(entry).into_iter().chain(attachments)
     }
 
-    /// About how large a segment would be after a sweep. Once its stretch has ended, only a new floor changes that much.
+    /// About how large a segment would be after a sweep. It errs on the large side, since a gap may take an entry too.
     fn guess<F: File>(&self, lattice: &Lattice<Log<F>>, segment: &Segment<F>) -> u64 {
-        let mark = self.needs.marks.iter().find(|mark| **mark >= segment.list(List::Blocks).end);
-        let grounds = (self.floor.end, *mark.or(self.needs.marks.last()).expect("there is a last mark"));
-        let known = segment.guess.get().filter(|(known, _)| *known == grounds).map(|(_, size)| size);
-        let size = known.unwrap_or_else(|| self.sample(lattice, segment));
-        segment.guess.set(Some((grounds, size)));
-        size
-    }
-
-    /// It errs on the large side, since a gap may take an entry too.
-    fn sample<F: File>(&self, lattice: &Lattice<Log<F>>, segment: &Segment<F>) -> u64 {
         let mut after = segment.size() as u64;
         for list in [List::Blocks, List::Checkpoints, List::Seals, List::Floors] {
             let index = segment.list(list);

@@ -3,7 +3,7 @@
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Lattice, Proof, Pruning, Shelf, Stamp};
-use kestrel_store::{Disk, Error, Log, MemoryDisk, MemoryFile, Plan, Sweep};
+use kestrel_store::{Disk, Error, Guesses, Log, MemoryDisk, MemoryFile, Plan, Sweep};
 
 const PEOPLE: u32 = 4;
 const OWNER: Option<Acct> = Some(Acct(1));
@@ -68,7 +68,9 @@ fn live(
         phone.shelf_mut().sync()?;
         states.remove(0);
         phone.shelf_mut().roll(disk, 2000)?;
-        while let Some(plan) = Plan::best(&phone, OWNER, u32::MAX, SEGMENT).filter(|plan| plan.gain > 10) {
+        while let Some(plan) =
+            Plan::best(&phone, OWNER, u32::MAX, SEGMENT, &mut Guesses::default()).filter(|plan| plan.gain > 10)
+        {
             let mut sweep = Sweep::begin(disk, &phone, plan)?;
             while !sweep.step(&phone, 500)? {}
             sweep.finish(disk, phone.shelf_mut())?;

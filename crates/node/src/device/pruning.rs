@@ -2,10 +2,11 @@
 //! gives their bytes up. The device goes on working meanwhile, and its links stay up.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Pruning, Snapshot, Stamp};
-use kestrel_store::{Disk, Plan, Sweep};
+use kestrel_store::{Disk, Guesses, Plan, Sweep};
 use kestrel_sync::merge::Retention;
 
 use super::{Action, Device};
@@ -14,13 +15,15 @@ use super::{Action, Device};
 const SEGMENTS: u64 = 64;
 const SMALLEST_SEGMENT: u64 = 1024;
 /// The most bytes of records looked at in one flush: some tens of milliseconds.
-const MOST_WORK: u64 = 1 << 21;
+const MOST_WORK: u64 = 1 << 20;
 /// An account takes about as long to prune as this many bytes to sweep.
 const ACCOUNT_WORK: usize = 256;
-/// Sweeping wears the flash. Over the budget, it is done where it frees so many hundredths of a segment,
+/// Sweeping wears the flash, so it must free this many hundredths of a segment,
 const WORTHWHILE: u64 = 40;
-/// and an eighth over, so many.
-const PRESSING: u64 = 10;
+/// or less and less as the log goes from so many thousandths over its budget to so many,
+const PRESSING: Range<u64> = 100..155;
+/// but never fewer than this.
+const LEAST_GAIN: u64 = 5;
 /// The wait after a pruning has failed, as it does on a full disk.
 const RETRY: Duration = Duration::from_secs(30);
 
@@ -28,6 +31,7 @@ pub(super) struct Pruner<F> {
     task: Option<Task<F>>,
     /// The size of the log, and its latest stamp, when there was last nothing to do.
     idle: Option<(u64, Option<u64>)>,
+    guesses: Guesses,
     retry_at: Duration,
 }
 
@@ -39,7 +43,7 @@ enum Task<F> {
 
 impl<F> Default for Pruner<F> {
     fn default() -> Self {
-        Self { task: None, idle: None, retry_at: Duration::ZERO }
+        Self { task: None, idle: None, guesses: Guesses::default(), retry_at: Duration::ZERO }
     }
 }
 
@@ -67,8 +71,11 @@ impl<D: Disk> Device<D> {
             Some(Task::Raising(pruning)) => self.raise(pruning, work)?,
             Some(Task::Adopting(snapshot)) => self.adopt(snapshot, budget)?,
             Some(Task::Sweeping(mut sweep)) => match sweep.step(&self.lattice, work) {
-                Ok(false) => Some(Task::Sweeping(sweep)),
-                Ok(true) => sweep.finish(&mut self.disk, self.lattice.shelf_mut()).map(|()| None)?,
+                // A bundle that is being packed must find the proofs that it began with.
+                Ok(true) if !self.merge.is_labouring() || self.merge.is_admitting() => {
+                    sweep.finish(&mut self.disk, self.lattice.shelf_mut()).map(|()| None)?
+                }
+                Ok(_) => Some(Task::Sweeping(sweep)),
                 Err(error) => self.give_up(&error),
             },
         };
@@ -83,14 +90,16 @@ impl<D: Disk> Device<D> {
         if size <= budget || !has_changed || self.lattice.schism().is_some() {
             return Ok(None);
         }
-        let excess = (size - budget) / (budget / 8).max(1);
+        let excess = (size - budget) * 1000 / budget.max(1);
+        let slack = PRESSING.end - excess.clamp(PRESSING.start, PRESSING.end);
+        let least_gain = LEAST_GAIN + (WORTHWHILE - LEAST_GAIN) * slack / (PRESSING.end - PRESSING.start);
         let mark = self.merge.oldest_mark().unwrap_or(u32::MAX);
-        let plan = Plan::best(&self.lattice, self.owners_account(), mark, segment);
+        let plan = Plan::best(&self.lattice, self.owners_account(), mark, segment, &mut self.pruner.guesses);
         let gain = plan.as_ref().map_or(0, |plan| plan.gain);
         self.pruner.idle = None;
-        if let Some(stamp) = self.stamp_to_prune_to(excess).filter(|_| gain < WORTHWHILE && self.may_raise()) {
+        if let Some(stamp) = self.stamp_to_prune_to(excess).filter(|_| gain < WORTHWHILE && !self.storage_full) {
             Ok(Some(Task::Raising(Box::new(Pruning::begin(&self.lattice, stamp, self.owners_account())))))
-        } else if let Some(plan) = plan.filter(|_| gain >= if excess > 0 { PRESSING } else { WORTHWHILE }) {
+        } else if let Some(plan) = plan.filter(|_| gain >= least_gain) {
             Ok(Some(Task::Sweeping(Box::new(Sweep::begin(&mut self.disk, &self.lattice, plan)?))))
         } else {
             self.pruner.idle = Some((size, latest));
@@ -106,27 +115,27 @@ impl<D: Disk> Device<D> {
     }
 
     /// Half of the settled history is kept, and if possible all since the last stamp but one. Otherwise a neighbour that
-    /// had been away for a minute would need a whole snapshot. `excess` is in whole eighths of the budget.
+    /// had been away for a minute would need a whole snapshot. `excess` is in thousandths of the budget.
     fn stamp_to_prune_to(&self, excess: u64) -> Option<Stamp> {
         let stamps: Vec<&Stamp> = self.merge.stamps().filter(|stamp| stamp.number > self.lattice.floor()).collect();
         let earlier = &stamps[..stamps.len().saturating_sub(1)];
         let (floor, settled) = (self.lattice.stamp().map_or(0, |floor| floor.blocks), self.lattice.settled());
         let chosen = earlier.iter().find(|stamp| stamp.blocks >= floor.midpoint(settled)).or(earlier.last());
         let has_spread = |stamp: &Stamp| settled - stamp.blocks >= (stamp.blocks - floor) / 8;
-        chosen.or(stamps.last().filter(|stamp| excess > 1 || excess > 0 && has_spread(stamp))).map(|stamp| **stamp)
-    }
-
-    /// A bundle that is being unpacked may build on any block that is held.
-    fn may_raise(&self) -> bool {
-        !self.storage_full && !self.merge.is_labouring()
+        chosen
+            .or(stamps
+                .last()
+                .filter(|stamp| excess > 2 * PRESSING.start || excess > PRESSING.start && has_spread(stamp)))
+            .map(|stamp| **stamp)
     }
 
     fn raise(&mut self, mut pruning: Box<Pruning>, work: usize) -> io::Result<Option<Task<D::File>>> {
-        if self.lattice.schism().is_some() || !self.may_raise() {
+        if self.lattice.schism().is_some() || self.storage_full {
             return Ok(None);
         }
         let is_ready = pruning.step(&mut self.lattice, work / ACCOUNT_WORK);
-        if !is_ready || self.jobs_out > 0 || !self.jobs.is_empty() || self.merge.is_pleading() {
+        // A bundle that is being unpacked may build on any block that is held.
+        if !is_ready || self.jobs_out > 0 || !self.jobs.is_empty() || self.merge.has_bundle_in_hand() {
             return Ok(Some(Task::Raising(pruning)));
         }
         if let Err(error) = pruning.finish(&mut self.lattice) {

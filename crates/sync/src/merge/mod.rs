@@ -391,9 +391,9 @@ impl<D: Depot> Merge<D> {
         self.is_labouring
     }
 
-    /// Whether a bundle is waiting for a peer's word on a seal.
-    pub fn is_pleading(&self) -> bool {
-        self.pleas.is_open()
+    /// Whether a large bundle is being worked on, or any is waiting for a peer's word on a seal.
+    pub fn has_bundle_in_hand(&self) -> bool {
+        self.is_labouring || self.pleas.is_open()
     }
 
     /// The earliest length of the lattice that a talk speaks of. Its heads' proofs may be about to be sent.
