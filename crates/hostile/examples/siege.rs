@@ -10,8 +10,9 @@ fn main() {
     let [binary, seconds, chosen @ ..] = &arguments[..] else { return eprintln!("siege KESTREL SECONDS [FLOOD]...") };
     let duration = Duration::from_secs(seconds.parse().expect("a number of seconds"));
     println!("| Flood | Offered | Blocks held | Saved p50, ms | p99, ms | Final, s | Agreed, s | Heap, MB |");
-    let floods = [Flood::Nothing].into_iter().chain(Flood::ALL);
-    for flood in floods.filter(|flood| chosen.is_empty() || chosen.contains(&format!("{flood:?}"))) {
+    let floods = [Flood::Nothing].into_iter().chain(Flood::ALL).chain(Flood::RELAYED);
+    let is_chosen = |flood: &Flood| chosen.contains(&format!("{flood:?}"));
+    for flood in floods.filter(|flood| is_chosen(flood) || chosen.is_empty() && !Flood::RELAYED.contains(flood)) {
         let mut siege = Siege::new(binary.as_ref());
         let (outcome, stopped) = (siege.withstand(flood, duration), Instant::now());
         let (held, agreed) = (siege.agree(), stopped.elapsed().as_secs_f32());

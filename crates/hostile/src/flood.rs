@@ -42,10 +42,16 @@ pub enum Flood {
     BundledOrphans,
     /// Payments of one cent, a million at a time, by rounds and bundles.
     BundledDust,
+    /// [`Flood::Dust`] of an accomplice's, as live news.
+    RelayedDust,
+    /// [`Flood::Orphans`] of an accomplice's, as live news.
+    RelayedOrphans,
 }
 
 impl Flood {
-    /// All but [`Flood::Nothing`].
+    /// Those that take two keys. Nothing holds them back.
+    pub const RELAYED: [Self; 2] = [Self::RelayedDust, Self::RelayedOrphans];
+    /// All that one key can do.
     pub const ALL: [Self; 11] = {
         use Flood::*;
         [Forks, Forgeries, Seals, Requests, Knocks, Bloat, BundledForks, BundledDust, BundledOrphans, Orphans, Dust]
@@ -79,6 +85,8 @@ const MOST_BLOCKS: u32 = 2 << 20;
 struct Cheat {
     device: Device<MemoryDisk>,
     flood: Flood,
+    /// Whose blocks it floods with.
+    signer: Identity,
     payee: Address,
     /// Its last block, once it has learned of it.
     head: Option<BlockId>,
@@ -89,9 +97,17 @@ struct Cheat {
 }
 
 /// Floods the nodes at `victims` until `stop` is set. Returns how many messages, blocks or links it came up with.
-pub fn run(badge: Badge, flood: Flood, victims: &[String], payee: Address, stop: &AtomicBool) -> u32 {
+pub fn run(
+    [badge, accomplice]: [Badge; 2],
+    flood: Flood,
+    victims: &[String],
+    payee: Address,
+    stop: &AtomicBool,
+) -> u32 {
     let device = Device::open(MemoryDisk::default(), &badge.network, badge.identity.clone(), rand::random()).unwrap();
-    let mut cheat = Cheat { device, flood, payee, head: None, serial: 0, hoard_at: Duration::ZERO, relinks: false };
+    let signer = if Flood::RELAYED.contains(&flood) { accomplice.identity } else { badge.identity.clone() };
+    let mut cheat =
+        Cheat { device, flood, signer, payee, head: None, serial: 0, hoard_at: Duration::ZERO, relinks: false };
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
         let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), badge).unwrap();
         let dials = if flood == Flood::Knocks { 40 } else { 1 };
@@ -145,16 +161,17 @@ impl Cheat {
     fn next(&mut self, now: Duration) -> Vec<Message> {
         let lattice = self.device.lattice();
         if self.head.is_none() && lattice.shelf().is_caught_up() {
-            let account = lattice.account(&self.device.identity().address()).unwrap();
+            let account = lattice.account(&self.signer.address()).unwrap();
             self.head = lattice.winners(account).last().map(|head| lattice.id(*head));
         }
         let Some(head) = self.head else { return Vec::new() };
         match self.flood {
             Flood::Nothing | Flood::Knocks => Vec::new(),
             Flood::Dust | Flood::Orphans => [1, 1, 1, 1, 200].map(|length| Message::Keep(self.run(length))).into(),
-            Flood::Forks => {
+            Flood::Forks | Flood::RelayedDust | Flood::RelayedOrphans => {
+                let length = if self.flood == Flood::Forks { 1 } else { 64 };
                 let news = Item::Head { account: [0; 8], seq: 0, hash: [0; 4] };
-                let runs = (0..64).map(|_| (news, Answer::Whole(self.run(1)))).collect();
+                let runs = (0..64).map(|_| (news, Answer::Whole(self.run(length)))).collect();
                 vec![Message::Gossip(gossip::Message::Runs(runs))]
             }
             Flood::Forgeries => {
@@ -180,7 +197,7 @@ impl Cheat {
         for _ in 0..length {
             self.serial += 1;
             let body = match (self.flood, send(self.payee, 1)) {
-                (Flood::Orphans | Flood::BundledOrphans, _) => {
+                (Flood::Orphans | Flood::BundledOrphans | Flood::RelayedOrphans, _) => {
                     Body::Receive { source: BlockId { hash: Hash::MAX, ..head } }
                 }
                 (Flood::Forks | Flood::BundledForks, _) => send(self.payee, self.serial.into()),
@@ -193,7 +210,7 @@ impl Cheat {
         if !matches!(self.flood, Flood::Forks | Flood::BundledForks | Flood::Forgeries) {
             self.head = Some(head);
         }
-        (blocks, Signed { signature: self.device.identity().key.sign(Domain::Block, &head.hash), share: None })
+        (blocks, Signed { signature: self.signer.key.sign(Domain::Block, &head.hash), share: None })
     }
 
     fn run(&mut self, length: usize) -> Run {

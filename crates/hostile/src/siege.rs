@@ -48,11 +48,13 @@ impl Siege {
     /// A new cheat floods. Phones pay for this long, and the flood goes on until all their payments are final.
     pub fn withstand(&mut self, flood: Flood, duration: Duration) -> Outcome {
         self.cheats += 1;
-        let (badge, victims) =
-            (self.valley.badge(4 + self.cheats), [1, 2].map(|node| self.nodes[node].address.clone()));
+        let (badges, victims) = (
+            [4, 5].map(|first| self.valley.badge(first + self.cheats)),
+            [1, 2].map(|node| self.nodes[node].address.clone()),
+        );
         let (this, stop) = (&*self, &AtomicBool::new(false));
         thread::scope(|scope| {
-            let cheat = scope.spawn(move || flood::run(badge, flood, &victims, this.valley.addresses[1], stop));
+            let cheat = scope.spawn(move || flood::run(badges, flood, &victims, this.valley.addresses[1], stop));
             let heap = scope.spawn(|| {
                 let sample = || {
                     thread::sleep(Duration::from_millis(5));
