@@ -7,10 +7,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Hash, Network, Proof, PublicKey, Seal, Signed, Warrant};
+use kestrel_lattice::{
+    Address, Block, BlockId, Body, Domain, Hash, Network, Proof, PublicKey, Seal, Share, Signed, Warrant,
+};
 use kestrel_link::{Event, Gate, LinkId, Links};
 use kestrel_node::{Action, Device, Evidence, Message};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer, Item, Wish};
 use kestrel_sync::{Peer, Run, feed};
 use kestrel_wallet::{Credential, Identity};
@@ -30,6 +32,8 @@ pub enum Flood {
     Forgeries,
     /// The largest seals, false, as evidence of what a wallet has signed.
     Seals,
+    /// The largest seals, true, on payments of its own.
+    TrueSeals,
     /// Questions with long answers, and news that is dear to look up.
     Requests,
     /// Dozens of links at once, each dropped as soon as it is up.
@@ -52,9 +56,22 @@ impl Flood {
     /// Those that take two keys. Nothing holds them back.
     pub const RELAYED: [Self; 2] = [Self::RelayedDust, Self::RelayedOrphans];
     /// All that one key can do.
-    pub const ALL: [Self; 11] = {
+    pub const ALL: [Self; 12] = {
         use Flood::*;
-        [Forks, Forgeries, Seals, Requests, Knocks, Bloat, BundledForks, BundledDust, BundledOrphans, Orphans, Dust]
+        [
+            Forks,
+            Forgeries,
+            Seals,
+            TrueSeals,
+            Requests,
+            Knocks,
+            Bloat,
+            BundledForks,
+            BundledDust,
+            BundledOrphans,
+            Orphans,
+            Dust,
+        ]
     };
 }
 
@@ -99,12 +116,18 @@ struct Cheat {
 /// Floods the nodes at `victims` until `stop` is set. Returns how many messages, blocks or links it came up with.
 pub fn run(
     [badge, accomplice]: [Badge; 2],
+    log: &[u8],
     flood: Flood,
     victims: &[String],
     payee: Address,
     stop: &AtomicBool,
 ) -> u32 {
-    let device = Device::open(MemoryDisk::default(), &badge.network, badge.identity.clone(), rand::random()).unwrap();
+    let mut disk = MemoryDisk::default();
+    if flood == Flood::TrueSeals {
+        // A bundle would bring it seals, and it needs the shares.
+        disk.open("blocks.log").unwrap().append(log).unwrap();
+    }
+    let device = Device::open(disk, &badge.network, badge.identity.clone(), rand::random()).unwrap();
     let signer = if Flood::RELAYED.contains(&flood) { accomplice.identity } else { badge.identity.clone() };
     let mut cheat =
         Cheat { device, flood, signer, payee, head: None, serial: 0, hoard_at: Duration::ZERO, relinks: false };
@@ -178,6 +201,7 @@ impl Cheat {
                 vec![Message::Keep(Run { warrant: Some(Warrant::Signed(Signed::default())), ..self.run(4000) })]
             }
             Flood::Seals => vec![self.seal(head)],
+            Flood::TrueSeals => vec![self.true_seal()],
             Flood::Requests => self.requests(),
             Flood::Bloat => {
                 let run =
@@ -255,6 +279,23 @@ impl Cheat {
             Some(Warrant::Sealed(Seal { heads, sum: self.device.identity().key.sign_block(&head).share.unwrap() }));
         let run = Run { account: victim, seq: claimed.seq, prev: head.hash, bodies: vec![body], warrant };
         Message::Recalled { caught_up: true, head: None, evidence: Some(Evidence::Sealed(run, keys).into()) }
+    }
+
+    /// Other people's shares are public, so anybody can seal a block of its own together with 127 of theirs.
+    fn true_seal(&mut self) -> Message {
+        let run = self.run(1);
+        let (lattice, own) = (self.device.lattice(), self.head.unwrap());
+        let shared = |(_, account)| {
+            let head = *lattice.winners(account).last()?;
+            Some((lattice.id(head), lattice.signed(head)?.share?)).filter(|(id, _)| id.account != own.account)
+        };
+        let mut shares: Vec<_> =
+            lattice.accounts_in(0..=u64::MAX).filter_map(shared).take(Seal::MOST_HEADS - 1).collect();
+        shares.push((own, self.signer.key.sign_block(&own).share.unwrap()));
+        shares.sort_by_key(|(id, _)| *id);
+        let (heads, shares): (_, Vec<_>) = shares.into_iter().unzip();
+        assert_eq!(shares.len(), Seal::MOST_HEADS, "it must know that many shares");
+        Message::Keep(Run { warrant: Some(Warrant::Sealed(Seal { heads, sum: Share::sum(shares).unwrap() })), ..run })
     }
 
     fn requests(&mut self) -> Vec<Message> {

@@ -54,7 +54,8 @@ impl Siege {
         );
         let (this, stop) = (&*self, &AtomicBool::new(false));
         thread::scope(|scope| {
-            let cheat = scope.spawn(move || flood::run(badges, flood, &victims, this.valley.addresses[1], stop));
+            let cheat = scope
+                .spawn(move || flood::run(badges, &this.valley.log(), flood, &victims, this.valley.addresses[1], stop));
             let heap = scope.spawn(|| {
                 let sample = || {
                     thread::sleep(Duration::from_millis(5));

@@ -62,6 +62,11 @@ impl Valley {
         Badge { network: files::read_network(&net.join("network.json")).unwrap(), identity }
     }
 
+    /// The log that every node starts with.
+    pub fn log(&self) -> Vec<u8> {
+        fs::read(self.folder.path().join("net/all/blocks.log")).unwrap()
+    }
+
     /// Starts a node, or starts it again, and has it dial some others.
     pub fn start(&self, node: usize, dials: &[usize]) -> Process {
         self.start_within(node, dials, None)
