@@ -184,3 +184,25 @@ fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
         assert_eq!(lattice.checkpoints_numbered(1).count(), 2);
     }
 }
+
+/// The smallest stranded account, as `docs/promises.md` tells it.
+#[test]
+fn a_receive_of_a_send_that_nobody_holds_stops_its_account_until_the_owner_forks() {
+    let fixture = Fixture::new(1);
+    let (mut lattice, id) = (empty(&fixture), |block: &Block| fixture.network.id(block));
+    let gone = Block::after(&id(&fixture.open(1)), send(fixture.address(0), 1));
+    let funded = Block::after(&id(&fixture.open(0)), mint(9));
+    let claim = Block::after(&id(&funded), Body::Receive { source: id(&gone) });
+    let [stuck, rival] = [&claim, &funded].map(|prev| Block::after(&id(prev), send(fixture.address(1), 5)));
+    let mut verdicts_after = |blocks: &[&Block]| {
+        blocks.iter().for_each(|block| _ = lattice.insert(&id(block), block, None));
+        lattice.settle();
+        let ((number, prev), heads) = (lattice.last_checkpoint(), lattice.propose(100).heads);
+        lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads));
+        lattice.settle();
+        [&stuck, &rival].map(|block| lattice.find(&id(block)).map(|at| lattice.standing(at).verdict))
+    };
+    let held = [&fixture.open(0), &fixture.open(1), &funded, &claim, &stuck];
+    assert_eq!(verdicts_after(&held), [Some(Verdict::Waiting), None]);
+    assert_eq!(verdicts_after(&[&rival]), [Some(Verdict::Lost), Some(Verdict::Applied)]);
+}

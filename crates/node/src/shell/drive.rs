@@ -120,6 +120,7 @@ impl Driver {
         let (finish, mut finished) = mpsc::unbounded_channel();
         loop {
             let mut replies = Vec::new();
+            let idle = self.turns.gap_ends_in(self.started.elapsed()).unwrap_or(TICK);
             tokio::select! {
                 biased;
                 () = self.stop.notified() => return self.device.sync(),
@@ -127,7 +128,7 @@ impl Driver {
                 Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
                 Some(event) = self.tray.next(self.device.is_fed()) => self.hear(event),
                 () = std::future::ready(()), if self.turns.has_one(self.started.elapsed()) => {}
-                () = tokio::time::sleep(TICK) => {}
+                () = tokio::time::sleep(idle) => {}
             }
             let began = Instant::now();
             while began.elapsed() < BATCH {

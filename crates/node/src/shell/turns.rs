@@ -19,6 +19,9 @@ const LONG: Duration = Duration::from_millis(10);
 const LONG_BURST: u32 = 3000;
 /// and after that one millisecond in this long.
 const LONG_REFILL: Duration = Duration::from_millis(8);
+/// Once a stretch has taken so many milliseconds, each long turn is followed by a gap that a whole payment fits into.
+const UNBROKEN: u32 = 250;
+const GAP: Duration = Duration::from_millis(50);
 
 /// A message, or else the end of its link.
 pub type Turn = (LinkId, Option<Vec<u8>>);
@@ -41,6 +44,7 @@ struct Queue {
     turns: VecDeque<Turn>,
     bytes: usize,
     had: Duration,
+    rests_until: Duration,
 }
 
 impl Turns {
@@ -79,6 +83,11 @@ impl Turns {
         self.next(now).is_some()
     }
 
+    /// How long it is until a gap ends that has a turn waiting behind it.
+    pub fn gap_ends_in(&self, now: Duration) -> Option<Duration> {
+        self.ready.iter().filter_map(|(_, key)| self.queues[key].rests_until.checked_sub(now)).min()
+    }
+
     /// Gives the next turn to `take`, which says how long it took.
     pub fn serve(&mut self, now: Duration, take: impl FnOnce(Turn) -> Duration) {
         let Some((had, key)) = self.next(now) else { return };
@@ -94,6 +103,9 @@ impl Turns {
         (self.floor, queue.had) = (had.max(self.floor), had.max(self.floor) + took);
         if took > LONG {
             self.long.spend(now, key, took.as_millis() as u64);
+            if self.long.left(now, &key) < (LONG_BURST - UNBROKEN).into() {
+                queue.rests_until = now + took + GAP;
+            }
         }
         if !queue.turns.is_empty() {
             self.ready.insert((queue.had, key));
@@ -107,7 +119,7 @@ impl Turns {
     }
 
     fn next(&self, now: Duration) -> Option<(Duration, Address)> {
-        self.ready.iter().copied().find(|(_, key)| self.long.left(now, key) > 0)
+        self.ready.iter().copied().find(|(_, key)| self.long.left(now, key) > 0 && now >= self.queues[key].rests_until)
     }
 }
 
@@ -126,6 +138,20 @@ fn size((_, message): &Turn) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stretch_of_long_turns_soon_has_gaps() {
+        let (mut turns, mut now, took) = (Turns::new(), Duration::ZERO, Duration::from_millis(40));
+        turns.link_up(LinkId(0), Address([0; 32]));
+        (0..20).for_each(|_| turns.push((LinkId(0), Some(Vec::new()))));
+        while turns.has_one(now) {
+            turns.serve(now, |_| took);
+            now += took;
+        }
+        assert!(now < Duration::from_millis(400));
+        assert_eq!(turns.gap_ends_in(now), Some(GAP));
+        assert!(turns.has_one(now + GAP));
+    }
 
     #[test]
     fn a_key_with_costly_messages_gets_its_share_of_time_on_however_many_links() {

@@ -152,7 +152,12 @@ impl World {
         }
         for id in &self.truth.saved {
             let is_final = self.truth.finals.contains_key(id);
-            ensure!(is_final || losses >= 2 || !stranded.is_empty(), "{id:?} was saved, and one fault has lost it");
+            let held = &self.hosts[ledger].life.as_ref().expect("all are up").watch.held;
+            let waits = || self.missing_past(id, held).is_some_and(|missing| missing.account != id.account);
+            ensure!(
+                is_final || losses >= 2 || !stranded.is_empty() && waits(),
+                "{id:?} was saved, and one fault has lost it"
+            );
             let payer = self.hosts.iter().find(|host| host.address == id.account);
             self.coverage
                 .note_if(is_final && payer.is_some_and(|host| host.forgotten.contains(&id.hash)), Seen::Outlived);
