@@ -7,6 +7,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 |---|---|---|
 | **The core** | [rule](rule.md) | Rewind accounts and play them forward in causal order. |
 | | [store](store.md) | One memory-mapped log, and a diary in triplicate. |
+| | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
 | | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |
@@ -25,6 +26,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [seeded-simulation](seeded-simulation.md) | Real code on virtual time, and planted bugs. |
 | | [spam](spam.md) | Budgets at the door, never on relays. |
+| | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |
 | **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak. |
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |

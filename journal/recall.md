@@ -21,6 +21,9 @@ and for 12 s if the disk was empty or damaged. That is the cost: payments get 50
 - Only a neighbour that has itself caught up counts. Two wiped phones must not reassure each other.
 - A neighbour that names a later block, and shows the wallet's own signature on it, stops the wallet until that block is
   held, however long that takes. Nobody can forge that.
+- That neighbour first makes the block durable. If its disk is full, it sends the blocks that it cannot keep along with the
+  proof. Staying silent would let the wallet fork, and so would letting it take its word back after a power cut.
+- False evidence ends the link.
 - One that names a later block without proof, or does not answer, gets 8 s more. So a liar can delay a wallet, once for each start.
 
 ## What remains

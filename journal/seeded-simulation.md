@@ -30,7 +30,7 @@ The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a ki
 ## The count
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
 receipt for a block that cannot be passed on...", and 70,000 on "Judge what a peer knew when it was asked...". Four
-failed. Three were faults of the simulation, and one is a flaw that is still open. All are below.
+failed. Three were faults of the simulation, and one was bug 16. All are below.
 
 | In those seeds | |
 |---|---|
@@ -49,8 +49,8 @@ On "Journal merging", which has pruning, 10,000 more seeds (from 200,000) and 5,
 passed.
 
 **On the last code,** 102,000 fresh seeds (from 500,000) were run three times. The first two runs each found a bug (14 and
-15 below). In the third, on b52f0fd, one seed fails: 555641, which is the open flaw of seed 36014 again. Eight runs ended
-with a remnant, and 2,973 wallets were stranded.
+15 below). In the third, on b52f0fd, one seed fails: 555641, which is bug 16. Eight runs ended
+with bug 17, and 2,973 wallets were stranded.
 
 ## Bugs found, and fixed
 A seed means something else after any change to the protocol, so it is a poor regression test. The worst of these are
@@ -73,6 +73,8 @@ kept as planted patches or as small tests instead.
 | 13 | Two devices with equally many, different final losers looked alike, and did not compare for ten minutes. | 4 of 25,000 |
 | 14 | **One key paid twice.** Two flipped bits, with no finished start between them, hit both copies of one note. There are now three. | 1 of 102,000 |
 | 15 | A ledger slept for 30 days between asking for a piece and getting it. It took that for the link's delay, and never asked again for a lost one. | 1 of 102,000 |
+| 16 | A peer with a full disk proved a later block to a wallet, and then lost the last copy in a power cut. The wallet waited until its next start. Such a peer now [sends the blocks too](recall.md). | seeds 36014 and 555641 |
+| 17 | A crash left [part of a bundle](half-admitted.md) that nobody could pass on. The check had excused it. | 10 of 100,000 |
 
 One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
@@ -97,14 +99,10 @@ Each is a patch in `crates/seeded/planted`, applied to a scratch copy. The seeds
 | bug 6 | 173 | an honest fork |
 
 ## Still open
-- **A wallet can wait until its next start** (seed 36014; 1 of 100,000). Its disk is old. A peer with a full disk proves
-  a later block to it, and then loses power, and with that the last copy. The wallet cannot know that no copy is left,
-  and signing might fork. No answer is wrong. The check still fails on this.
-- **Remnants** (10 of 100,000). A crash or a flipped bit leaves part of a sliced bundle in one log, and all other copies
-  are destroyed. Those blocks are authentic but cannot be passed on, so one device holds more than the rest. The check
-  excuses exactly this, and counts it. The cure is a log that can add a proof to a block that it holds.
 - **Stranded wallets** (2,948). A wallet's receive names a send that no disk holds any more, so all its later blocks
-  wait, and it signs no more. That takes two destroyed disks, or one if a cheat made the send. The rule has no way out.
+  wait, and it signs no more. That takes two destroyed disks, or one if a cheat made the send. It is
+  [a hole in the rule](../docs/promises.md#a-hole-in-the-rule). The count includes wallets that were shown a later block
+  of their own which two faults then destroyed. Those wait only until their next start.
 - A ledger that is still reading its books tells a wallet that it is caught up.
 - Not simulated: QUIC, HTTP, PostgreSQL, a crash inside SQLite, a bit that flips under a running process, floods, and
   the length of a wallet's wait after its start, which four starts in five skip.

@@ -51,7 +51,7 @@ any node. The honest nodes hold 1,019 blocks with no flood.
 | Dust, as witness requests | 915,960 | 134,691 | 6 | 489 | 1.4 | 35 |
 
 Other runs had a p99 of 1.5 to 1.7 s for dust, 1.0 s and 1.6 s for blocks that never connect, 0.9 s for dust in bundles
-and 2.8 s for false seals. So a flood can push p99 past a second. Nothing here was measured on slow links.
+and 2.8 s for false seals. So a flood can push p99 past a second. Seals were [cured later](false-bundles.md#dear-seals). Nothing here was measured on slow links.
 
 ## What failed, and wrong guesses
 - **A fair share was not enough.** With only "the key that has had least goes next", false seals gave a p50 of 2,356 ms.
