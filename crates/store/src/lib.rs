@@ -4,6 +4,7 @@
 //! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. [`Dockets`] hold what a
 //! pruned phone cannot judge. Large bundles that are on their way lie in a [`BundleFolder`] beside them.
 
+mod brief;
 mod depot;
 mod diary;
 mod disk;

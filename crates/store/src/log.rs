@@ -7,6 +7,7 @@ use std::io;
 
 use kestrel_lattice::{Acct, Address, Block, Checkpoint, Floor, Network, Proof, PublicKey, Record, Ref, Seal, Shelf};
 
+use crate::brief::Brief;
 use crate::entry::{self, Entry, RECORD, Tag, UNIT};
 use crate::index::List;
 use crate::recovery::{self, DRAFT, Found, OPEN};
@@ -185,6 +186,11 @@ impl<F: File> Log<F> {
         segment.entry(start)
     }
 
+    fn brief(&self, checkpoint: u32) -> Brief {
+        let (segment, start) = self.locate(List::Checkpoints, checkpoint);
+        Brief::read(segment, segment.entry(start))
+    }
+
     /// The entry with this tag, among those that follow a block's record.
     fn attachment(&self, block: Ref, tag: Tag) -> Option<Entry<'_>> {
         let (segment, start) = self.locate(List::Blocks, block.0);
@@ -255,7 +261,9 @@ impl<F: File> Shelf for Log<F> {
     }
 
     fn stored_checkpoints(&self) -> impl Iterator<Item = u32> {
-        self.segments().flat_map(|segment| segment.list(List::Checkpoints).numbers())
+        let floor = self.floor().map_or(0, |floor| floor.stamp.number);
+        let stored = self.segments().flat_map(|segment| segment.list(List::Checkpoints).numbers());
+        stored.filter(move |index| floor == 0 || !self.brief(*index).is_below(floor))
     }
 
     fn address(&self, account: Acct) -> Address {
@@ -290,7 +298,7 @@ impl<F: File> Shelf for Log<F> {
     }
 
     fn checkpoint(&self, index: u32) -> Checkpoint {
-        self.entry(List::Checkpoints, index).value().expect(ROT)
+        self.brief(index).spell_out(self)
     }
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {

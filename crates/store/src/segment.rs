@@ -60,6 +60,10 @@ enum Layout {
 }
 
 impl Head {
+    pub fn is_swept(&self) -> bool {
+        self.relies_on > 0
+    }
+
     /// The id of the segment that follows.
     pub fn next_id(&self) -> u32 {
         self.id + self.merged + 1

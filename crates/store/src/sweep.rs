@@ -9,7 +9,8 @@ use std::ops::Range;
 
 use kestrel_lattice::{Acct, Lattice, Need, Needs, Ref};
 
-use crate::entry::{Entry, Tag, UNIT};
+use crate::brief::Brief;
+use crate::entry::{self, Tag, UNIT};
 use crate::index::List;
 use crate::recovery::{self, DRAFT};
 use crate::segment::{Head, ROT, SPILL, Segment};
@@ -36,6 +37,7 @@ pub struct Sweep<F> {
     /// The segment at hand, and how many of each of its lists' entries have been looked at.
     place: usize,
     seen: [usize; List::ALL.len()],
+    kept: Vec<u8>,
 }
 
 /// How large a sweep would leave each segment, by its id and size and the floor and the mark that this depends on.
@@ -107,7 +109,7 @@ impl<F: File> Sweep<F> {
         let mut file = disk.open(DRAFT)?;
         file.truncate(0)?;
         let draft = Segment::start(file, lattice.network(), head, true);
-        Ok(Self { place: plan.places.start, plan, draft, seen: Default::default() })
+        Ok(Self { place: plan.places.start, plan, draft, seen: Default::default(), kept: Vec::new() })
     }
 
     /// Looks at about so many bytes. True once the draft has all that it should, and is durable.
@@ -151,11 +153,11 @@ impl<F: File> Sweep<F> {
     fn copy(&mut self, lattice: &Lattice<Log<F>>, old: &Segment<F>, list: List, start: u32) -> io::Result<usize> {
         let number = old.list(list).number(self.seen[list as usize]);
         self.seen[list as usize] += 1;
-        let mut kept = self.plan.sieve.sift(lattice, old, list, number, start).peekable();
-        if kept.peek().is_some() {
+        self.kept.clear();
+        self.plan.sieve.sift(lattice, old, (list, number, start), &mut self.kept);
+        if !self.kept.is_empty() {
             self.draft.skip_to(list, number);
-            let tail = self.draft.push(list);
-            kept.for_each(|entry| tail.extend_from_slice(entry.bytes));
+            self.draft.push(list).extend_from_slice(&self.kept);
         }
         // In a small group, a flipped bit is found sooner and more surely.
         if self.draft.size() - self.draft.committed.0 >= SPILL {
@@ -166,26 +168,39 @@ impl<F: File> Sweep<F> {
 }
 
 impl Sieve {
-    /// What is needed of a numbered entry and of those that belong to it.
-    fn sift<'a, F: File>(
+    /// Writes what is needed of a numbered entry and of those that belong to it.
+    fn sift<F: File>(
         &self,
         lattice: &Lattice<Log<F>>,
-        segment: &'a Segment<F>,
-        list: List,
-        number: u32,
-        start: u32,
-    ) -> impl Iterator<Item = Entry<'a>> {
-        let (entry, all_if) = (segment.entry(start), |is_needed| if is_needed { Need::All } else { Need::Nothing });
-        let need = match list {
-            List::Addresses | List::Keys => Need::All,
-            List::Blocks => self.needs.block(lattice, Ref(number)),
-            List::Checkpoints => all_if(self.needs.checkpoint(lattice, &entry.value().expect(ROT))),
-            List::Seals => all_if(self.needs.seal(lattice, number, &entry.value().expect(ROT))),
-            List::Floors => all_if(number >= self.floor.start),
-        };
-        let attachments = (list == List::Blocks && need >= Need::Unproved).then(|| segment.attachments(start));
-        let attachments = attachments.into_iter().flatten().filter(move |it| need == Need::All || it.tag != Tag::Proof);
-        (need > Need::Nothing).then_some(entry).into_iter().chain(attachments)
+        segment: &Segment<F>,
+        (list, number, start): (List, u32, u32),
+        out: &mut Vec<u8>,
+    ) {
+        let entry = segment.entry(start);
+        match list {
+            List::Blocks => {
+                let need = self.needs.block(lattice, Ref(number));
+                out.extend_from_slice(if need > Need::Nothing { entry.bytes } else { &[] });
+                let is_needed = |tag| need >= if tag == Tag::Proof { Need::All } else { Need::Unproved };
+                segment
+                    .attachments(start)
+                    .filter(|it| is_needed(it.tag))
+                    .for_each(|it| out.extend_from_slice(it.bytes));
+            }
+            List::Checkpoints => {
+                let brief = Brief::read(segment, entry);
+                if !brief.is_below(lattice.floor()) && self.needs.checkpoint(lattice, &brief.checkpoint) {
+                    entry::write_value(out, Tag::Checkpoint, &brief.shorten(lattice, self.mark()));
+                }
+            }
+            List::Seals if !self.needs.seal(lattice, number, &entry.value().expect(ROT)) => {}
+            List::Floors if number < self.floor.start => {}
+            List::Addresses | List::Keys | List::Seals | List::Floors => out.extend_from_slice(entry.bytes),
+        }
+    }
+
+    fn mark(&self) -> u32 {
+        *self.needs.marks.last().expect("a plan has a last mark")
     }
 
     /// About how large a segment would be after a sweep. It errs on the large side, since a gap may take an entry too.
@@ -200,16 +215,13 @@ impl Sieve {
                 let place = sample * index.starts.len() / samples + sample % (index.starts.len() / samples);
                 let start = index.starts[place];
                 let attachments = (list == List::Blocks).then(|| segment.attachments(start)).into_iter().flatten();
-                let before = size(attachments.chain([segment.entry(start)]));
-                let kept = size(self.sift(lattice, segment, list, index.number(place), start));
-                saved += (before - kept).saturating_sub(if kept == 0 { UNIT as u64 } else { 0 });
+                let before: usize = attachments.chain([segment.entry(start)]).map(|entry| entry.bytes.len()).sum();
+                let mut kept = Vec::new();
+                self.sift(lattice, segment, (list, index.number(place), start), &mut kept);
+                saved += before.saturating_sub(kept.len().max(UNIT)) as u64;
             }
             after = after.saturating_sub((saved * index.starts.len() as u64).checked_div(samples as u64).unwrap_or(0));
         }
         after
     }
-}
-
-fn size<'a>(entries: impl Iterator<Item = Entry<'a>>) -> u64 {
-    entries.map(|entry| entry.bytes.len() as u64).sum()
 }

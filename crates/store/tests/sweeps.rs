@@ -22,6 +22,9 @@ fn open(disk: &mut MemoryDisk, fixture: &Fixture) -> Result<Phone, Error> {
     for at in phone.refs(0..phone.len()).filter(|at| phone.is_whole(*at)) {
         assert!(fixture.network.id(&phone.block(at)) == phone.id(at) && phone.is_provable(at));
     }
+    let mut checkpoints = phone.shelf().stored_checkpoints().map(|index| phone.shelf().checkpoint(index));
+    assert!(checkpoints.all(|checkpoint| checkpoint.is_authentic(&fixture.network)));
+    drop(checkpoints);
     Ok(phone)
 }
 

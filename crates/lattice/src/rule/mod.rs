@@ -260,10 +260,12 @@ impl<S: Shelf> Lattice<S> {
 
     /// The blocks below `mark` that are held have their standings already, and the relics their verdicts.
     fn replay_to(&mut self, mark: u32, end: u32) {
-        while let Some(at) = { self.refs(self.arrived..end.min(mark)).find(|at| !self.standing(*at).is_final) } {
-            self.take_in(at, &self.record(at));
+        while self.arrived < end.min(mark) {
+            let unjudged = self.refs(self.arrived..end.min(mark)).filter(|at| !self.standing(*at).is_final);
+            let batch: Vec<Ref> = unjudged.take(1024).collect();
+            batch.iter().for_each(|at| self.take_in(*at, &self.record(*at)));
+            self.arrived = batch.last().map_or(end.min(mark), |last| last.0 + 1);
         }
-        self.arrived = self.arrived.max(end.min(mark));
         let mut batch = Vec::new();
         while self.arrived < end {
             batch.extend((self.arrived..end).take(REPLAYED_AT_ONCE).map(|at| self.shelf.record(Ref(at))));
