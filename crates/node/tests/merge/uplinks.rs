@@ -90,6 +90,27 @@ fn what_does_not_fit_one_bundle_follows_with_no_round_in_between() {
 }
 
 #[test]
+fn a_gateway_that_crashes_while_its_bundle_is_on_its_way_begins_no_round() {
+    let (mut mesh, is_stalled, words) = (star(Scale::REAL.bundle), Rc::new(Cell::new(true)), Rc::new(Cell::new(0)));
+    let (stalls, counter) = (is_stalled.clone(), words.clone());
+    mesh.meddler = Box::new(move |from, message| {
+        counter.set(
+            counter.get() + usize::from(from == 1 && matches!(message, Message::Merge(merge::Message::Word { .. }))),
+        );
+        let is_piece = matches!(message, Message::Merge(merge::Message::Swarm(swarm::Message::Piece(_, 1.., _))));
+        if is_piece && stalls.get() { vec![] } else { vec![message] }
+    });
+    mesh.until(|mesh| mesh.now.as_secs() > 10);
+    mesh.restart(1);
+    mesh.join(LEDGER, 1, SLOW);
+    words.set(0);
+    mesh.until(|mesh| mesh.now.as_secs() > 20);
+    assert_eq!(words.get(), 0);
+    is_stalled.set(false);
+    mesh.until(|mesh| mesh.agrees());
+}
+
+#[test]
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
     let mut mesh = star(Scale::REAL.bundle);
     mesh.meddler = Box::new(|from, message| {

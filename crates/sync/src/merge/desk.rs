@@ -102,7 +102,9 @@ impl<D: Depot> Merge<D> {
             desk.called.insert(peer, (now, self.neighbours[&peer].talk.id));
         }
         for (peer, them) in &mut self.neighbours {
-            them.is_put_off = desk.queue.contains(peer) || awaits_bundle(them);
+            // A gateway that has crashed would begin a round before its word on its bundle had been answered.
+            let is_bringing = them.reach().is_none() || self.swarm.is_bringing(now, *peer);
+            them.is_put_off = is_bringing || desk.queue.contains(peer) || awaits_bundle(them);
             if awaits_bundle(them) {
                 them.talk.bear_with(now);
             }
