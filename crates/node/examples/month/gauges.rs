@@ -1,6 +1,7 @@
 //! What is measured: the disk at every write, and the heap fifty times a second.
 
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -86,6 +87,14 @@ impl File for Counted {
 pub fn listing(folder: &str) -> (usize, u64) {
     let sizes: Vec<u64> = std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().metadata().unwrap().len()).collect();
     (sizes.len(), sizes.iter().sum())
+}
+
+/// How long this thread has waited for a core that others had, as Linux reports it.
+pub fn queued() -> Duration {
+    thread_local!(static REPORT: Option<std::fs::File> = std::fs::File::open("/proc/thread-self/schedstat").ok());
+    let mut text = [0; 64];
+    let length = REPORT.with(|file| file.as_ref().map_or(0, |file| file.read_at(&mut text, 0).unwrap()));
+    Duration::from_nanos(str::from_utf8(&text[..length]).unwrap().split(' ').nth(1).map_or(0, |n| n.parse().unwrap()))
 }
 
 pub fn watch_heap() -> ! {

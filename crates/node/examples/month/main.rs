@@ -5,6 +5,7 @@
 //! It is a real `Device` on a real folder, in one process, with one link that brings only stamps. Nothing is signed or
 //! verified: keys and signatures are filler of the true size. Every block arrives live, with its own signatures, and
 //! there is a checkpoint each second. The heap includes the books that the phone is checked against each day, 13 MB.
+//! *Unqueued* times leave out the wait for a core on a busy machine, but not the wait for the disk.
 
 #![allow(clippy::unwrap_used)]
 
@@ -40,10 +41,12 @@ fn main() {
     let mut valley = Valley::enrol(&mut device, &fixture, accounts as u32, a_day, seed);
     device.link_up(Peer(0), fixture.ledger.public());
 
-    println!("day    blocks     held  files  disk MB (most)  heap MB (most)  written MB  prunings  longest flush");
+    println!(
+        "day    blocks     held  files  disk MB (most)  heap MB (most)  written MB  prunings  longest flush (unqueued)"
+    );
     let mut stamp = None::<Stamp>;
     for day in 1..=days {
-        let (mut prunings, mut longest) = (0, Duration::ZERO);
+        let (mut prunings, mut longest, mut unqueued) = (0, Duration::ZERO, Duration::ZERO);
         for second in (day - 1) * DAY..day * DAY {
             device.admit(|lattice| valley.pay(lattice, second));
             if let Some(second) = second.checked_sub(behind * DAY) {
@@ -54,9 +57,10 @@ fn main() {
                 stamp = Stamp::sign(device.lattice(), &fixture.ledger, milestone);
                 device.receive(Peer(0), &Message::Merge(merge::Message::Stamp(stamp.unwrap().into())).encode(), now);
             }
-            let (floor, began) = (device.lattice().floor(), Instant::now());
+            let (floor, began, queued) = (device.lattice().floor(), Instant::now(), gauges::queued());
             assert!(!device.flush(now).unwrap().contains(&Action::Close(Peer(0))), "the link stays up");
-            longest = longest.max(began.elapsed());
+            let (queued, took) = (gauges::queued() - queued, began.elapsed());
+            (longest, unqueued) = (longest.max(took), unqueued.max(took.saturating_sub(queued)));
             prunings += u32::from(device.lattice().floor() > floor);
         }
         valley.check(device.lattice());
@@ -66,14 +70,15 @@ fn main() {
             [disk, most_disk, gauges::heap(), most_heap, written].map(|bytes| bytes.div_ceil(1_000_000));
         let (blocks, held, longest) = (device.lattice().len(), device.lattice().held(), format!("{longest:.1?}"));
         print!("{day:3} {blocks:9} {held:8} {files:6} {disk:8} ({most_disk:4}) {heap:8} ({most_heap:4})");
-        println!(" {written:11} {prunings:9} {longest:>14}");
+        println!(" {written:11} {prunings:9} {longest:>14} ({unqueued:.1?})");
     }
 
     let before = (device.lattice().digest(), device.lattice().held());
     drop(device);
-    let began = Instant::now();
+    let (began, queued) = (Instant::now(), gauges::queued());
     let device = open();
-    println!("a restart took {:.1?}, and at most {} MB of heap", began.elapsed(), MOST_HEAP.load(Relaxed) / 1_000_000);
+    let (queued, took, heap) = (gauges::queued() - queued, began.elapsed(), MOST_HEAP.load(Relaxed) / 1_000_000);
+    println!("a restart took {took:.1?} ({:.1?} unqueued), and at most {heap} MB of heap", took - queued);
     assert_eq!((device.lattice().digest(), device.lattice().held()), before, "a restart changes nothing");
     valley.check(device.lattice());
     let (kept, rejected) = valley.keepsakes();
