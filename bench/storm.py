@@ -10,6 +10,11 @@ strays  the same, and that valley holds the losing side of double spends
 mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end
 whole   as strays, but no phone has a budget, which is the default. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
+far     a line of pruning phones, a cheat on two phones, and newcomers. The far valley returns with losers and their victims,
+        and is struck at each stage of that, one phone also with old and empty disks. So are the gateway and the ledger
+bulk    the same, with snapshots and bundles that take many pieces and slices; admissions are killed again as they resume
+drain   the ledger takes in the backlogs of eight gateways, while they and it are killed, and its disk is old or empty
+power   bulk, for a machine whose power you cut: see ../docs/promises.md. Needs --record and --disks
 
 Only one phone of a run ever loses its disk, with its neighbours in reach, so every promise binds. Half the time it
 loses its key too, and is restored from its phrase. --sabotage goes beyond that, and must be reported as a breach.
@@ -28,25 +33,9 @@ from pathlib import Path
 
 import rig
 import rule
-from storm_judge import doctored, judge_disks, judge_record
-from storm_mesh import PATIENCE_S, PHONES, Storm
-
-
-def downloading(node):
-    merge = (node.status() or {}).get("merge")
-    return time.sleep(0.05) or merge and 0.2 < merge["bytes_held"] / merge["bytes_total"] < 0.9
-
-
-def paying(node):
-    return time.sleep(3) or (node.status() or {}).get("may_sign")
-
-
-def pruning(node):
-    return (node.data / "blocks.new").exists()
-
-
-def pruned(node):
-    return time.sleep(0.2) or (view := node.status()) and view["pruned"] and view["may_sign"]
+from storm_judge import doctored, judge_disks, judge_memory, judge_record
+from storm_mesh import PATIENCE_S, Storm, downloading, paying, pruned, pruning
+from storm_wide import drain, far, power
 
 
 def merge(args, folder):
@@ -168,16 +157,19 @@ def grants(args, folder):
 
 
 CASES = {"merge": merge, "wipe": merge, "prune": prune, "strays": prune, "mixed": prune, "whole": prune, "grants": grants}
+CASES |= {"far": far, "bulk": far, "drain": drain, "power": power}
 
 
 def main(args, folder):
     storm, needed = CASES[args.case](args, folder)
     blocks, postings = rule.read(storm.ledger.export("dump")), list(storm.ledger.export("postings"))
     rule.check_postings(blocks, rule.check(blocks), postings)
-    owners, cheats = ({storm.addresses[who] for who in group} for group in (PHONES, storm.cheats))
+    owners, cheats = ({storm.addresses[who] for who in group} for group in (storm.phones, storm.cheats))
     owners &= {node.address for node in storm.nodes.values()}
     facts = (blocks, postings, owners, cheats, {name for name, view in storm.views.items() if view["pruned"]})
-    breaches = [*judge_record(storm.record, *facts), *judge_disks(storm, blocks, cheats)]
+    shared = rule.read(storm.run("dump", "--data", storm.forged / "all").splitlines()).values()
+    funded = {block.account for block in shared if block.kind == "receive"}
+    breaches = [*judge_record(storm.record, *facts), *judge_memory(storm.record, funded), *judge_disks(storm, blocks, cheats)]
     for lie, record in doctored(storm.record) if not breaches else ():
         rule.require(any(judge_record(record, *facts)), f"the judge believed a false {lie}")
     told = [line["told"] for line in storm.record if line.get("status") in (200, 201)]
@@ -198,7 +190,12 @@ if __name__ == "__main__":
     cli.add_argument("case", choices=CASES)
     cli.add_argument("--seed", type=int, default=random.randrange(2**32))
     cli.add_argument("--sabotage", action="store_true", help="merge: lose both copies; grants: pay doubtful rows")
-    arguments, scratch = cli.parse_args(), Path(tempfile.mkdtemp(prefix="kestrel-storm."))
+    cli.add_argument("--record", type=Path, help="power: a folder that the cuts leave whole")
+    cli.add_argument("--disks", type=Path, help="power: a folder that loses what was not synced")
+    cli.add_argument("--cuts", type=int, default=10, help="power: settle and judge after so many")
+    arguments = cli.parse_args()
+    scratch = arguments.record or Path(tempfile.mkdtemp(prefix="kestrel-storm."))
+    scratch.mkdir(exist_ok=True)
     try:
         code = main(arguments, scratch)
     except rule.Wrong as wrong:

@@ -5,6 +5,9 @@ import json
 from collections import Counter, defaultdict
 
 import rule
+from storm_mesh import GRANT
+
+REJECTED = ("lost", "unfunded", "bad-source")
 
 
 def judge_disks(storm, blocks, cheats):
@@ -18,11 +21,74 @@ def judge_disks(storm, blocks, cheats):
         for block in (block for block in held.values() if block.id in blocks):
             if (block.verdict, block.final) != (blocks[block.id].verdict, blocks[block.id].final):
                 yield f"2: {name} differs from the ledger | {block}"
-    for file in storm.folder.glob("crash-*.csv"):
-        rule.check(rule.read(open(file)))
+        lacking = [blocks[id] for id in blocks.keys() - held.keys()]
+        yield from (f"3: {name} lacks a loser | {block.id}" for block in lacking if not block.anchored)
+        if node.side and not node.disk and not storm.is_twin(node):
+            yield from (f"{name} has lost its owner's history | {block.id}" for block in lacking if block.account == node.address)
+    yield from judge_crashes(storm, blocks)
     kind = lambda who: "a cheat's" if who in cheats else "an honest"
     for before in getattr(storm, "before", {}).values():
         yield from (f"3: {kind(before[id].account)} block never reached the ledger | {id}" for id in before.keys() - blocks.keys())
+
+
+def judge_crashes(storm, blocks):
+    """A disk that a crash left holds what was confirmed before it, and nothing final that the end belies."""
+    confirmed, saved, anchored, cut = defaultdict(set), set(), set(), {}
+    for line in sorted(storm.record, key=lambda line: line["t"]):
+        name, told, disk = line["node"], line.get("told"), (line["node"], line["disk"])
+        if line.get("status") in (200, 201, 202) and line["event"] != "accounts":
+            if line["event"] == "pay" or told.get("saved") and line["event"] == "history":
+                confirmed[disk].add(told["id"])
+            if line["status"] == 201:
+                saved.add((name, told["id"]))
+            if told.get("final") and told["verdict"] not in ("lost", "pruned"):
+                anchored.add(told["id"])
+        if line["event"] != "down":
+            continue
+        held = rule.read(open(storm.folder / line["file"]))
+        is_whole = "--storage-budget" not in storm.nodes[name].flags
+        if is_whole:
+            rule.check(held)
+        yield from (f"1: a crash took a confirmed payment from {name} | {id} {line}" for id in confirmed[disk] - held.keys())
+        for block in (block for block in held.values() if block.final):
+            last = blocks.get(block.id)
+            if not last or block.verdict != last.verdict or is_whole and block.anchored != last.anchored:
+                yield f"4: a crashed {name} had a final block that is not the ledger's | {block} {last}"
+        if name == "ledger":
+            yield from (f"4: a crash took an anchor | {id}" for id in anchored if not (id in held and held[id].anchored))
+        if line.get("everywhere"):
+            cut[name] = set(held)
+        if len(cut) == len(storm.nodes):
+            # A cheat's block may be waiting for a ruling, where no dump shows it. It must still reach the ledger.
+            alone = (id for payer, id in saved if not any(id in ids for other, ids in cut.items() if other != payer))
+            yield from (f"1: a power cut left no second copy | {id}" for id in alone if id not in blocks or blocks[id].anchored)
+            cut = {}
+
+
+def judge_memory(record, funded):
+    """Between two crashes a node takes nothing back. And it tells no balance from a part of the shared history."""
+    downs, known = defaultdict(list), {}
+    for line in (line for line in record if line["event"] == "down"):
+        downs[line["node"]].append(line["t"])
+    for line in sorted((line for line in record if line.get("status") in (200, 404)), key=lambda line: line["t"]):
+        name, told, wrong = line["node"], line["told"], []
+        life, last = (sum(down < t for down in downs[name]) for t in (line["sent"], line["t"]))
+        key = (name, life, line["event"], line["about"])
+        before = known[key]["told"] if key in known and known[key]["t"] < line["sent"] and life == last else {}
+        if line["status"] == 404:
+            wrong += ["3: a payment was silently dropped"] * ("verdict" in before)
+        elif line["event"] == "accounts":
+            wrong += ["a fork was forgotten"] * (before.get("forked", False) and not told["forked"])
+            is_whole = name == "ledger" or line["about"] not in funded or told["balance"] > GRANT // 2
+            wrong += ["a balance was told before catching up"] * (not is_whole)
+        elif before.get("final") or before.get("can_flip") is False:
+            may_prune = before["verdict"] not in REJECTED and line["event"] == "payments"
+            same = all(told.get(field) == before.get(field) for field in ("verdict", "final", "can_flip"))
+            is_news = before["verdict"] == "pruned" or may_prune and told["verdict"] == "pruned"
+            wrong += ["5: a final answer was taken back"] * (not same and not is_news)
+        if line["status"] == 200 and life == last:
+            known[key] = line
+        yield from (f"{what} | {json.dumps(line)} after {json.dumps(before)}" for what in wrong)
 
 
 def judge_record(record, blocks, postings, owners, cheats, pruners):
@@ -37,7 +103,7 @@ def judge_record(record, blocks, postings, owners, cheats, pruners):
     places = Counter((block.account, block.seq) for block in blocks.values())
     yield from (f"an honest account forked | {who}.{seq}" for (who, seq), count in places.items() if count > 1 and who not in cheats)
     sends = Counter(block.amount for block in blocks.values() if block.kind == "send" and block.account in owners)
-    ordered = {line["order"]["amount"] for line in record if line["event"] == "pay"}
+    ordered = {line["order"]["amount"] for line in record if line["event"] in ("order", "pay")}
     yield from (f"one key signed {count} sends | {key}" for key, count in sends.items() if count > (key in ordered))
     claimed = {block.source for block in blocks.values() if block.verdict == "applied"}
     due = (block for block in blocks.values() if block.to in owners and block.verdict == "applied")

@@ -2,6 +2,7 @@
 import http.client
 import itertools
 import json
+import os
 import random
 import shutil
 import signal
@@ -15,6 +16,8 @@ import rule
 
 PHONES = range(1, 8)  # the accounts that run on nodes; they sign nothing in the trace
 PATIENCE_S = 300
+GRANT = 10**9
+LOSSES = ("wipe", "restore", "roll back")
 
 
 def spawn(work, *args):
@@ -23,13 +26,40 @@ def spawn(work, *args):
     return thread
 
 
-def write_trace(path, rng, accounts, payments, cheats):
+def downloading(node):
+    merge = (node.status() or {}).get("merge")
+    return time.sleep(0.05) or merge and 0.2 < merge["bytes_held"] / merge["bytes_total"] < 0.9
+
+
+def paying(node):
+    return time.sleep(3) or (node.status() or {}).get("may_sign")
+
+
+def pruning(node):
+    return (node.data / "blocks.new").exists()
+
+
+def pruned(node):
+    return time.sleep(0.2) or (view := node.status()) and view["pruned"] and view["may_sign"]
+
+
+def doubting(node):
+    return time.sleep(0.01) or (node.status() or {}).get("doubtful")
+
+
+def slicing(node):
+    """Part of a large bundle is in the log."""
+    return (node.data / "admitting").exists()
+
+
+def write_trace(path, rng, accounts, payments, cheats, more):
     """Two valleys trade apart. Each cheat pays a phone in both, and then trades in both."""
-    rows = [(0, "all", 0, who, 10**9, 1) for who in range(1, accounts)]
+    rows = [(0, "all", 0, who, GRANT, 1) for who in range(1, accounts)] + [row for row in more if row[1] == "all"]
     for parity, (side, count) in enumerate(payments.items()):
         rows += [(1, side, cheat, 1 + 2 * parity + cheat % 2, 500, 0) for cheat in cheats]
         people = [*cheats, *range(20 + parity, accounts, 2)]
         rows += [(2 + n, side, *rng.sample(people, 2), rng.randint(1, 9999), 1) for n in range(count)]
+    rows += [row for row in more if row[1] != "all"]
     path.write_text("time,side,payer,payee,amount,received\n" + "".join(",".join(map(str, row)) + "\n" for row in rows))
 
 
@@ -38,13 +68,19 @@ class Storm:
 
     running = []
 
-    def __init__(self, args, folder, accounts, payments):
+    def __init__(self, args, folder, accounts, payments, more=(), phones=PHONES):
+        """`more` has further rows for the trace. A folder that has a record is gone on with, as after a power cut."""
         self.args, self.folder, self.forged, self.rng = args, folder, folder / "net", random.Random(args.seed)
         self.cheats = () if args.case == "prune" else range(8, 20)
-        write_trace(folder / "trace.csv", self.rng, accounts, payments, self.cheats)
-        self.addresses = rig.forge(args.kestrel, folder / "trace.csv", self.forged, [0, *PHONES])
-        self.nodes, self.record, self.ids, self.struck = {}, [], [], Counter()
-        self.calm, self.amounts, self.threads = threading.Event(), itertools.count(1000), []
+        self.phones, self.disks, history = phones, args.disks or folder, folder / "history.jsonl"
+        self.record = [json.loads(line) for line in open(history)] if history.exists() else []
+        if not self.record:
+            write_trace(folder / "trace.csv", self.rng, accounts, payments, self.cheats, more)
+            rig.forge(args.kestrel, folder / "trace.csv", self.forged, [0, *phones, *self.cheats[:1]])
+        self.addresses, self.history = rig.addresses(self.forged), os.open(history, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
+        self.nodes, self.ids, self.orders = {}, [], []
+        self.struck = Counter(f"{line['event']} {line['moment']}" for line in self.record if "moment" in line)
+        self.calm, self.amounts, self.threads = threading.Event(), itertools.count(1000 + len(self.record)), []
         self.ledger = self.add("ledger", "ledger", "ledger", role="ledger")
         self.running.append(self)
 
@@ -55,13 +91,15 @@ class Storm:
             node.start = lambda: None  # a fault that is under way must not bring it back
             node.kill()
         (self.folder / "last-status.json").write_text(json.dumps(views, indent=1))
-        (self.folder / "history.jsonl").write_text("".join(json.dumps(line) + "\n" for line in list(self.record)))
 
     def add(self, name, side, key, *flags, role="node"):
-        data = shutil.copytree(self.forged / side, self.folder / name) if side else self.folder / name
+        data = self.disks / name
+        if side and not self.record:
+            shutil.copytree(self.forged / side, data)
         node = self.nodes[name] = rig.Node(self.args.kestrel, self.forged, data, key, role)
         node.flags += flags
         node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
+        node.side, node.backups = side, [self.forged / side] if side else []
         return node
 
     def link(self, node, to, up=True, rate=1_000_000, delay_s=0.005, loss=0.0):
@@ -73,7 +111,9 @@ class Storm:
         return link
 
     def note(self, event, node, **fields):
-        self.record.append({"t": time.monotonic(), "event": event, "node": node.name, "disk": node.disk} | fields)
+        line = {"t": time.monotonic(), "event": event, "node": node.name, "disk": node.disk} | fields
+        self.record.append(line)
+        os.write(self.history, json.dumps(line).encode() + b"\n")
 
     def run(self, *words, text=None):
         command = [self.args.kestrel, *map(str, words)]
@@ -112,12 +152,14 @@ class Storm:
         while not self.calm.wait(random.expovariate(8)):
             payee, disk, told = random.choice(payees), payer.disk, None
             order = {"to": payee.address, "amount": next(self.amounts)}
+            self.note("order", payer, order=order, payee=payee.name)
             for _ in range(20):
                 told = self.ask(payer, "pay", order=order, disk=disk) or told
                 if told and told["saved"] or self.calm.wait(0.3):
                     break
             if told:
                 self.ids.append((told["id"], payer, payee))
+                self.orders.append((payer, order, disk))
                 self.ask(payee, "history", told["id"])
 
     def question(self, old):
@@ -133,14 +175,25 @@ class Storm:
                 self.ask(random.choice((node, payer)), "payments", block)
                 self.ask(payee, "history", block)
 
+    def repeat(self):
+        """A key is for ever, however much has been pruned since."""
+        while not self.calm.wait(0.3):
+            if self.orders:
+                payer, order, disk = random.choice(self.orders)
+                self.ask(payer, "pay", order=order, disk=disk)
+
     def load(self, payers):
-        owners = {node.address: node for node in payers}
+        owners = {node.address: node for node in payers if not self.is_twin(node)}
         self.before = {side: rule.read(self.run("dump", "--data", self.forged / side).splitlines()) for side in "ab"}
         sends = [block for blocks in self.before.values() for block in blocks.values() if block.kind == "send"]
         self.old = [(block.id, owners.get(block.to)) for block in sends if block.to in owners or random.random() < 200 / len(sends)]
-        self.threads += [spawn(self.question, self.old) for _ in range(2)]
+        self.threads += [spawn(self.question, self.old) for _ in range(2)] + [spawn(self.repeat)]
         for payer in payers * 2:
-            self.threads.append(spawn(self.pay, payer, [node for node in payers if node is not payer]))
+            self.threads.append(spawn(self.pay, payer, [node for node in owners.values() if node is not payer]))
+
+    def is_twin(self, node):
+        """Whether it is one of two phones that run a cheat's key."""
+        return node.address in [self.addresses[who] for who in self.cheats]
 
     def aim(self, node, plan):
         """Strike each (moment, fault) in turn, as soon as that moment is seen on this node."""
@@ -167,13 +220,15 @@ class Storm:
             others = [other for other in self.nodes.values() if other is not node]
             if any(other.disk and not other.recalled for other in others):
                 return False
-            if fault in ("wipe", "restore") and any(other.busy for other in others):
+            if fault in LOSSES and any(other.busy for other in others):
                 return False
-            node.busy, node.recalled = True, fault not in ("wipe", "restore") and getattr(node, "recalled", True)
+            node.busy, node.recalled = True, fault not in LOSSES and getattr(node, "recalled", True)
             return True
 
     def strike(self, node, fault):
         rule.require(node.process.poll() is None, f"{node.name} died by itself")
+        if fault == "freeze":
+            return node.process.send_signal(signal.SIGSTOP)
         if fault == "pause":
             node.process.send_signal(signal.SIGSTOP)
             time.sleep(self.rng.uniform(1, 8))
@@ -186,12 +241,15 @@ class Storm:
                     link.up = up
             return None
         node.kill()
-        if fault == "kill" and "--stamp-every" not in self.ledger.flags:
-            file = self.folder / f"crash-{node.name}.csv"
-            file.write_text(self.run("dump", "--data", node.data))
-        if fault != "kill":
+        self.note_down(node)
+        if fault == "kill":
+            backup = self.folder / f"backup-{node.name}-{len(node.backups)}"
+            node.backups.append(shutil.copytree(node.data, backup, ignore=shutil.ignore_patterns("api-token")))
+        else:
             shutil.rmtree(node.data)
             node.disk += 1
+        if fault == "roll back":
+            shutil.copytree(self.rng.choice(node.backups), node.data)
         if fault == "restore":
             key, peer = node.flags[3], node.flags[node.flags.index("--peer") + 1]
             phrase = self.run("key", "phrase", "--key", key)
@@ -201,8 +259,16 @@ class Storm:
         if fault != "kill":
             spawn(self.await_recall, node, node.disk)
 
+    def note_down(self, node, **fields):
+        """Keep a dump of the disk that a crash left, before any peer can mend it."""
+        file = f"crash-{node.name}-{len(self.record)}.csv"
+        with open(self.folder / file, "w") as dump, open(f"{node.data}.log", "a") as log:
+            subprocess.run([self.args.kestrel, "dump", "--data", node.data], check=True, stdout=dump, stderr=log)
+        self.note("down", node, file=file, **fields)
+
     def await_recall(self, node, disk):
-        while node.disk == disk and not (node.status() or {}).get("may_sign"):
+        is_ready = lambda view: view.get("may_sign") or view.get("settlement") == "signing"
+        while node.disk == disk and not is_ready(node.status() or {}):
             time.sleep(0.2)
         node.recalled = node.disk == disk
 

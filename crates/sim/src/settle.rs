@@ -10,7 +10,7 @@ use tokio::task::{JoinError, JoinSet};
 use crate::client::sleep;
 use crate::history::Event;
 use crate::mesh::Mesh;
-use crate::plan::Role;
+use crate::plan::{Plan, Role};
 
 /// More new connections than this at once measure the driver's network, and not the mesh.
 const MOST_QUESTIONS_AT_ONCE: usize = 512;
@@ -49,11 +49,17 @@ impl Mesh {
 
     async fn agreed(self: &Arc<Self>) -> Result<(usize, String)> {
         let (all, mut views) = (self.plan.all(|_| true), BTreeMap::<_, Vec<&str>>::new());
+        let mut whole = 0;
         for (node, call) in self.ask_each(all, |mesh, node| async move { mesh.status(node).await }).await {
             let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
             let is_ready = told.may_sign != Some(false) || !self.plan.nodes[node].is_honest_phone();
             ensure!(is_ready, "{} may not sign yet", self.name(node));
-            views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
+            // A pruned phone's count says nothing, so it stands with the ledger, which comes first.
+            whole = if node == Plan::LEDGER { told.blocks } else { whole };
+            views
+                .entry((if told.pruned > 0 { whole } else { told.blocks }, told.provisional, told.digest))
+                .or_default()
+                .push(self.name(node));
         }
         let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
             let (count, some) = (names.len(), names[..names.len().min(3)].join(", "));

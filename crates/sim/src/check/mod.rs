@@ -3,6 +3,7 @@
 mod answers;
 mod payments;
 mod power;
+mod pruned;
 pub mod record;
 mod rule;
 mod settlement;
@@ -78,6 +79,7 @@ pub fn check(record: &Record) -> Findings {
     let balances = settlement::check(record, &outcomes, &mut findings);
     payments::check(record, &mut findings);
     power::check(record, &mut findings);
+    pruned::check(record, &mut findings);
     answers::check(record, &balances, &mut findings);
     findings
 }

@@ -126,7 +126,8 @@ impl Mesh {
             plan,
         };
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {
-            mesh.record(node, Event::Node { role: planned.role, address: mesh.address(node).to_owned() });
+            let (address, prunes) = (mesh.address(node).to_owned(), mesh.plan.budget(node).is_some());
+            mesh.record(node, Event::Node { role: planned.role, address, prunes });
         }
         Ok(mesh)
     }
