@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-STORMS = "bulk drain far merge wipe prune strays mixed whole grants".split()
+STORMS = "failover bulk drain far hoard merge wipe prune strays mixed whole grants".split()
 SCENARIOS = """chaos-pruning flood gateway-storm walker hasty-lossy hasty hasty-old chaos ledger-disks forgetful higher-hash
 lost-sender lost-witness alone steady story""".split()
 
@@ -27,7 +27,7 @@ lost-sender lost-witness alone steady story""".split()
 def command(kestrel, name, seed):
     if name in STORMS:
         return ["bench/storm.py", kestrel, name, "--seed", seed]
-    if name == "failover":
+    if name == "postgres":
         return ["deploy/postgres/failover.py", kestrel]
     return [kestrel, "sim", name, "--seed", seed, "--json"]
 
@@ -54,7 +54,7 @@ def run(args, folder, name):
 if __name__ == "__main__":
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel", type=os.path.abspath)
-    cli.add_argument("names", nargs="*", metavar="NAME", default=["failover", *STORMS, *SCENARIOS], help="default: all")
+    cli.add_argument("names", nargs="*", metavar="NAME", default=["postgres", *STORMS, *SCENARIOS], help="default: all")
     cli.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="runs side by side")
     arguments, scratch = cli.parse_intermixed_args(), Path(tempfile.mkdtemp(prefix="kestrel-promises."))
     print("| Command | Payments saved | Took | Result |\n|---|---|---|---|", flush=True)

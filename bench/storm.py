@@ -11,8 +11,10 @@ mixed   as strays, but the valley's phones have no budget, and meet a gateway in
 whole   as strays, but no phone has a budget, which is the default. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
 far     a line of pruning phones, a cheat on two phones, and newcomers. The far valley returns with losers and their victims,
-        and is struck at each stage of that, one phone also with old and empty disks. So are the gateway and the ledger
-bulk    the same, with snapshots and bundles that take many pieces and slices; admissions are killed again as they resume
+        and is struck at each stage of that, one phone also with old, empty and damaged disks. So are the gateway and the ledger
+hoard   the same, but a phone in the middle of that valley has no budget
+bulk    as far, with snapshots and bundles that take many pieces and slices; admissions are killed again as they resume
+failover  bulk, with two ledger processes on replicated PostgreSQL, whose primary is killed twice
 drain   the ledger takes in the backlogs of eight gateways, while they and it are killed, and its disk is old or empty
 power   bulk, for a machine whose power you cut: see ../docs/promises.md. Needs --record and --disks
 
@@ -35,7 +37,7 @@ import rig
 import rule
 from storm_judge import doctored, judge_disks, judge_memory, judge_record
 from storm_mesh import PATIENCE_S, Storm, downloading, paying, pruned, pruning
-from storm_wide import drain, far, power
+from storm_wide import drain, failover, far, power
 
 
 def merge(args, folder):
@@ -157,7 +159,7 @@ def grants(args, folder):
 
 
 CASES = {"merge": merge, "wipe": merge, "prune": prune, "strays": prune, "mixed": prune, "whole": prune, "grants": grants}
-CASES |= {"far": far, "bulk": far, "drain": drain, "power": power}
+CASES |= {"far": far, "hoard": far, "bulk": far, "failover": failover, "drain": drain, "power": power}
 
 
 def main(args, folder):

@@ -3,6 +3,7 @@ import csv
 import itertools
 import json
 from collections import Counter, defaultdict
+from pathlib import Path
 
 import rule
 from storm_mesh import GRANT
@@ -21,6 +22,9 @@ def judge_disks(storm, blocks, cheats):
         for block in (block for block in held.values() if block.id in blocks):
             if (block.verdict, block.final) != (blocks[block.id].verdict, blocks[block.id].final):
                 yield f"2: {name} differs from the ledger | {block}"
+        log = Path(f"{node.data}.log").read_text(errors="replace")
+        # A ledger makes good what its books have lost, so the end would not show that.
+        yield from (f"{name} logged '{words}'" for words in ("ALARM", "panicked", "the books lack") if words in log)
         lacking = [blocks[id] for id in blocks.keys() - held.keys()]
         yield from (f"3: {name} lacks a loser | {block.id}" for block in lacking if not block.anchored)
         if node.side and not node.disk and not storm.is_twin(node):
@@ -43,7 +47,7 @@ def judge_crashes(storm, blocks):
                 saved.add((name, told["id"]))
             if told.get("final") and told["verdict"] not in ("lost", "pruned"):
                 anchored.add(told["id"])
-        if line["event"] != "down":
+        if line["event"] != "down" or "file" not in line:
             continue
         held = rule.read(open(storm.folder / line["file"]))
         is_whole = "--storage-budget" not in storm.nodes[name].flags

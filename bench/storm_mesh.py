@@ -17,7 +17,7 @@ import rule
 PHONES = range(1, 8)  # the accounts that run on nodes; they sign nothing in the trace
 PATIENCE_S = 300
 GRANT = 10**9
-LOSSES = ("wipe", "restore", "roll back")
+LOSSES = ("wipe", "restore", "roll back", "rot")
 
 
 def spawn(work, *args):
@@ -105,7 +105,7 @@ class Storm:
     def link(self, node, to, up=True, rate=1_000_000, delay_s=0.005, loss=0.0):
         link = rig.Link(to, rate, delay_s, loss, self.rng.random())
         link.up = up
-        node.flags += ["--ledger" if to is self.ledger else "--peer", link.address]
+        node.flags += ["--ledger" if to.role == "ledger" else "--peer", link.address]
         node.links.append(link)
         to.links.append(link)
         return link
@@ -245,9 +245,12 @@ class Storm:
         if fault == "kill":
             backup = self.folder / f"backup-{node.name}-{len(node.backups)}"
             node.backups.append(shutil.copytree(node.data, backup, ignore=shutil.ignore_patterns("api-token")))
+        elif fault == "rot":
+            (node.data / "api-token").unlink()
+            self.flip_a_bit(node)
         else:
             shutil.rmtree(node.data)
-            node.disk += 1
+        node.disk += fault != "kill"
         if fault == "roll back":
             shutil.copytree(self.rng.choice(node.backups), node.data)
         if fault == "restore":
@@ -259,11 +262,22 @@ class Storm:
         if fault != "kill":
             spawn(self.await_recall, node, node.disk)
 
+    def flip_a_bit(self, node):
+        path = self.rng.choice(sorted(path for path in node.data.iterdir() if path.is_file() and path.stat().st_size))
+        text = bytearray(path.read_bytes())
+        text[at := self.rng.randrange(len(text))] ^= 1 << self.rng.randrange(8)
+        path.write_bytes(text)
+        self.note("flipped", node, file=path.name, at=at)
+
     def note_down(self, node, **fields):
         """Keep a dump of the disk that a crash left, before any peer can mend it."""
+        if node.books:
+            return self.note("down", node)
         file = f"crash-{node.name}-{len(self.record)}.csv"
-        with open(self.folder / file, "w") as dump, open(f"{node.data}.log", "a") as log:
-            subprocess.run([self.args.kestrel, "dump", "--data", node.data], check=True, stdout=dump, stderr=log)
+        dump = subprocess.run([self.args.kestrel, "dump", "--data", node.data], capture_output=True, text=True)
+        # A new phone may have synced nothing yet. That is judged as an empty disk.
+        rule.require(not dump.returncode or "holds no log" in dump.stderr, f"no dump of {node.name}: {dump.stderr}")
+        (self.folder / file).write_text(dump.stdout)
         self.note("down", node, file=file, **fields)
 
     def await_recall(self, node, disk):

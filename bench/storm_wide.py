@@ -1,12 +1,17 @@
 """The cases of storm.py with many nodes: a line of pruning phones, the same under power cuts, and many gateways."""
+import atexit
 import os
 import random
+import shutil
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import rig
 from storm_mesh import GRANT, PATIENCE_S, PHONES, Storm, doubting, downloading, paying, pruned, pruning, slicing, spawn
 
+POSTGRES = Path(__file__).resolve().parent.parent / "deploy/postgres/local"
 RIDGE = (20_000, 0.15, 0.02)
 UPLINK = (10_000, 0.3, 0.01)
 
@@ -14,7 +19,7 @@ UPLINK = (10_000, 0.3, 0.01)
 def lay_line(args, folder):
     """ledger - gateway - p0 - p1 - p2 ~ b0 - b1 - b2, with a twin and a newcomer on each side of the ridge."""
     accounts, payments, budget = (100, {"a": 3000, "b": 500}, 300_000)
-    if args.case != "far":
+    if args.case not in ("far", "hoard"):
         accounts, payments, budget = (1500, {"a": 15_000, "b": 30_000}, 2_000_000)
     newcomers, mules = range(accounts, accounts + 2), range(accounts + 2, accounts + 8)
     more = [(0, "all", 0, who, GRANT, 0) for who in newcomers]
@@ -25,7 +30,8 @@ def lay_line(args, folder):
     storm.ledger.flags += ["--stamp-every", "200"]
     small = ("--storage-budget", str(budget))
     line = [storm.add("gateway", "a", 7)]
-    line += [storm.add(name, side, key, *small) for name, side, key in zip("p0 p1 p2 b0 b1 b2".split(), "aaabbb", (1, 2, 5, 3, 4, 6))]
+    for name, side, key in zip("p0 p1 p2 b0 b1 b2".split(), "aaabbb", (1, 2, 5, 3, 4, 6)):
+        line.append(storm.add(name, side, key, *small * ((args.case, name) != ("hoard", "b1"))))
     links = [storm.link(node, to, *(False, *RIDGE) * (node.name == "b0")) for node, to in zip(line, [storm.ledger, *line])]
     for side, near, edge, key in zip("ab", (line[1], line[5]), (line[3], line[6]), newcomers):
         storm.link(storm.add(f"twin-{side}", side, storm.cheats[0], *small), near)
@@ -34,11 +40,47 @@ def lay_line(args, folder):
 
 
 def far(args, folder):
+    return cross_the_ridge(*lay_line(args, folder))
+
+
+def failover(args, folder):
     storm, ridge = lay_line(args, folder)
-    nodes, rng = storm.nodes, storm.rng
+    local = lambda *words: subprocess.run([POSTGRES, *words], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
+    servers = local("start")
+    atexit.register(local, "stop", servers)
+    second = storm.add("second", None, "ledger", "--stamp-every", "200", role="ledger")
+    shutil.rmtree(storm.ledger.data)
+    for ledger in (storm.ledger, second):
+        ledger.books = ["--database", Path(servers, "url").read_text().strip()]
+    storm.run("create-ledger", *second.flags[:2], *second.books)
+    storm.link(storm.nodes["gateway"], second)
+
+    def fail_primaries():
+        rig.wait_for(lambda: ridge.up, PATIENCE_S, "ridge")
+        for _ in range(2):
+            # Best while the far valley's backlog is being anchored.
+            deadline = time.monotonic() + 30
+            while time.monotonic() < deadline and (second.status() or {}).get("provisional", 0) < 5000:
+                time.sleep(0.05)
+            local("kill", servers, primary := local("primary", servers))
+            storm.struck["kill primary"] += 1
+            time.sleep(20)
+            local("revive", servers, primary), local("ready", servers)
+
+    storm.threads.append(spawn(fail_primaries))
+    storm.aim(second, [(slicing, "kill"), (slicing, "pause")])
+    return storm, [*cross_the_ridge(storm, ridge)[1], "kill primary"]
+
+
+def cross_the_ridge(storm, ridge):
+    nodes, rng, is_bulky = storm.nodes, storm.rng, storm.args.case in ("bulk", "failover")
     late = [nodes["new-a"], nodes["new-b"]]
     storm.start(*(node for node in nodes.values() if node not in late))
-    storm.load([node for node in nodes.values() if node is not storm.ledger])
+    if "second" in nodes:
+        # The judge lets one ledger be new to an account, and not two.
+        anchored = lambda: all((nodes[name].status() or {}).get("checkpoint", 0) > 1 for name in ("ledger", "second"))
+        rig.wait_for(anchored, PATIENCE_S, "anchors")
+    storm.load([node for node in nodes.values() if node.role == "node"])
     some = lambda: rng.choice(("kill", "kill", "kill", "pause", "cut"))
     for name in ("p0", "p1", "p2", "twin-a"):
         storm.aim(nodes[name], [(pruning, some()) for _ in range(2)])
@@ -49,20 +91,20 @@ def far(args, folder):
 
     victim = nodes[rng.choice(("b0", "b1", "b2"))]
     for name in ("b0", "b1", "b2", "twin-b"):
-        loss = lambda: rng.choice(("kill", "wipe", "roll back", "roll back")) if nodes[name] is victim else some()
+        loss = lambda: rng.choice(("rot", "wipe", "roll back", "roll back")) if nodes[name] is victim else some()
         storm.aim(nodes[name], [(pruning, loss()), (doubting, loss()), (doubting, some()), (pruned, loss())])
     for name in ("p2", "p1", "p0", "gateway", "ledger"):
-        storm.aim(nodes[name], [(slicing, "kill"), (slicing, "kill"), (slicing, some())] if args.case == "bulk" else [(doubting, "kill")])
+        storm.aim(nodes[name], [(slicing, "kill"), (slicing, "kill"), (slicing, some())] if is_bulky else [(doubting, "kill")])
     ridge.up = True
     for name in ("gateway", "ledger"):
         time.sleep(rng.uniform(2, 10))
         storm.aim(nodes[name], [(running, "kill")])
     rig.wait_for(lambda: pruned(nodes["b2"]), PATIENCE_S, "snapshot at the far end")
     storm.start(nodes["new-b"])
-    storm.aim(nodes["new-b"], [(downloading if args.case == "bulk" else pruning, "kill"), (pruned, "kill")])
+    storm.aim(nodes["new-b"], [(downloading if is_bulky else pruning, "kill"), (pruned, "kill")])
     time.sleep(30)
     storm.settle()
-    return storm, ["kill pruning"] + ["kill slicing"] * (args.case == "bulk")
+    return storm, ["kill pruning"] + ["kill slicing"] * is_bulky
 
 
 def running(node):

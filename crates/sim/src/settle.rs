@@ -76,14 +76,21 @@ impl Mesh {
     pub(crate) async fn ask_last_questions(self: &Arc<Self>) {
         self.history.record("", Event::Settled);
         let ask = |mesh: Arc<Self>, node| async move {
-            mesh.record(node, Event::Status(mesh.status(node).await));
+            let status = mesh.status(node).await;
+            let has_pruned = status.told.as_ref().is_some_and(|told| told.pruned > 0);
+            mesh.record(node, Event::Status(status));
             if mesh.plan.nodes[node].role != Role::Ledger {
                 for owner in mesh.plan.all(|other| other.role == Role::Cheat).into_iter().step_by(2).chain([node, 1]) {
                     mesh.account(node, owner).await;
                 }
             }
+            has_pruned
         };
-        self.ask_each(self.plan.all(|_| true), ask).await;
+        let pruned = self.ask_each(self.plan.all(|_| true), ask).await.into_values().filter(|has| *has).count();
+        if self.plan.storage_budget.is_some() && pruned == 0 {
+            self.history
+                .record("", Event::Trouble { what: "no phone pruned, so the run shows nothing of that".into() });
+        }
     }
 
     /// Asks these nodes, many at once.
