@@ -89,7 +89,7 @@ def cross_the_ridge(storm, ridge):
     storm.aim(nodes["new-a"], [(pruning, "kill"), (pruned, "kill")])
     time.sleep(10)
 
-    victim = nodes[rng.choice(("b0", "b1", "b2"))]
+    victim = rng.choice([nodes[name] for name in ("b0", "b1", "b2") if "--storage-budget" in nodes[name].flags])
     for name in ("b0", "b1", "b2", "twin-b"):
         loss = lambda: rng.choice(("rot", "wipe", "roll back", "roll back")) if nodes[name] is victim else some()
         storm.aim(nodes[name], [(pruning, loss()), (doubting, loss()), (doubting, some()), (pruned, loss())])
