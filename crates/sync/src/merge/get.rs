@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Lattice, Proof, Ref, Shelf};
 
 use super::job::{Errand, Job, Origin, Promise, Work};
-use super::message::{Delivery, Word};
+use super::message::{Delivery, Wish, Word};
 use super::talk::{Getting, Stage};
 use super::{Event, Merge};
 use crate::bundle::{Admission, Admitted, Decoded, Error, Verified};
@@ -28,7 +28,7 @@ pub(super) struct Turn {
 impl<D: Depot> Merge<D> {
     /// As a round ends, tells the peer whether to send what we lack.
     pub(super) fn request<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
-        let is_bringing = self.is_bringing(now, peer);
+        let (is_bringing, has_others) = (self.is_bringing(now, peer), self.neighbours.len() > 1 || self.desk.is_some());
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let grown = lattice.len() - neighbour.talk.mark;
         let (Stage::Comparing(_) | Stage::Trading(_)) = neighbour.talk.stage else { return };
@@ -51,7 +51,12 @@ impl<D: Depot> Merge<D> {
         if wants && is_much {
             self.turns.insert(peer, Turn { blocks, until: now + TURN });
         }
-        self.out.push((peer, neighbour.talk.say(Word::Want(wants))));
+        let wish = match (wants, has_others) {
+            (false, _) => Wish::Nothing,
+            (true, false) => Wish::Bundle,
+            (true, true) => Wish::Manifest,
+        };
+        self.out.push((peer, neighbour.talk.say(Word::Want(wish))));
     }
 
     /// Returns false if the answer was not asked for.

@@ -6,12 +6,12 @@ use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use super::Merge;
 use super::job::{Errand, Job, Packed, Work};
-use super::message::{Delivery, Word};
+use super::message::{Delivery, Wish, Word};
 use super::sequel::Sequel;
 use super::talk::{Giving, Offer, Stage, Talk};
 use crate::bundle::Extraction;
 use crate::swarm::{Depot, Sample};
-use crate::{Lack, Peer, Policy};
+use crate::{Lack, Peer};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
@@ -109,7 +109,9 @@ impl<D: Depot> Merge<D> {
         let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, end);
         let mut packer = Box::new(self.packer.clone());
         let is_of_series = copying.after.or(end).is_some();
-        if is_of_series || errand.is_heavy && Policy::of(lattice.network(), &errand.key).keeps_desk {
+        // Another neighbour of ours may be packed the same blocks, and only manifests show the peer that they are.
+        let wants_manifest = self.talk_of(errand).is_some_and(|talk| talk.their_wish == Some(Wish::Manifest));
+        if is_of_series || errand.is_heavy && (wants_manifest || self.neighbours.len() > 1) {
             packer.scale.inline = 0;
         }
         self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));

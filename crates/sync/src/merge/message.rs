@@ -96,7 +96,7 @@ pub enum Word {
     /// Part of the round.
     Round(difference::Message),
     /// Whether to send me what I lack.
-    Want(bool),
+    Want(Wish),
     /// What you lack.
     Answer {
         /// I was caught up when the round began.
@@ -106,6 +106,17 @@ pub enum Word {
     },
     /// I cannot make sense of this talk, and have left it.
     Stop,
+}
+
+/// What an end asks for when a round is over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wish {
+    /// Send nothing.
+    Nothing,
+    /// Send it the quickest way.
+    Bundle,
+    /// Send it by the swarm if it is many blocks, however few bytes: I will pass it on, or compare it with others.
+    Manifest,
 }
 
 /// How a bundle comes.

@@ -44,7 +44,7 @@ use job::{Packer, Product, Promise};
 use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
 use keys::Searches;
 pub use keys::want_keys;
-pub use message::{Delivery, Message, Pulse, Word};
+pub use message::{Delivery, Message, Pulse, Wish, Word};
 use neighbour::{Neighbour, Us};
 use plead::{Case, Pleas};
 pub use rulings::Appeal;
@@ -514,7 +514,7 @@ impl<D: Depot> Merge<D> {
                         true
                     })
                 }
-                (_, Word::Want(wants)) => talk.is_wanted.replace(wants).is_none(),
+                (_, Word::Want(wish)) => talk.their_wish.replace(wish).is_none(),
                 (_, Word::Answer { caught_up, bundle }) => self.take_answer(now, lattice, peer, caught_up, bundle),
                 _ => false,
             };
@@ -544,10 +544,10 @@ impl<D: Depot> Merge<D> {
             let offer = Box::new(Offer { lack, fork_points, question });
             neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
         }
-        if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wants)) =
-            (&mut neighbour.talk.stage, neighbour.talk.is_wanted)
+        if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wish)) =
+            (&mut neighbour.talk.stage, neighbour.talk.their_wish)
             && let Giving::Unasked(offer) = std::mem::replace(giving, Giving::Done)
-            && wants
+            && wish != Wish::Nothing
         {
             self.out.extend(forks::show(lattice, &offer, self.packer.scale.heavy).map(|forks| (peer, forks)));
             *giving = Giving::Asked(offer);

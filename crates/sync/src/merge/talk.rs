@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::message::{Message, Pulse, Word};
+use super::message::{Message, Pulse, Wish, Word};
 use crate::Lack;
 use crate::difference::Round;
 
@@ -20,7 +20,7 @@ pub(super) struct Talk {
     pub stage: Stage,
     /// Both of these can be settled just before the round ends, which saves half a round trip.
     pub getting: Getting,
-    pub is_wanted: Option<bool>,
+    pub their_wish: Option<Wish>,
     /// How many blocks were held when the round began, how many of them it speaks of, and whether that is all that
     /// a device held which was caught up.
     pub mark: u32,

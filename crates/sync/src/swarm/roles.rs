@@ -13,8 +13,7 @@ use super::{Depot, Name, Swarm};
 impl<D: Depot> Swarm<D> {
     /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
     pub(super) fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
-        let mut ranked: Vec<_> =
-            self.transfers.iter().map(|(name, one)| (Reverse(one.progress() / 4), *name)).collect();
+        let mut ranked: Vec<_> = self.transfers.iter().map(|(name, one)| (Reverse(one.lead()), *name)).collect();
         ranked.sort();
         let mut fetched: Vec<Name> = Vec::new();
         for (_, name) in ranked {
@@ -43,10 +42,15 @@ impl<D: Depot> Swarm<D> {
 
     /// Whether `other` need not be fetched while `better` is.
     fn stands_in(&self, now: Duration, better: &Transfer, other: &Transfer) -> bool {
-        let mut holders = other.neighbours.keys().copied().filter(|link| other.is_whole_at(*link));
         let (ours, theirs) = (&better.stock.manifest, &other.stock.manifest);
-        // On a link too slow ever to be brisk, the two would only take turns.
-        let same_links = holders.clone().next().is_some() && holders.all(|link| better.is_whole_at(link));
+        // On a link too slow or too crowded ever to be brisk, the two would only take turns.
+        let links = || other.neighbours.keys().copied();
+        let same_links = if links().any(|link| other.is_whole_at(link)) {
+            links().all(|link| !other.is_whole_at(link) || better.is_whole_at(link))
+        } else {
+            let relays = || links().filter(|link| other.has_more_at(*link));
+            relays().next().is_some() && relays().all(|link| better.is_coming_over(now, link))
+        };
         (ours.sample.covers(&theirs.sample) || self.policy.shuns_overlap && ours.sample.overlaps(&theirs.sample))
             && ours.size / 4 <= theirs.size
             && (self.is_relied_on(now, better) || same_links)

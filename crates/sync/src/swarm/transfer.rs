@@ -63,6 +63,7 @@ pub(super) struct Neighbour {
     told: Option<Stance>,
     asked: BTreeMap<u32, Duration>,
     arrivals: VecDeque<Duration>,
+    supplied_at: Option<Duration>,
     latency: Duration,
     /// The least time that a full piece has taken.
     quickest: Option<Duration>,
@@ -112,6 +113,13 @@ impl Transfer {
         fellows.map(|them| them.held.count()).fold(self.stock.held.count(), u32::max)
     }
 
+    /// Its progress, so coarsely that neighbours who have heard different things still agree, and yet so finely that
+    /// little is thrown away for a rival that is level with it.
+    pub fn lead(&self) -> u32 {
+        let step = (self.stock.manifest.pieces() / 16).clamp(1, 4);
+        self.progress() / step * step
+    }
+
     /// Whether pieces are arriving fast enough for other things to wait for them.
     pub fn is_brisk(&self, now: Duration) -> bool {
         self.role == Role::Fetch && (now < self.brisk_until || self.stock.is_complete())
@@ -135,6 +143,17 @@ impl Transfer {
 
     pub fn is_whole_at(&self, link: Peer) -> bool {
         self.stance_of(link).is_some_and(|stance| stance.distance == Some(0))
+    }
+
+    /// Whether this neighbour can supply a piece that is not here.
+    pub fn has_more_at(&self, link: Peer) -> bool {
+        let has_piece = || self.neighbours[&link].held.clone().without(&self.stock.held).count() > 0;
+        self.stance_of(link).is_some_and(|stance| stance.distance.is_some() || has_piece())
+    }
+
+    /// Whether this neighbour has lately supplied a piece.
+    pub fn is_coming_over(&self, now: Duration, link: Peer) -> bool {
+        self.neighbours.get(&link).and_then(|them| them.supplied_at).is_some_and(|at| now < at + SLACK)
     }
 
     pub fn stance_of(&self, link: Peer) -> Option<Stance> {
@@ -221,6 +240,7 @@ impl Transfer {
         if was_held {
             return false;
         }
+        them.supplied_at = Some(now);
         (self.moved_at, self.brisk_until) = (now, (self.brisk_until.max(now) + BRISK_PIECE).min(now + SLACK));
         self.coming.remove(&piece);
         self.tell_fellows(link, piece, Message::Got, out);
