@@ -24,6 +24,8 @@ const LONGEST_QUEUE: f64 = 0.2;
 const LARGEST_QUEUE: f64 = 96_000.0;
 /// Whatever the peer claims, we are never silent for longer.
 const LONGEST_PAUSE: f64 = 1.5;
+/// The longest gap between datagrams to a peer that has gone quiet. If it is dead, they are all wasted.
+const LONGEST_TRICKLE: f64 = 1.0;
 /// More loss than this is not the radio's doing: it is a queue too short to show as delay.
 const RADIO_LOSS: f64 = 0.4;
 /// How often the queue is let run dry, to see the delay without it. Clocks drift and routes change.
@@ -116,7 +118,7 @@ impl Pacer {
         let mut at = self.empty_at - self.allowed_wait();
         if let Some(last) = self.unreported.back().filter(|_| self.unreported_bytes > self.flight() as f64) {
             // The peer has gone quiet. A trickle is enough to learn when it is back.
-            at = at.max(last.at + ((last.at - self.reported_at) / 2.0).clamp(0.002, 0.25));
+            at = at.max(last.at + ((last.at - self.reported_at) / 2.0).clamp(0.002, LONGEST_TRICKLE));
         }
         self.epoch + Duration::from_secs_f64(at.max(0.0))
     }

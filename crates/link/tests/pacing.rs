@@ -120,3 +120,14 @@ fn a_long_download_over_a_satellite_is_seldom_answered_and_outlives_heavy_loss()
     download(&mut rig, 1000);
     assert_eq!(rig.sides[0].downs + rig.sides[1].downs, 0);
 }
+
+#[test]
+fn little_is_sent_to_a_peer_that_has_died() {
+    let mut rig = Rig::connected(STANDARD, 107);
+    Load::default().run(&mut rig, 2, 20.0);
+    (0..8).for_each(|_| rig.send(0, Lane::Bulk, &[0; 16_000]));
+    change(&mut rig, Profile { loss: 1.0, ..STANDARD });
+    let before = rig.ways[0].carried;
+    rig.run(12.0);
+    assert!(rig.ways[0].carried - before < 50_000, "{} bytes", rig.ways[0].carried - before);
+}
