@@ -336,3 +336,11 @@ fn a_thrifty_swarm_takes_each_piece_once_over_sixty_links() {
     assert!(mesh.run(ALONE) < 30.0);
     assert_eq!(pieces.get(), PIECES + 1);
 }
+
+#[test]
+fn a_piece_that_was_coming_to_a_relay_is_asked_of_it_as_soon_as_it_has_all() {
+    let mut mesh = Mesh::new(3);
+    let (first, _) = (mesh.join(0, 1, (1e8, 0.001)), mesh.join(1, 2, (1e7, 0.001)));
+    mesh.pack(0, first, 1000, 0);
+    at_most(mesh.run(99.0), 1.0);
+}

@@ -45,8 +45,8 @@ pub(super) struct Transfer {
     /// When a piece last came or went, or else when the bundle was first heard of.
     pub moved_at: Duration,
     pub neighbours: BTreeMap<Peer, Neighbour>,
-    /// When we first heard that a piece was on its way to a neighbour.
-    coming: BTreeMap<u32, Duration>,
+    /// When we first heard that a piece was on its way to a neighbour, and from whom.
+    coming: BTreeMap<u32, (Duration, Peer)>,
     /// When we were last fetching it.
     fetched_at: Option<Duration>,
     spare: Option<Spare>,
@@ -116,8 +116,14 @@ impl Transfer {
     /// Its progress, so coarsely that neighbours who have heard different things still agree, and yet so finely that
     /// little is thrown away for a rival that is level with it.
     pub fn lead(&self) -> u32 {
-        let step = (self.stock.manifest.pieces() / 16).clamp(1, 4);
-        self.progress() / step * step
+        match (self.stock.manifest.pieces() / 16).min(4) {
+            // What has been asked for is then much of the whole.
+            0 | 1 => {
+                let asked: usize = self.neighbours.values().map(|them| them.asked.len()).sum();
+                self.progress().max(self.stock.held.count() + asked as u32)
+            }
+            step => self.progress() / step * step,
+        }
     }
 
     /// Whether pieces are arriving fast enough for other things to wait for them.
@@ -193,7 +199,7 @@ impl Transfer {
 
     pub fn hear_coming(&mut self, now: Duration, link: Peer, piece: u32, out: &mut Outbox) {
         if self.role == Role::Fetch && !self.stock.held.contains(piece) && !self.coming.contains_key(&piece) {
-            self.coming.insert(piece, now);
+            self.coming.insert(piece, (now, link));
             self.tell_fellows(link, piece, Message::Coming, out);
         }
     }
@@ -367,7 +373,10 @@ impl Transfer {
         }
         let (window, is_source) = ((2 + them.arrivals.len()).min(WIDEST_WINDOW), !them.is_fellow());
         if is_source {
-            self.coming.iter().filter(|(_, at)| now - **at < overdue).for_each(|(piece, _)| free.remove(*piece));
+            self.coming
+                .iter()
+                .filter(|(_, (at, via))| now - *at < overdue && *via != link)
+                .for_each(|(piece, _)| free.remove(*piece));
         }
         for _ in them.asked.len()..window {
             // At random, so that two links which choose at the same moment seldom choose alike.
