@@ -26,7 +26,7 @@ pub enum Proof {
 pub enum Warrant {
     /// The block's own signature.
     Signed(Signed),
-    /// A seal that names it: about 4 KB, and 20 ms to check.
+    /// A seal that names it: 4 to 9 KB, and 20 to 40 ms to check.
     Sealed(Seal),
 }
 

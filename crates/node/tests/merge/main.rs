@@ -15,7 +15,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref};
 use kestrel_node::Message;
 use kestrel_sync::merge::{self, Delivery, Word};
-use kestrel_sync::swarm;
+use kestrel_sync::{Scale, swarm};
 use rig::{FAST, History, Mesh, PEOPLE, SLOW};
 
 static SHARED: LazyLock<History> = LazyLock::new(History::shared);
@@ -350,4 +350,16 @@ fn a_neighbour_that_answers_a_plea_falsely_does_not_spoil_the_bundle() {
     let before = mesh.bytes_to(1);
     mesh.until(|mesh| mesh.agrees());
     assert!(mesh.bytes_to(1) < before + 2_000);
+}
+
+#[test]
+fn many_blocks_in_few_bytes_are_relayed_before_they_are_admitted() {
+    let mut mesh = Mesh::new(&[Some(&SHARED.trade(0..20, 8000)), Some(&SHARED), Some(&SHARED)]);
+    mesh.join(0, 1, SLOW);
+    mesh.join(1, 2, SLOW);
+    let before = mesh.phones[1].lattice().len();
+    mesh.until(|mesh| mesh.agrees() || mesh.phones[2].merge_progress().is_some_and(|progress| progress.held > 0));
+    assert_eq!(mesh.phones[1].lattice().len(), before);
+    assert!(mesh.phones[2].merge_progress().unwrap().total < Scale::REAL.inline as u64);
+    mesh.until(|mesh| mesh.agrees());
 }

@@ -1,13 +1,13 @@
 //! Seals: made for many heads, passed on whole, and mended when a share was garbled.
 
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Proof, Ref, Share, Signed, Warrant};
-use kestrel_sync::bundle::{Checked, Decoded, Doubted, Error, Mend};
-use kestrel_sync::{BadRun, Run};
+use kestrel_lattice::{Proof, Ref, Seal, Share, Shelf, Signed, Warrant};
+use kestrel_sync::bundle::{Checked, Decoded, Doubted, Draft, Error, Mend};
+use kestrel_sync::{BadRun, Run, Scale};
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, copy, ids, pack, unpack};
+use crate::world::{Device, World, copy, ids, lack, pack, unpack};
 
 const PEOPLE: usize = 150;
 
@@ -168,4 +168,18 @@ proptest! {
         }
         prop_assert_eq!(valleys.each_ref().map(Device::digest), [valleys[3].digest(); 4]);
     }
+}
+
+#[test]
+fn a_bundle_of_many_seals_has_larger_ones() {
+    let world = World::new(1, PEOPLE as u64);
+    let packer = busy(&world, |_, share| Some(share));
+    let heads_a_seal = |seal| {
+        let mut peer = world.enrolled();
+        let bytes = Draft::extract(&packer, &lack(&packer, &peer)).encode_at(Scale { seal, ..Scale::REAL });
+        unpack(&bytes, &mut peer).unwrap();
+        peer.shelf().seal(0).heads.len()
+    };
+    assert_eq!([2, 3].map(heads_a_seal), [4, 3]);
+    const { assert!(2 * Scale::REAL.seal <= Seal::MOST_HEADS) };
 }
