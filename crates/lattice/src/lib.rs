@@ -5,6 +5,7 @@
 //! file, a clock or a thread.
 
 mod block;
+mod census;
 mod checkpoint;
 pub mod fixture;
 mod id;
@@ -19,6 +20,7 @@ mod shelf;
 mod snapshot;
 
 pub use block::{Block, Body, Certificate, Enrolment};
+pub use census::{Census, Extract};
 pub use checkpoint::Checkpoint;
 pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};

@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rule::Survey;
-use crate::{Address, Amount, Block, BlockId, Body, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature};
+use crate::{
+    Address, Amount, Block, BlockId, Body, Census, Domain, Hash, Lattice, Network, SecretKey, Shelf, Signature,
+};
 
 /// The ledger's signature on a snapshot.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,8 @@ pub struct Stamp {
     pub blocks: u64,
     /// The hash of the state.
     pub state: Hash,
+    /// The top of its [`Census`].
+    pub census: Hash,
     /// On all of the above.
     pub signature: Signature,
 }
@@ -61,7 +65,8 @@ impl Stamp {
         let ((checkpoint, blocks), mut hasher) = (lattice.milestone(number)?, state_hasher(lattice.network()));
         Survey::begin(lattice, number)?.holdings(lattice).for_each(|holding| holding.add_to(&mut hasher));
         let state = Hash(hasher.finalize().into());
-        let unsigned = Self { number, checkpoint, blocks, state, signature: Signature::default() };
+        let census = Census::take(lattice, number)?.top();
+        let unsigned = Self { number, checkpoint, blocks, state, census, signature: Signature::default() };
         Some(Self { signature: ledger.sign(Domain::Stamp, &unsigned.subject(lattice.network())), ..unsigned })
     }
 
@@ -71,7 +76,7 @@ impl Stamp {
     }
 
     fn subject(&self, network: &Network) -> Hash {
-        network.subject(&append(&(self.number, self.checkpoint, self.blocks, self.state), Vec::new()))
+        network.subject(&append(&(self.number, self.checkpoint, self.blocks, self.state, self.census), Vec::new()))
     }
 }
 

@@ -1,120 +1,113 @@
 //! The doubtful blocks that wait for the ledger's ruling.
 //!
-//! Entries are framed by a mark, a length and a CRC, and damage costs only the entry that it strikes. One opens a
-//! docket, and a later one with the same name and nothing else closes it. The file is emptied when none is open.
+//! Each docket is a file that is written once, so every ruling gives room back, even on a full disk. It may hold the
+//! only copy of a loser, so its CRC is used to mend a flipped bit.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 
 use kestrel_lattice::{Hash, Network};
 use kestrel_sync::doubt::{Docket, Question};
-use serde::de::DeserializeOwned;
 
-use crate::{Disk, File};
+use crate::{Disk, File, mend};
 
-const NAME: &str = "doubts.log";
-const MARK: [u8; 4] = *b"doub";
+const PREFIX: &str = "doubts-";
+/// What even the smallest file takes of a disk.
+const PAGE: u64 = 4096;
 
-/// See the module's notes. A read gives nothing if a bit of that docket has flipped since the start.
-pub struct Dockets<F> {
-    file: F,
+/// The open dockets on one disk, each under the name of its question. All are durable.
+pub struct Dockets {
+    network: Network,
     open: BTreeMap<Hash, Entry>,
 }
 
 struct Entry {
-    bytes: Range<usize>,
     checkpoint: u64,
     blocks: u32,
+    size: u64,
 }
 
-impl<F: File> Dockets<F> {
-    /// Opens or starts the file.
-    pub fn open(disk: &mut impl Disk<File = F>) -> io::Result<Self> {
-        let (file, mut open, mut at) = (disk.open(NAME)?, BTreeMap::new(), 0);
-        while at < file.bytes().len() {
-            let Some((name, body, len)) = unframe(&file.bytes()[at..]) else {
-                at += 1;
-                continue;
-            };
-            match postcard::from_bytes(body) {
-                Ok((checkpoint, blocks)) => open.insert(name, Entry { bytes: at..at + len, checkpoint, blocks }),
-                Err(_) => open.remove(&name),
-            };
-            at += len;
-        }
-        let mut dockets = Self { file, open };
-        if dockets.open.is_empty() && dockets.size() > 0 {
-            dockets.file.truncate(0)?;
+impl Dockets {
+    /// Finds them, and deletes any that a crash has left unfinished.
+    pub fn open(disk: &mut impl Disk, network: &Network) -> io::Result<Self> {
+        let mut dockets = Self { network: network.clone(), open: BTreeMap::new() };
+        for file_name in disk.names()? {
+            let Some(Ok(name)) = file_name.strip_prefix(PREFIX).map(hex::FromHex::from_hex) else { continue };
+            let mut file = disk.open(&file_name)?;
+            // What a killed process wrote may still be only in the page cache.
+            file.sync()?;
+            match dockets.decode(Hash(name), file.bytes()) {
+                Some((question, docket)) => dockets.note(Hash(name), &question, &docket, file.bytes().len()),
+                None => disk.remove(&file_name),
+            }
         }
         Ok(dockets)
     }
 
     /// Opens a docket, unless the same is open. After an error it was not added.
-    pub fn add(&mut self, network: &Network, docket: &Docket) -> io::Result<()> {
-        let question = docket.question(network);
-        let (name, checkpoint, blocks) = (question.name(network), question.number(), docket.blocks() as u32);
-        if !self.open.contains_key(&name) {
-            let body = postcard::to_stdvec(&((checkpoint, blocks), question, docket)).map_err(io::Error::other)?;
-            let bytes = self.append(name, &body)?;
-            self.open.insert(name, Entry { bytes, checkpoint, blocks });
+    pub fn add(&mut self, disk: &mut impl Disk, docket: &Docket) -> io::Result<()> {
+        let question = docket.question(&self.network);
+        let name = question.name(&self.network);
+        if self.open.contains_key(&name) {
+            return Ok(());
         }
+        let mut bytes = postcard::to_stdvec(&(&question, docket)).map_err(io::Error::other)?;
+        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let written = disk.open(&file_name(name)).and_then(|mut file| file.append(&bytes).and_then(|()| file.sync()));
+        written.inspect_err(|_| disk.remove(&file_name(name)))?;
+        self.note(name, &question, docket, bytes.len());
         Ok(())
     }
 
-    /// Drops a docket. All that takes its place must be durable. After a crash it may be open again.
-    pub fn close(&mut self, name: Hash) -> io::Result<()> {
+    /// Deletes a docket. All that takes its place must be durable.
+    pub fn close(&mut self, disk: &mut impl Disk, name: Hash) {
         self.open.remove(&name);
-        if self.open.is_empty() { self.file.truncate(0) } else { self.append(name, &[]).map(drop).or(Ok(())) }
+        disk.remove(&file_name(name));
     }
 
-    /// Makes every docket durable. After an error the caller must stop.
-    pub fn sync(&mut self) -> io::Result<()> {
-        self.file.sync()
+    /// Reads an open docket and its question, unless the disk has spoiled them.
+    pub fn read(&self, disk: &mut impl Disk, name: Hash) -> io::Result<Option<(Question, Docket)>> {
+        Ok(self.decode(name, disk.open(&file_name(name))?.bytes()))
     }
 
-    /// The name of each open docket's question, and the checkpoint that it speaks of.
+    /// The name of each, and the checkpoint that its question speaks of.
     pub fn names(&self) -> impl Iterator<Item = (Hash, u64)> {
         self.open.iter().map(|(name, entry)| (*name, entry.checkpoint))
     }
 
-    /// Reads the question of an open docket.
-    pub fn question(&self, name: Hash) -> Option<Question> {
-        self.read::<((u64, u32), Question)>(name).map(|(_, question)| question)
-    }
-
-    /// Reads an open docket.
-    pub fn docket(&self, name: Hash) -> Option<Docket> {
-        self.read::<((u64, u32), Question, Docket)>(name).map(|(.., docket)| docket)
-    }
-
-    /// How many blocks the open dockets have.
+    /// How many blocks they have.
     pub fn blocks(&self) -> u32 {
         self.open.values().map(|entry| entry.blocks).sum()
     }
 
-    /// How many bytes the file takes.
+    /// How many bytes they take.
     pub fn size(&self) -> u64 {
-        self.file.bytes().len() as u64
+        self.open.values().map(|entry| entry.size).sum()
     }
 
-    fn read<T: DeserializeOwned>(&self, name: Hash) -> Option<T> {
-        postcard::from_bytes(unframe(&self.file.bytes()[self.open.get(&name)?.bytes.clone()])?.1).ok()
+    fn note(&mut self, name: Hash, question: &Question, docket: &Docket, len: usize) {
+        let size = (len as u64).next_multiple_of(PAGE);
+        self.open.insert(name, Entry { checkpoint: question.number(), blocks: docket.blocks() as u32, size });
     }
 
-    fn append(&mut self, name: Hash, body: &[u8]) -> io::Result<Range<usize>> {
-        let (start, named) = (self.file.bytes().len(), [&name.0, body].concat());
-        let [len, crc] = [named.len() as u32, crc32fast::hash(&named)].map(u32::to_le_bytes);
-        self.file.append(&[&MARK[..], &len, &crc, &named].concat())?;
-        Ok(start..self.file.bytes().len())
+    fn decode(&self, name: Hash, bytes: &[u8]) -> Option<(Question, Docket)> {
+        let (body, crc) = bytes.split_last_chunk()?;
+        let difference = crc32fast::hash(body) ^ u32::from_le_bytes(*crc);
+        if difference == 0 {
+            return postcard::from_bytes(body).ok();
+        }
+        let mut mended = body.to_vec();
+        if !difference.is_power_of_two() {
+            let bit = mend::locate(body.len(), difference)?;
+            mended[bit / 8] ^= 1 << (bit % 8);
+        }
+        // Worse damage may point at one bit by chance.
+        let (question, docket): (Question, Docket) = postcard::from_bytes(&mended).ok()?;
+        (question.name(&self.network) == name && docket.question(&self.network) == question)
+            .then_some((question, docket))
     }
 }
 
-/// The name and body of the entry that starts here, and its whole length.
-fn unframe(bytes: &[u8]) -> Option<(Hash, &[u8], usize)> {
-    let (len, rest) = bytes.strip_prefix(&MARK)?.split_first_chunk()?;
-    let (crc, rest) = rest.split_first_chunk()?;
-    let (named, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
-    let (name, body) = named.split_first_chunk().filter(|_| crc32fast::hash(named) == u32::from_le_bytes(*crc))?;
-    Some((Hash(*name), body, bytes.len() - rest.len()))
+fn file_name(name: Hash) -> String {
+    format!("{PREFIX}{}", hex::encode(name.0))
 }

@@ -30,12 +30,16 @@ pub fn flipped_bit<F: File>(segment: &Segment<F>) -> Option<usize> {
     found.map(|bit| 8 * segment.written + bit)
 }
 
-/// The bit that makes a CRC differ so. Worse damage may point at one by chance, so every entry's parity must agree.
-fn in_group(group: &[u8], difference: u32) -> Option<usize> {
+/// The bit, among so many bytes, that makes their CRC differ so.
+pub fn locate(len: usize, difference: u32) -> Option<usize> {
     let shifted = |sum: &u32| Some(sum >> 1 ^ if sum & 1 == 1 { POLYNOMIAL } else { 0 });
-    let from_end =
-        std::iter::successors(Some(POLYNOMIAL), shifted).take(8 * group.len()).position(|it| it == difference)?;
-    let (bit, mut mended) = (8 * group.len() - 1 - from_end, group.to_vec());
+    let from_end = std::iter::successors(Some(POLYNOMIAL), shifted).take(8 * len).position(|it| it == difference)?;
+    Some(8 * len - 1 - from_end)
+}
+
+/// Worse damage may point at one bit by chance, so every entry's parity must agree.
+fn in_group(group: &[u8], difference: u32) -> Option<usize> {
+    let (bit, mut mended) = (locate(group.len(), difference)?, group.to_vec());
     mended[bit / 8] ^= 1 << (bit % 8);
     let mut at = 0;
     while at < mended.len() {

@@ -50,6 +50,7 @@ pub(super) fn status(status: &Value) -> String {
         _ if !status["schism"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
         _ if status["storage_full"] == true => "the disk is full".into(),
         Some(settlement) => format!("ledger, {settlement}"),
+        None if status["caught_up"] != true && status["may_sign"] == true => "far behind its neighbours".into(),
         None if status["caught_up"] != true => "catching up; it signs nothing until it has".into(),
         None if status["may_sign"] != true => "may not sign until another device confirms its last block".into(),
         None => String::from("ready"),

@@ -2,83 +2,117 @@
 //! Those that have lost then go into the lattice, and travel on as strays.
 
 use std::io;
+use std::time::Duration;
 
 use kestrel_lattice::{Hash, Snapshot};
-use kestrel_store::Disk;
-use kestrel_sync::doubt::{Docket, Ruling};
+use kestrel_store::{Disk, Dockets};
+use kestrel_sync::doubt::{Docket, Question, Ruling};
 
 use super::Device;
 
-/// Others' doubtful blocks are taken while the file is smaller than this. Their holders keep them meanwhile.
+/// Others' doubtful blocks are taken while the dockets are smaller than this. Their holders keep them meanwhile.
 const MOST_CARRIED: u64 = 8 << 20;
 /// So many questions are out at a time.
 const MOST_ASKED: usize = 512;
+/// The wait after the disk has refused something.
+const RETRY: Duration = Duration::from_secs(1);
+
+pub(super) struct Doubts {
+    dockets: Dockets,
+    /// The last docket that the disk had no room to finish, and when to go on with the one after it.
+    setback: Option<(Hash, Duration)>,
+}
+
+impl Doubts {
+    pub fn new(dockets: Dockets) -> Self {
+        Self { dockets, setback: None }
+    }
+}
 
 impl<D: Disk> Device<D> {
     /// How many blocks wait for a ruling. They are outside the lattice, and have no verdict.
     pub fn doubtful(&self) -> u32 {
-        self.dockets.blocks()
+        self.doubts.dockets.blocks()
     }
 
     pub(super) fn has_room_for_doubts(&self) -> bool {
-        self.dockets.size() < MOST_CARRIED
+        self.doubts.dockets.size() < MOST_CARRIED
     }
 
-    /// Whether another snapshot may be adopted. Doubts are never dropped, so they must not pile up.
-    pub(super) fn has_few_doubts(&self, budget: u64) -> bool {
-        self.lattice.floor() == 0 || self.dockets.size() <= budget.max(2 * MOST_CARRIED)
-    }
-
-    /// Writes down all that adopting this snapshot would leave in doubt.
-    pub(super) fn set_doubts_aside(&mut self, snapshot: &Snapshot) -> io::Result<()> {
-        self.close_needless_dockets()?;
-        Docket::below(&self.lattice, snapshot).try_for_each(|docket| self.dockets.add(self.lattice.network(), &docket))
+    /// Makes durable all that adopting this snapshot would leave in doubt. Doubts are never dropped, so it fails
+    /// rather than let them pile up.
+    pub(super) fn set_doubts_aside(&mut self, snapshot: &Snapshot, budget: u64) -> io::Result<()> {
+        if self.lattice.floor() > 0 && self.doubts.dockets.size() > budget.max(2 * MOST_CARRIED) {
+            return Err(io::Error::other("too much still waits for the ledger's ruling"));
+        }
+        let added =
+            Docket::below(&self.lattice, snapshot).try_for_each(|it| self.doubts.dockets.add(&mut self.disk, &it));
+        added.or_else(|error| self.close_needless_dockets().and(Err(error)))
     }
 
     /// An adoption that did not come about leaves dockets whose blocks are all still in the lattice.
     pub(super) fn close_needless_dockets(&mut self) -> io::Result<()> {
-        let (lattice, dockets) = (&self.lattice, &self.dockets);
-        let is_held = |docket: Docket| docket.ids(lattice.network()).all(|id| lattice.find(&id).is_some());
-        let later = dockets.names().filter(|(_, checkpoint)| *checkpoint > lattice.floor()).map(|(name, _)| name);
-        let needless: Vec<Hash> = later.filter(|name| dockets.docket(*name).is_none_or(is_held)).collect();
-        needless.into_iter().try_for_each(|name| self.dockets.close(name))
-    }
-
-    /// Takes in what peers have brought, asks about it all, and acts on one ruling.
-    pub(super) fn resolve_doubts(&mut self) -> io::Result<()> {
-        for docket in Docket::of_runs(&self.lattice, &self.merge.take_doubted()) {
-            // Its bringer offers it again.
-            _ = self.dockets.add(self.lattice.network(), &docket);
-        }
-        if self.dockets.size() == 0 {
-            self.merge.forget_doubted();
-        }
-        let counted = self.lattice.last_checkpoint().0;
-        let names = self.dockets.names().filter(|(_, checkpoint)| *checkpoint <= counted).map(|(name, _)| name);
-        for name in names.take(MOST_ASKED).collect::<Vec<_>>() {
-            if let Some(ruling) = self.merge.ruling(name) {
-                return if self.storage_full { Ok(()) } else { self.follow_ruling(name, &ruling) };
-            } else if !self.merge.seeks_ruling(name) {
-                let Some(question) = self.dockets.question(name) else { return self.give_up_docket(name) };
-                self.merge.seek_ruling(name, question);
+        let later = self.doubts.dockets.names().filter(|(_, checkpoint)| *checkpoint > self.lattice.floor());
+        for (name, _) in later.collect::<Vec<_>>() {
+            let Some((_, docket)) = self.read_docket(name)? else { continue };
+            if docket.ids(self.lattice.network()).all(|id| self.lattice.find(&id).is_some()) {
+                self.doubts.dockets.close(&mut self.disk, name);
             }
         }
         Ok(())
     }
 
-    fn follow_ruling(&mut self, name: Hash, ruling: &Ruling) -> io::Result<()> {
-        let Some(docket) = self.dockets.docket(name) else { return self.give_up_docket(name) };
-        let suspects = docket.decide(&mut self.lattice, ruling);
-        if suspects.iter().any(|docket| self.dockets.add(self.lattice.network(), docket).is_err()) {
-            return Ok(());
+    /// Takes in what peers have brought, and then asks about one docket or acts on its ruling.
+    pub(super) fn resolve_doubts(&mut self) {
+        for docket in Docket::of_runs(&self.lattice, &self.merge.take_doubted()) {
+            // Its proof may be on a later block, in the log. If there is no room, its bringer offers it again.
+            if self.keep_all() {
+                _ = self.doubts.dockets.add(&mut self.disk, &docket);
+            }
         }
-        self.dockets.sync()?;
-        self.keep_all();
-        if self.storage_full || self.failure.is_some() { Ok(()) } else { self.dockets.close(name) }
+        if self.doubtful() == 0 {
+            self.doubts.setback = None;
+            return self.merge.forget_doubted();
+        }
+        if self.doubts.setback.is_some_and(|(_, at)| self.now < at) {
+            return;
+        }
+        let counted = self.lattice.last_checkpoint().0;
+        let ripe = self.doubts.dockets.names().filter(|(_, checkpoint)| *checkpoint <= counted).take(MOST_ASKED);
+        let due = ripe.map(|(name, _)| name).filter(|name| !self.merge.seeks_ruling(*name));
+        let failed = self.doubts.setback.map(|(name, _)| name);
+        let Some(name) = due.min_by_key(|name| Some(*name) <= failed) else { return };
+        let is_done = match (self.read_docket(name), self.merge.ruling(name)) {
+            (Ok(Some((_, docket))), Some(ruling)) => self.follow_ruling(name, &docket, &ruling),
+            (Ok(Some((question, _))), None) => {
+                self.merge.seek_ruling(name, question);
+                true
+            }
+            (read, _) => read.is_ok(),
+        };
+        if !is_done {
+            self.doubts.setback = Some((name, self.now + RETRY));
+        }
     }
 
-    fn give_up_docket(&mut self, name: Hash) -> io::Result<()> {
-        tracing::error!("the disk has corrupted some doubtful blocks, which are lost here");
-        self.dockets.close(name)
+    /// False if the docket must stay open, because what takes its place cannot be made durable.
+    fn follow_ruling(&mut self, name: Hash, docket: &Docket, ruling: &Ruling) -> bool {
+        let has_losers = docket.insert_losers(&mut self.lattice, ruling);
+        let is_kept =
+            docket.suspects(ruling).all(|suspects| self.doubts.dockets.add(&mut self.disk, &suspects).is_ok())
+                && (!has_losers || self.keep_all());
+        if is_kept {
+            self.doubts.dockets.close(&mut self.disk, name);
+        }
+        is_kept
+    }
+
+    fn read_docket(&mut self, name: Hash) -> io::Result<Option<(Question, Docket)>> {
+        let read = self.doubts.dockets.read(&mut self.disk, name)?;
+        if read.is_none() {
+            tracing::error!("the disk has corrupted some doubtful blocks, which are lost here");
+            self.doubts.dockets.close(&mut self.disk, name);
+        }
+        Ok(read)
     }
 }

@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::{Checkpoint, Enrolment, PublicKey, Stamp};
+use kestrel_lattice::{Checkpoint, Enrolment, Extract, PublicKey, Stamp};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, feed, merge, swarm};
@@ -50,8 +50,8 @@ pub enum Evidence {
     Anchored(Checkpoint),
     /// The same under a seal, and the keys in that seal, which a wallet with an empty disk does not know.
     Sealed(Run, Vec<PublicKey>),
-    /// The stamp of a snapshot that names it. Only fetching that can show whether it does.
-    Pruned(Stamp),
+    /// The wallet's height in the census of a snapshot, since a pruned phone has nothing else left.
+    Pruned(Stamp, Extract),
 }
 
 impl Message {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
+use kestrel_lattice::{Block, BlockId, Census, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Dockets, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
@@ -55,7 +55,9 @@ pub struct Device<D: Disk> {
     /// How many were taken and have not finished.
     jobs_out: usize,
     pruner: pruning::Pruner<D::File>,
-    dockets: Dockets<D::File>,
+    doubts: doubts::Doubts,
+    /// That of the floor, once a wallet has needed it.
+    census: Option<Census>,
     /// The latest time that it was told.
     now: Duration,
     actions: Vec<Action>,
@@ -121,7 +123,7 @@ impl<D: Disk> Device<D> {
         let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
         let policy = Policy::of(network, &identity.address());
         let mut device = Self {
-            dockets: Dockets::open(&mut disk)?,
+            doubts: doubts::Doubts::new(Dockets::open(&mut disk, network)?),
             pruner: pruning::Pruner::default(),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),
@@ -133,6 +135,7 @@ impl<D: Disk> Device<D> {
             knocks: door::knocks(),
             jobs: Vec::new(),
             jobs_out: 0,
+            census: None,
             now: Duration::ZERO,
             actions: Vec::new(),
             promises: Vec::new(),
@@ -192,7 +195,7 @@ impl<D: Disk> Device<D> {
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.now = self.now.max(now);
-        self.resolve_doubts()?;
+        self.resolve_doubts();
         self.keep_up();
         self.recall(now);
         self.claim();

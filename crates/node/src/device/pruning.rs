@@ -9,7 +9,7 @@ use kestrel_lattice::{Acct, Pruning, Snapshot, Stamp};
 use kestrel_store::{Disk, Guesses, Plan, Sweep};
 use kestrel_sync::merge::Retention;
 
-use super::{Action, Device};
+use super::{Action, Device, Message};
 
 /// A segment is one part in so many of the budget. The disk needs that much room beside the log.
 const SEGMENTS: u64 = 64;
@@ -142,6 +142,9 @@ impl<D: Disk> Device<D> {
             return Ok(self.give_up(&io::Error::other(format!("ALARM: {error}"))));
         }
         self.merge.follow_floor(&self.lattice);
+        // A receipt says that its block is held here.
+        let is_void = |action: &Action| matches!(action, Action::Send(_, Message::Receipt(receipt)) if self.lattice.is_pruned(&receipt.id));
+        self.actions.retain(|action| !is_void(action));
         self.keep_floor().map(|()| None)
     }
 
@@ -149,18 +152,17 @@ impl<D: Disk> Device<D> {
     fn adopt(&mut self, snapshot: Box<Snapshot>, budget: u64) -> io::Result<Option<Task<D::File>>> {
         // History may have come after all, and has more of the owner's.
         let is_needed = snapshot.stamp().number > self.lattice.last_checkpoint().0;
-        if !is_needed || self.storage_full || self.lattice.schism().is_some() || !self.has_few_doubts(budget) {
+        if !is_needed || self.storage_full || self.lattice.schism().is_some() {
             self.merge.decline_snapshot();
             return Ok(None);
         }
         if self.jobs_out > 0 {
             return Ok(Some(Task::Adopting(snapshot)));
         }
-        if let Err(error) = self.set_doubts_aside(&snapshot) {
+        if let Err(error) = self.set_doubts_aside(&snapshot, budget) {
             self.merge.decline_snapshot();
             return Ok(self.give_up(&error));
         }
-        self.dockets.sync()?;
         let owner = self.owners_account();
         Pruning::adopt(&mut self.lattice, *snapshot, owner);
         self.actions.retain(|action| !matches!(action, Action::Send(..)));

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
+use kestrel_lattice::{BlockId, Census, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
@@ -34,14 +34,14 @@ pub(super) struct Memory {
     proven: Option<BlockId>,
     /// The blocks that came as that proof, until the one before them is held. No disk may have them.
     returned: Option<Run>,
-    /// A checkpoint by which a peer says that we had signed more, though it has pruned the evidence.
-    alleged: u64,
+    /// How many of our blocks a peer has proved to be anchored, though it has pruned them.
+    settled: u32,
 }
 
 impl Memory {
     pub fn new(is_caught_up: bool) -> Self {
         let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
-        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, returned: None, alleged: 0 }
+        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, returned: None, settled: 0 }
     }
 }
 
@@ -61,7 +61,7 @@ impl<D: Disk> Device<D> {
             let proven = owner.memory.proven.filter(|id| self.lattice.find(id).is_none());
             let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);
             owner.memory.is_settled
-                && self.lattice.last_checkpoint().0 >= owner.memory.alleged
+                && self.lattice.anchored(owner.wallet.account()) >= owner.memory.settled
                 && owner.wallet.head(&self.lattice).is_some_and(is_latest)
         })
     }
@@ -114,9 +114,12 @@ impl<D: Disk> Device<D> {
             let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
-        let pruned = |head: Ref| {
-            let is_beyond = lattice.root(lattice.record(head).account) >= height.max(1);
-            lattice.stamp().filter(|_| is_beyond).map(Evidence::Pruned)
+        let mut pruned = |head: Ref| {
+            let account = lattice.record(head).account;
+            let stamp = lattice.stamp().filter(|_| lattice.root(account) >= height.max(1))?;
+            let known = self.census.take().filter(|census| census.milestone() == stamp.number);
+            self.census = known.or_else(|| Census::take(lattice, stamp.number));
+            Some(Evidence::Pruned(stamp, self.census.as_ref()?.extract(lattice, &lattice.address(account))?))
         };
         let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
         let (caught_up, head) = (self.vouches(), head.map(|at| Item::head(lattice, at)));
@@ -165,10 +168,10 @@ impl<D: Disk> Device<D> {
                 memory.proven = memory.proven.max(head.copied().filter(|_| checkpoint.is_authentic(network)));
                 return Ok(());
             }
-            Evidence::Pruned(stamp) => {
-                // It proves only that we are behind. So a liar can hold up no wallet that has begun to sign.
-                if owner.last_signed.is_none() && stamp.number > memory.alleged && stamp.is_authentic(network) {
-                    memory.alleged = stamp.number;
+            Evidence::Pruned(stamp, extract) => {
+                if extract.height(&me) > memory.settled {
+                    let is_proved = extract.is_of(network, &stamp, &me) && stamp.is_authentic(network);
+                    memory.settled = is_proved.then(|| extract.height(&me)).ok_or(Offence::Evidence)?;
                 }
                 return Ok(());
             }

@@ -18,7 +18,7 @@ const FEW_BLOCKS: usize = 256;
 /// A docket is read into memory whole.
 const MOST_BLOCKS: usize = 1 << 15;
 
-/// See the module's notes.
+/// Blocks that were anchored or have lost, and that are known to be their owners'.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Docket {
     /// The number and hash of a checkpoint by which all their places were settled.
@@ -83,23 +83,29 @@ impl Docket {
         Question::new(self.settled_by, named)
     }
 
-    /// Acts on the authentic ruling on its question. What has lost goes into the lattice, which must count the
-    /// question's checkpoint. Returns the branches of which that is known only of the head, to be asked about again.
-    pub fn decide<S: Shelf>(&self, lattice: &mut Lattice<S>, ruling: &Ruling) -> Vec<Self> {
-        let (network, mut answers) = (lattice.network().clone(), ruling.answers());
+    /// Inserts the blocks that the ruling on its question shows to have lost, and says whether there are any. The
+    /// lattice must count the question's checkpoint.
+    pub fn insert_losers<S: Shelf>(&self, lattice: &mut Lattice<S>, ruling: &Ruling) -> bool {
         if !self.is_by_block() {
-            let suspects = self.branches.iter().filter(|_| answers.next() != Some(true));
-            let suspects = suspects.map(|branch| (branch.clone(), self.warrant(branch)));
-            return Self::pack(self.settled_by, suspects, FEW_BLOCKS).collect();
+            return false;
         }
+        let (network, mut answers, mut has_losers) = (lattice.network().clone(), ruling.answers(), false);
         for branch in &self.branches {
             let last = branch.seq + branch.bodies.len() as u32 - 1;
-            for (id, block) in branch.blocks(&network).filter(|_| answers.next() == Some(false)) {
+            for (id, block) in branch.blocks(&network).filter(|_| answers.next() != Some(true)) {
                 lattice.insert_dead(&id, &block, self.warrant(branch).filter(|_| id.seq == last).as_ref());
+                has_losers = true;
             }
         }
         lattice.settle();
-        Vec::new()
+        has_losers
+    }
+
+    /// The branches of which that ruling shows only that the head has lost. They must be asked about block by block.
+    pub fn suspects(&self, ruling: &Ruling) -> impl Iterator<Item = Self> {
+        let (is_by_block, mut answers) = (self.is_by_block(), ruling.answers());
+        let suspects = self.branches.iter().filter(move |_| !is_by_block && answers.next() != Some(true));
+        Self::pack(self.settled_by, suspects.map(|branch| (branch.clone(), self.warrant(branch))), FEW_BLOCKS)
     }
 
     /// The ids of its blocks.

@@ -145,7 +145,7 @@ impl View<'_> {
     fn outlook(&self) -> Outlook {
         let lattice = self.device.lattice();
         Outlook {
-            caught_up: self.device.is_caught_up(),
+            caught_up: lattice.shelf().is_caught_up(),
             schism: lattice.schism().is_some(),
             at_risk: self.history.money().at_risk,
             limit: self.limit,
