@@ -8,7 +8,7 @@ wipe    the same, and one end of the slow link loses its disk in the middle
 prune   phones with a tiny budget are killed while they prune and adopt snapshots; then a cut-off valley returns
 strays  the same, and that valley holds the losing side of double spends
 mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end
-whole   as strays, but no phone has a budget, which is the default. Nothing may be dropped
+whole   as strays, but no phone has a budget. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
 far     a line of pruning phones, a cheat on two phones, and newcomers. The far valley returns with losers and their victims,
         and is struck at each stage of that, one phone also with old, empty and damaged disks. So are the gateway and the ledger

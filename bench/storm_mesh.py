@@ -98,6 +98,7 @@ class Storm:
             shutil.copytree(self.forged / side, data)
         node = self.nodes[name] = rig.Node(self.args.kestrel, self.forged, data, key, role)
         node.flags += flags
+        node.flags += ["--keep-all"] * (role == "node" and "--storage-budget" not in flags)
         node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
         node.side, node.backups = side, [self.forged / side] if side else []
         return node

@@ -11,6 +11,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
 | | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |
+| | [doubts](doubts.md) | A phone drops nothing that it cannot judge, until the ledger has ruled on it. |
 | **Agreeing** | [baseline](baseline.md) | The first version, and its figures. |
 | | [difference](difference.md) | Guess where the logs part; rateless and packed heights are its two extremes. |
 | | [coder](coder.md) | Learn habits, communities and prices. |

@@ -92,19 +92,11 @@ destroyed. The check already allows that, but took pruned blocks for missing one
 The benchmark found that a phone whose settlement stalls had no new stamp to prune to, and reached 1,811 MB on day 3.
 It now prunes to the same floor again, just to drop signatures.
 
-## Why it is off by default
-The independent check cut off a valley that held the losing branches of 12 cheats, and brought it back through a pruned
-neighbour. Its phones adopted the snapshot and dropped 218 of those 224 blocks. The ledger never saw one. Balances and
-digests agreed, which is all that the pruning seeds compare, so they had passed.
-
-The hole is in the plan, not only in the code. The smallest case: a phone holds block 5a of an account, and the snapshot
-says only that the head is block 9. Nothing in it tells whether 5a is an ancestor of 9, or lost to 5b. Only a node with the
-whole history knows. Such blocks must either be kept until a gateway has been asked, or the phone must refuse the snapshot
-and wait for a gateway. Neither is built, so a phone prunes only if it is told to.
+## It could drop a loser
+The first design let a phone that adopts a snapshot drop blocks that it could not judge, and so pruning was off by
+default. [Doubts](doubts.md) tells how that was found and cured.
 
 ## Known limits
-- A stamp proves only that a wallet is behind. So a liar with a newer stamp can stop a phone that has signed nothing since
-  its start, until it catches up or is started again elsewhere. A Merkle tree over the snapshot would give real proof.
 - A phone whose network has never had a stamp cannot prune at all.
 - A phone that is behind a neighbour's floor passes on its older unsettled payments only after it has the snapshot.
 - Between pruned phones, a stranger does not pack the very same bundle again after a cut, as full nodes do.

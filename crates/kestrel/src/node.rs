@@ -22,11 +22,11 @@ pub struct Args {
     #[arg(long)]
     discover: bool,
     /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
-    ///
-    /// Off unless given, because a phone that has fallen far behind may then drop losing payments that the ledger
-    /// has never seen. No balance changes, but the agency does not learn of that double spend.
-    #[arg(long, value_name = "BYTES")]
-    storage_budget: Option<u64>,
+    #[arg(long, value_name = "BYTES", default_value_t = 1_250_000_000)]
+    storage_budget: u64,
+    /// Keep all history, as gateways and kiosks do
+    #[arg(long, conflicts_with = "storage_budget")]
+    keep_all: bool,
 }
 
 #[derive(clap::Args)]
@@ -47,13 +47,13 @@ pub struct DeviceArgs {
     api: SocketAddr,
 }
 
-pub fn run(Args { device, peer, ledger, discover, storage_budget }: Args) -> Result<()> {
+pub fn run(Args { device, peer, ledger, discover, storage_budget, keep_all }: Args) -> Result<()> {
     let is_gateway = !ledger.is_empty();
     let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     // The console reads all of history.
     let has_console = is_gateway || config.identity.is_registrar(&config.network);
-    config.retention.budget = storage_budget.filter(|_| !has_console);
+    config.retention.budget = (!has_console && !keep_all).then_some(storage_budget);
 
     let node = Node::start(&config)?;
     let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());

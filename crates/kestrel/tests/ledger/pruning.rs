@@ -1,10 +1,11 @@
-//! Real phones prune, and new and stale ones start from a pruned neighbour.
+//! Real phones prune, new and stale ones start from a pruned neighbour, and losers and history pass through it.
 
 use serde_json::json;
 
 use super::*;
 
-/// Six people trade. On the side `away`, the fifth forks near the start of her chain and pays the fourth.
+/// Six people trade. On the side `away`, the fifth forks near the start of her chain and pays the fourth,
+/// and so does the sixth, who pays the second.
 fn forge() -> Valley {
     let mut trace = String::from(TRACE_HEADER);
     trace.extend((1..=6).map(|account| format!("0,all,0,{account},10000,1\n")));
@@ -12,8 +13,8 @@ fn forge() -> Valley {
     trace.extend(
         (0..200).map(|n| format!("{n},town,{},{},{},1\n", traders[n % 5], traders[(n + 1 + n / 70) % 5], 1 + n)),
     );
-    trace.push_str("200,town,6,3,777,0\n1,away,5,4,9000,1\n");
-    Valley::of(&trace, "1,2,3,4")
+    trace.push_str("200,town,6,3,777,0\n1,away,5,4,9000,1\n2,away,6,2,8000,0\n");
+    Valley::of(&trace, "1,2,3,4,7")
 }
 
 impl Node {
@@ -60,6 +61,7 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
 
     // The third has lost her phone, and has a very old send to claim. The fourth has claimed one of a very old fork.
     let (new, stale) = (phone(3, "empty", 9002), phone(4, "net/away", 9002));
+    let full = valley.start(&format!("node --keep-all --peer {}:9002", valley.host), "7", "full", 9007);
     new.once(|status| status["may_sign"] == true);
     let order = json!({"to": addresses[4], "amount": 5}).to_string();
     let paid = PATIENCE.wait_for(|| new.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
@@ -78,10 +80,17 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
             .then_some(())
     });
     assert_eq!(nodes.map(|node| node.get("/v1/status")["pruned"] != 0), [false, true, true, true]);
-    for address in addresses {
+    for address in &addresses {
         let balances = nodes.map(|node| node.get(&format!("/v1/accounts/{address}"))["balance"].clone());
         assert!(balances.iter().all(|balance| balance.is_u64() && *balance == balances[0]), "{balances:?}");
     }
     assert!(new.history().iter().any(|payment| payment[1] == 777 && payment[3] == true));
     assert!(stale.history().iter().any(|payment| payment[1] == 9000 && payment[2] == "lost"));
+
+    // Only the stale phone held those two, and its only neighbour had pruned their places.
+    let is_forked = |address| gateway.get(&format!("/v1/accounts/{address}"))["forked"] == true;
+    PATIENCE.wait_for(|| (is_forked(addresses[5]) && is_forked(addresses[6])).then_some(()));
+    PATIENCE.wait_for(|| first.history().into_iter().find(|payment| payment[1] == 8000 && payment[2] == "lost"));
+    let whole = full.once(|status| status["blocks"] == gateway.get("/v1/status")["blocks"]);
+    assert_eq!(whole["pruned"], 0, "it got all history through a pruned neighbour");
 }

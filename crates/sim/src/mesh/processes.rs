@@ -38,6 +38,8 @@ impl Mesh {
         }
         if let Some(bytes) = self.plan.budget(node) {
             command.arg("--storage-budget").arg(bytes.to_string());
+        } else if account.is_some() {
+            command.arg("--keep-all");
         }
         for (link, wire) in self.plan.links.iter().zip(&self.relays.wires).filter(|(link, _)| link.ends[0] == node) {
             command.arg(if link.ends[1] == Plan::LEDGER { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
