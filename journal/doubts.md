@@ -71,13 +71,16 @@ everything. Of the first 250 such seeds, with one part taken out:
 | keeping what was ruled lost | 95 |
 
 The first two are in `crates/seeded/planted`. A sweep of 6,000 seeds found two bugs. A docket was durable before the later
-block that had its signature (2 seeds). A receipt left in the very flush that pruned its block (1 seed).
+block that had its signature (2 seeds). A receipt left in the very flush that pruned its block (1 seed). A storm
+in which one key ran on two phones found that the owner's doubtful payments were called `pruned`, and were in no dump.
 
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it
   writes them. With no room for them, or with a budget's worth of older doubts, it does not adopt, and stays behind.
 - Each phone asks for itself about each old loser that it is offered, so a new phone asks about all there have ever been.
 - Where only walkers come, a loser needs up to five crossings to reach the ledger: two questions, two rulings, and itself.
+- A phone's own payments are in doubt only if its owner has signed blocks that it lacks, as after an old backup. Each is
+  then `waiting` when asked for, but is missing from the history's list until the ruling, and afterwards too if it was anchored.
 - A tunnel needs an unbroken way to a full node. No walker can bring such a device up to date.
 - A dead branch travels as runs, so a stretch of over 4,096 blocks with no signature cannot pass through a pruned phone.
 - A payment that has lost below its root gets no receipt from a pruned phone, so it may never be called saved. It is

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kestrel_lattice::{Hash, Network};
+use kestrel_lattice::{Address, Block, BlockId, Hash, Network};
 use kestrel_sync::doubt::{Docket, Question};
 
 use crate::{Disk, File, mend};
@@ -18,6 +18,7 @@ const PAGE: u64 = 4096;
 /// The open dockets on one disk, each under the name of its question. All are durable.
 pub struct Dockets {
     network: Network,
+    owner: Option<Address>,
     open: BTreeMap<Hash, Entry>,
 }
 
@@ -25,12 +26,13 @@ struct Entry {
     checkpoint: u64,
     blocks: u32,
     size: u64,
+    payments: BTreeMap<BlockId, Block>,
 }
 
 impl Dockets {
     /// Finds them, and deletes any that a crash has left unfinished.
-    pub fn open(disk: &mut impl Disk, network: &Network) -> io::Result<Self> {
-        let mut dockets = Self { network: network.clone(), open: BTreeMap::new() };
+    pub fn open(disk: &mut impl Disk, network: &Network, owner: Option<Address>) -> io::Result<Self> {
+        let mut dockets = Self { network: network.clone(), owner, open: BTreeMap::new() };
         for file_name in disk.names()? {
             let Some(Ok(name)) = file_name.strip_prefix(PREFIX).map(hex::FromHex::from_hex) else { continue };
             let mut file = disk.open(&file_name)?;
@@ -75,6 +77,11 @@ impl Dockets {
         self.open.iter().map(|(name, entry)| (*name, entry.checkpoint))
     }
 
+    /// A payment by or to the owner, if it is in one of them.
+    pub fn payment(&self, id: &BlockId) -> Option<&Block> {
+        self.open.values().find_map(|entry| entry.payments.get(id))
+    }
+
     /// How many blocks they have.
     pub fn blocks(&self) -> u32 {
         self.open.values().map(|entry| entry.blocks).sum()
@@ -87,7 +94,8 @@ impl Dockets {
 
     fn note(&mut self, name: Hash, question: &Question, docket: &Docket, len: usize) {
         let size = (len as u64).next_multiple_of(PAGE);
-        self.open.insert(name, Entry { checkpoint: question.number(), blocks: docket.blocks() as u32, size });
+        let payments = self.owner.iter().flat_map(|owner| docket.payments(&self.network, *owner)).collect();
+        self.open.insert(name, Entry { checkpoint: question.number(), blocks: docket.blocks() as u32, size, payments });
     }
 
     fn decode(&self, name: Hash, bytes: &[u8]) -> Option<(Question, Docket)> {

@@ -118,21 +118,23 @@ fn a_walker_carries_a_question_to_the_ledger_and_back_and_cannot_answer_it_himse
 }
 
 #[test]
-fn a_docket_outlives_a_flipped_bit_and_an_unfinished_one_is_forgotten() {
-    let Scene { fixture, full, stale, stamp, .. } = scene();
+fn a_docket_shows_the_owner_her_payments_and_outlives_a_flipped_bit() {
+    let Scene { fixture, full, stale, stamp, losers } = scene();
     let (mut disk, network) = (MemoryDisk::default(), &fixture.network);
     let docket = Docket::below(&stale, &Snapshot::take(&full, &stamp).unwrap()).next().unwrap();
-    let mut dockets = Dockets::open(&mut disk, network).unwrap();
+    let mut dockets = Dockets::open(&mut disk, network, Some(fixture.address(10))).unwrap();
     dockets.add(&mut disk, &docket).unwrap();
+    let shown: BTreeSet<_> = losers.iter().filter(|id| dockets.payment(id).is_some()).map(|id| id.account).collect();
+    assert_eq!(shown, [fixture.address(10)].into());
     let blocks_after = |damage: &dyn Fn(&mut Vec<u8>)| {
         let mut disk = disk.copy();
         disk.tamper(|_, bytes, _| damage(bytes));
-        Dockets::open(&mut disk, network).unwrap().blocks() as usize
+        Dockets::open(&mut disk, network, Some(fixture.address(10))).unwrap().blocks() as usize
     };
     for from_end in [0, 3, 4, 1000, 100_000] {
         assert_eq!(blocks_after(&|bytes| *bytes.iter_mut().nth_back(from_end).unwrap() ^= 16), docket.blocks());
     }
-    assert_eq!(blocks_after(&|bytes| bytes.truncate(5000)), 0);
+    assert_eq!(blocks_after(&|bytes| bytes.truncate(5000)), 0, "a crash left it unfinished");
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Hash, Snapshot};
+use kestrel_lattice::{Block, BlockId, Hash, Snapshot};
 use kestrel_store::{Disk, Dockets};
 use kestrel_sync::doubt::{Docket, Question, Ruling};
 
@@ -35,6 +35,11 @@ impl<D: Disk> Device<D> {
         self.doubts.dockets.blocks()
     }
 
+    /// A payment by or to the owner, if it is one of those.
+    pub fn doubtful_payment(&self, id: &BlockId) -> Option<&Block> {
+        self.doubts.dockets.payment(id)
+    }
+
     pub(super) fn has_room_for_doubts(&self) -> bool {
         self.doubts.dockets.size() < MOST_CARRIED
     }
@@ -55,7 +60,7 @@ impl<D: Disk> Device<D> {
         let later = self.doubts.dockets.names().filter(|(_, checkpoint)| *checkpoint > self.lattice.floor());
         for (name, _) in later.collect::<Vec<_>>() {
             let Some((_, docket)) = self.read_docket(name)? else { continue };
-            if docket.ids(self.lattice.network()).all(|id| self.lattice.find(&id).is_some()) {
+            if docket.contents(self.lattice.network()).all(|(id, _)| self.lattice.find(&id).is_some()) {
                 self.doubts.dockets.close(&mut self.disk, name);
             }
         }

@@ -123,7 +123,7 @@ impl<D: Disk> Device<D> {
         let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
         let policy = Policy::of(network, &identity.address());
         let mut device = Self {
-            doubts: doubts::Doubts::new(Dockets::open(&mut disk, network)?),
+            doubts: doubts::Doubts::new(Dockets::open(&mut disk, network, Some(identity.address()))?),
             pruner: pruning::Pruner::default(),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),

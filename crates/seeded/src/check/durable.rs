@@ -151,7 +151,7 @@ pub(super) fn synced(disk: &MemoryDisk) -> MemoryDisk {
 /// The blocks that wait there for a ruling.
 pub(super) fn doubts_on(mut disk: MemoryDisk, network: &Network) -> BTreeSet<Hash> {
     disk.set_fuse(None);
-    let Ok(dockets) = Dockets::open(&mut disk, network) else { return BTreeSet::new() };
+    let Ok(dockets) = Dockets::open(&mut disk, network, None) else { return BTreeSet::new() };
     let open = dockets.names().filter_map(|(name, _)| dockets.read(&mut disk, name).ok()?);
-    open.flat_map(|(_, docket)| docket.ids(network).map(|id| id.hash).collect::<Vec<_>>()).collect()
+    open.flat_map(|(_, docket)| docket.contents(network).map(|(id, _)| id.hash).collect::<Vec<_>>()).collect()
 }

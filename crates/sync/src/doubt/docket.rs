@@ -108,9 +108,16 @@ impl Docket {
         Self::pack(self.settled_by, suspects.map(|branch| (branch.clone(), self.warrant(branch))), FEW_BLOCKS)
     }
 
-    /// The ids of its blocks.
-    pub fn ids(&self, network: &Network) -> impl Iterator<Item = BlockId> {
-        self.branches.iter().flat_map(|branch| branch.blocks(network)).map(|(id, _)| id)
+    /// Its blocks.
+    pub fn contents(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
+        self.branches.iter().flat_map(|branch| branch.blocks(network))
+    }
+
+    /// Those that are payments by or to this account.
+    pub fn payments(&self, network: &Network, owner: Address) -> impl Iterator<Item = (BlockId, Block)> {
+        let is_hers = move |payer, body: &Body| matches!(body, Body::Send { to, .. } if [payer, *to].contains(&owner));
+        let branches = self.branches.iter().filter(move |it| it.bodies.iter().any(|body| is_hers(it.account, body)));
+        branches.flat_map(|branch| branch.blocks(network)).filter(move |(id, block)| is_hers(id.account, &block.body))
     }
 
     /// How many blocks it has.

@@ -84,8 +84,10 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment =
-        wallet.look(move |view| Some(view.payment(view.history.number_of(view.device.lattice().find(&id)?)?)));
+    let payment = wallet.look(move |view| match view.device.lattice().find(&id) {
+        Some(at) => Some(view.payment(view.history.number_of(at)?)),
+        None => view.doubtful_payment(&id),
+    });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
 }
 

@@ -1,9 +1,9 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::{Deed, Verdict};
+use kestrel_lattice::{BlockId, Body, Deed, Verdict};
 use kestrel_node::Device;
 use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook};
+use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, Stage};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -140,6 +140,28 @@ impl View<'_> {
                 Advice::Refuse => "refuse",
             }),
         }
+    }
+
+    /// One that waits for the ledger's ruling. It has no place in the history meanwhile, so it is numbered as the next.
+    pub fn doubtful_payment(&self, id: &BlockId) -> Option<Payment> {
+        let Body::Send { to, amount, minute } = self.device.doubtful_payment(id)?.body else { return None };
+        let (lattice, is_hers) = (self.device.lattice(), id.account == self.device.identity().address());
+        Some(Payment {
+            id: id.to_string(),
+            number: self.history.entries().len(),
+            turn: 0,
+            direction: DIRECTIONS[if is_hers { Direction::Out } else { Direction::In } as usize],
+            with: if is_hers { to } else { id.account }.to_string(),
+            amount: amount.cents(),
+            time: Some(u64::from(minute) * 60),
+            stage: STAGES[Stage::Provisional as usize],
+            verdict: Verdict::Waiting.name(),
+            can_flip: true,
+            saved: self.device.is_saved(id),
+            claimed: false,
+            payer_forked: lattice.account(&id.account).is_some_and(|payer| lattice.is_forked(payer)),
+            advice: (!is_hers).then_some("wait"),
+        })
     }
 
     fn outlook(&self) -> Outlook {
