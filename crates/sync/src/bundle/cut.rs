@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
 
 use crate::Lack;
 
@@ -62,7 +62,24 @@ impl Lack {
             }
         }
         let mark = self.blocks.get(kept).map_or(self.mark, |first_left_out| first_left_out.0);
-        Self { mark, ..self.with(self.blocks[..kept].to_vec()) }
+        let mut cut = Self { mark, ..self.with(self.blocks[..kept].to_vec()) };
+        // A rival that both ends hold may have come here after the cut, and to the peer first.
+        let is_shared = |at: Ref| (mark..self.mark).contains(&at.0) && self.blocks.binary_search(&at).is_err();
+        for account in lattice.accounts_with_others() {
+            let mut places = lattice.others(account).map(|at| (at, lattice.record(at).seq));
+            let has_one =
+                |(at, seq): &(Ref, u32)| is_shared(*at) || lattice.winner(account, *seq).is_some_and(is_shared);
+            if let Some((_, seq)) = places.find(has_one) {
+                cut.forked.entry(account).and_modify(|lowest| *lowest = seq.min(*lowest)).or_insert(seq);
+            }
+        }
+        // So may an account that starts like another.
+        if mark < self.mark {
+            let is_later = |(_, account): &(u64, Acct)| lattice.winner(*account, 0).is_some_and(is_shared);
+            cut.strangers.extend(lattice.accounts_in(0..=u64::MAX).filter(is_later).map(|(prefix, _)| prefix));
+            cut.strangers.sort_unstable();
+        }
+        cut
     }
 
     /// The same, with other blocks.

@@ -132,18 +132,18 @@ mod tests {
         let fixture = Fixture::new(1);
         let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
         let mut block = fixture.open(0);
-        for _ in 0..1000 {
+        for _ in 0..10_000 {
             let id = fixture.network.id(&block);
             lattice.insert(&id, &block, Some(&Proof::default()));
             block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
         }
-        let lack = Lack { mark: 1000, blocks: (0..1000).map(Ref).collect(), ..Lack::default() };
-        let [whole, cut] = [250_000, 100_000].map(|aim| {
+        let lack = Lack { mark: 10_000, blocks: (0..10_000).map(Ref).collect(), ..Lack::default() };
+        let [whole, cut] = [2_500_000, 1_000_000].map(|aim| {
             Extraction::within(&lattice, lack.clone(), aim, MOST_BLOCKS).advance(&lattice, usize::MAX).unwrap()
         });
-        assert_eq!(whole.blocks(), 1000);
-        assert!((400..520).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
-        let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 100_000).map(drop);
+        assert_eq!(whole.blocks(), 10_000);
+        assert!((4000..5200).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
+        let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 1_000_000).map(drop);
         assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
     }
 }

@@ -27,6 +27,7 @@ pub(super) fn encode(mut contents: Contents) -> Vec<u8> {
 }
 
 pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Result<Contents, Error> {
+    let most_heap = most_heap.saturating_sub(heap::FIXED);
     let mut budget = Budget::of(bytes.len().saturating_mul(ITEMS_A_BYTE).min(ITEMS_A_BLOCK * most_blocks), most_heap);
     let mut rest = bytes.strip_prefix(&[VERSION]).ok_or(Error::Corrupt)?;
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);

@@ -12,6 +12,8 @@ pub const MOST_HEAP: usize = 370_000_000;
 /// A packer aims lower, since whoever passes the blocks on cannot cut them, and may need a little more.
 pub(super) const AIM: usize = MOST_HEAP - MOST_HEAP / 32;
 
+/// The coder's models, and threads.
+pub(super) const FIXED: usize = 1 << 16;
 pub(super) const STEP: usize = 24;
 /// A step's hash and its place in the order. The bundle's bytes are gone by then, so only the larger counts.
 pub(super) const HASHING: usize = 40;
@@ -51,6 +53,6 @@ impl Contents {
             + pointers * POINTER
             + sealed * SEALED_POINTER;
         let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + seals * SEAL;
-        (steps * STEP + (steps * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
+        FIXED + (steps * STEP + (steps * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
     }
 }

@@ -166,6 +166,19 @@ proptest! {
     }
 
     #[test]
+    fn a_cut_lack_is_read_rightly_by_a_peer_that_holds_later_blocks(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let [packer, peer] = [(); 2].map(|()| tangle.device(&mut rng));
+        let packer = tangle.twin(&packer, &mut rng);
+        let lack = lack(&packer, &peer);
+        for most in 1..lack.blocks.len() {
+            let bytes = Draft::extract(&packer, &lack.cut(&packer, most)).encode();
+            prop_assert_eq!(check(&bytes, &peer).map(drop), Ok(()));
+        }
+    }
+
+    #[test]
     fn a_lack_cut_to_size_arrives_in_turns(seed: u64) {
         let mut rng = StdRng::seed_from_u64(seed);
         let tangle = Tangle::new(&mut rng);
@@ -182,6 +195,19 @@ proptest! {
             prop_assert_eq!(admitted.blocks as usize, cut.blocks.len());
         }
     }
+}
+
+#[test]
+fn a_cut_lack_names_accounts_apart_from_those_enrolled_after_the_cut() {
+    let world = World::new(1, 400);
+    let (mut packer, mut peer) = (world.empty(), world.empty());
+    let open = |device: &mut Device, open: &Block| _ = device.insert(&device.network().id(open), open, None);
+    world.opens.iter().rev().for_each(|block| open(&mut peer, block));
+    world.opens[..100].iter().for_each(|block| open(&mut packer, block));
+    (0..100).for_each(|who| _ = world.extend(&mut packer, who, send(world.opens[0].account, 1)));
+    world.opens[100..].iter().for_each(|block| open(&mut packer, block));
+    let cut = lack(&packer, &peer).cut(&packer, 90);
+    assert_eq!(unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).map(|new| new.blocks), Ok(90));
 }
 
 #[test]
