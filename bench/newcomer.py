@@ -77,7 +77,7 @@ class Run:
         rig.wait_for(ask, self.args.limit, f"`{field}` at {node.data.name}")
 
     def stage(self):
-        """A gateway carries the ledger's stamp to the neighbour, and nothing back, or it would be settled."""
+        """Returns some of the ledger's balances, and the neighbour. A gateway has brought it the stamp, and taken nothing back."""
         ledger = self.start("ledger", ["ledger", "all"], "ledger", "ledger", ["--stamp-every", "1"])
         uplink = rig.Link(ledger)
         gateway = self.start("gateway", ["all"], self.args.newcomer + 1, flags=["--ledger", uplink.address])
@@ -87,12 +87,19 @@ class Run:
             link.up = True
             self.wait(node, "stamped")
             link.up = False
-        gateway.kill()
-        shutil.rmtree(gateway.data)
-        return ledger, neighbour
+        residents = range(1, 1 + self.args.accounts)
+        checked = [self.args.newcomer, *random.Random(self.args.seed).sample(residents, min(CHECKED, len(residents)))]
+        settled = {who: self.account(ledger, who)["final_balance"] for who in checked}
+        for node in (ledger, gateway):
+            node.kill()
+            shutil.rmtree(node.data)
+        return settled, neighbour
+
+    def account(self, node, who):
+        return rig.wait_for(lambda: node.call(f"accounts/{self.addresses[who]}"), 600, "balance")
 
     def measure(self):
-        ledger, neighbour = self.stage()
+        settled, neighbour = self.stage()
         link = rig.Link(neighbour, self.args.rate, self.args.round_trip / 2, self.args.loss, self.args.seed)
         flags = ["--peer", link.address, "--storage-budget", str(self.args.budget)]
         phone = self.start("phone", [], self.args.newcomer, flags=flags)
@@ -113,10 +120,10 @@ class Run:
         figures |= {"paid_s": round(time.monotonic() - began, 1), "down": carried([link], "near"), "up": carried([link], "far")}
         figures |= {"cpu_s": round(phone.cpu_s()), "heard": rig.wait_for(phone.status, 600, "status")["heard_bytes"]}
         rule.require("adopted_s" in figures, "the phone took no snapshot")
-        unsettled = self.check(ledger, neighbour, phone)
+        unsettled = self.check(settled, neighbour, phone)
         return {"case": self.case, "accounts": len(self.addresses), "processes": 4, "unsettled_payments": unsettled} | figures
 
-    def check(self, ledger, neighbour, phone):
+    def check(self, settled, neighbour, phone):
         """Returns how many payments were unsettled."""
         rig.wait_for(lambda: len({(node.status() or {}).get("digest", node) for node in (neighbour, phone)}) == 1, 600, "agreement")
         balances, unsettled = dict.fromkeys(self.addresses, 0), 0
@@ -127,12 +134,9 @@ class Run:
                     balances[int(payee)] += int(amount)
                     unsettled += side != "all"
         balances[self.args.newcomer] -= PRICE
-        residents = range(1, 1 + self.args.accounts)
-        for who in [self.args.newcomer, *random.Random(self.args.seed).sample(residents, min(CHECKED, len(residents)))]:
-            path = f"accounts/{self.addresses[who]}"
-            ours, theirs = (rig.wait_for(lambda: node.call(path), 600, "balance") for node in (phone, ledger))
-            rule.require(ours["balance"] == balances[who], f"account {who} should have {balances[who]}: {ours}")
-            rule.require(ours["final_balance"] == theirs["final_balance"], f"account {who}: {ours}, and the ledger {theirs}")
+        for who, final in settled.items():
+            said, due = self.account(phone, who), {"balance": balances[who], "final_balance": final}
+            rule.require(due.items() <= said.items(), f"account {who} should have {due}, and has {said}")
         return unsettled
 
 
