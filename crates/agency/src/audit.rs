@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
 use kestrel_lattice::{
-    Address, Block, BlockId, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Posting, Ref, Seal, Shelf,
-    Verdict, Warrant,
+    Address, Block, BlockId, Chain, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Posting, Ref, Seal,
+    Shelf, Verdict, Warrant,
 };
 use rayon::prelude::*;
 
@@ -24,7 +24,7 @@ pub enum Finding {
     /// It is not a whole file of evidence.
     #[error("the evidence is garbled or cut short")]
     Garbled,
-    /// A checkpoint has a false signature.
+    /// A checkpoint has a false signature, or has none and leads up to none.
     #[error("checkpoint {0} was not signed by this network's ledger")]
     Forged(u64),
     /// The ledger has contradicted itself.
@@ -83,8 +83,10 @@ impl Audit {
         evidence::read_magic(&mut file).then_some(()).ok_or(Finding::Garbled)?;
         loop {
             match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
-                Piece::Checkpoint(checkpoint) if checkpoint.is_authentic(network) => checkpoints.push(checkpoint),
-                Piece::Checkpoint(checkpoint) => return Err(Finding::Forged(checkpoint.number)),
+                Piece::Checkpoint(checkpoint) if checkpoint.is_forged(network) => {
+                    return Err(Finding::Forged(checkpoint.number));
+                }
+                Piece::Checkpoint(checkpoint) => checkpoints.push(checkpoint),
                 Piece::Block(block, warrant) => chunk.push((block, warrant)),
                 Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
                 Piece::End => return Err(Finding::Garbled),
@@ -95,6 +97,8 @@ impl Audit {
         }
         insert(&mut lattice, &mut chunk, &mut warrants)?;
 
+        checkpoints.sort_by_key(|checkpoint| checkpoint.number);
+        Chain::uncovered(network, &checkpoints).map_or(Ok(()), |number| Err(Finding::Forged(number)))?;
         let anchors = checkpoints.iter().flat_map(|checkpoint| &checkpoint.heads).filter_map(|head| lattice.find(head));
         check_ancestry(&lattice, anchors.chain(warrants.iter().map(|(at, _)| *at)))?;
         check_warrants(&lattice, &warrants)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryShelf, Proof, Ref};
+use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryShelf, Proof, Ref, Signature};
 use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::bundle::Draft;
@@ -79,7 +79,7 @@ impl Bomb {
                     add(Block::after(&opened, send(open.account, 1)));
                 }
                 Shape::Checkpoints => {
-                    let (number, prev, signature) = (u64::from(serial) << 1, unknown.hash, Default::default());
+                    let (number, prev, signature) = (u64::from(serial) << 1, unknown.hash, Signature([1; 64]));
                     lattice.insert_checkpoint(&Checkpoint { number, prev, heads: vec![unknown], signature });
                     if serial % 1000 == 0 {
                         let block = Block::after(&head, send(open.account, 1));

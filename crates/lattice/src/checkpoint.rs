@@ -13,7 +13,7 @@ pub struct Checkpoint {
     pub prev: Hash,
     /// The new head of each account that it advances, in order of address.
     pub heads: Vec<BlockId>,
-    /// The ledger's signature on [`Checkpoint::hash`].
+    /// The ledger's signature on [`Checkpoint::hash`]; or all zeros, if a later one stands for it in a [`crate::Chain`].
     pub signature: Signature,
 }
 
@@ -37,6 +37,16 @@ impl Checkpoint {
     /// Whether it has a number, and at most one head for an account, in order.
     pub fn is_well_formed(&self) -> bool {
         self.number > 0 && self.heads.is_sorted_by(|a, b| a.account < b.account)
+    }
+
+    /// Whether it has a signature of its own, true or not.
+    pub fn is_signed(&self) -> bool {
+        self.signature != Signature::default()
+    }
+
+    /// Whether it has one, and is not authentic.
+    pub fn is_forged(&self, network: &Network) -> bool {
+        self.is_signed() && !self.is_authentic(network)
     }
 
     /// Whether it is well formed, and this network's ledger signed it.

@@ -6,6 +6,7 @@
 
 mod block;
 mod census;
+mod chain;
 mod checkpoint;
 pub mod fixture;
 mod id;
@@ -21,6 +22,7 @@ mod snapshot;
 
 pub use block::{Block, Body, Certificate, Enrolment};
 pub use census::{Census, Extract};
+pub use chain::Chain;
 pub use checkpoint::Checkpoint;
 pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};

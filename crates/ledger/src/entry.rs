@@ -26,7 +26,11 @@ pub(crate) struct Content {
 }
 
 impl Content {
-    pub fn sign(self, network: &Network, key: &SecretKey) -> Entry {
+    pub fn sign(mut self, network: &Network, key: &SecretKey) -> Entry {
+        // One that a gateway has brought back may lean on the next, and the books may be read before they have that.
+        if !self.checkpoint.is_signed() {
+            self.checkpoint.signature = key.sign(Domain::Checkpoint, &self.checkpoint.hash(network));
+        }
         Entry { signature: key.sign(Domain::Entry, &self.subject(network)), content: self }
     }
 

@@ -126,10 +126,12 @@ fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its
             process.finish(&mut *books);
             assert_eq!((process.settlement.state(), books.tip()), (State::Behind, Ok(Tip::default())));
 
+            process.lattice.insert_checkpoint(&Checkpoint { signature: Default::default(), ..checkpoints[0].clone() });
             checkpoints.iter().for_each(|checkpoint| _ = process.lattice.insert_checkpoint(checkpoint));
             process.lattice.settle();
             process.finish(&mut *books);
             assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
+            assert_eq!(books.entry(1).unwrap().checkpoint(), &checkpoints[0], "it is signed again");
             audit(&mut *books, &process.lattice);
         }
     }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, BlockId, Proof, Seal, Warrant};
+use kestrel_lattice::{Block, BlockId, Checkpoint, Proof, Seal, Warrant};
 use kestrel_node::{Action, Device, Evidence, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, Run};
@@ -79,4 +79,31 @@ fn a_false_seal_as_evidence_ends_the_link() {
     wallet.receive(LINK, &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
     assert!(wallet.flush(Duration::ZERO).unwrap().contains(&Action::Close(LINK)));
     assert_eq!(wallet.lattice().find(&id), None);
+}
+
+#[test]
+fn an_unsigned_checkpoint_is_evidence_only_together_with_the_one_that_covers_it() {
+    let fixture = Fixture::new(1);
+    let Fixture { network, ledger, .. } = &fixture;
+    let block = Block::after(&network.id(&fixture.open(1)), send(fixture.address(2), 1));
+    let first = Checkpoint::sign(network, ledger, 1, Default::default(), vec![network.id(&block)]);
+    let first = Checkpoint { signature: Default::default(), ..first };
+    let second = Checkpoint::sign(network, ledger, 2, first.hash(network), vec![network.id(&fixture.open(2))]);
+
+    let [mut believer, mut doubter] = [(); 2].map(|()| start(&fixture, 1, &MemoryDisk::default(), 2));
+    let mut witness = start(&fixture, 2, &MemoryDisk::default(), 1);
+    witness.admit(|lattice| {
+        lattice.insert(&network.id(&block), &block, None);
+        [&first, &second].into_iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
+    });
+    talk(&mut believer, &mut witness, 0);
+    talk(&mut witness, &mut believer, 0);
+    let lie = Evidence::Anchored(vec![first]);
+    for (wallet, evidence, may_sign) in [(&mut believer, None, false), (&mut doubter, Some(lie.into()), true)] {
+        // Another neighbour knows of nothing, which would be enough.
+        wallet.link_up(Peer(1), fixture.key(3).public());
+        wallet.receive(Peer(1), &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+        (1..30).for_each(|seconds| _ = wallet.flush(Duration::from_secs(seconds)).unwrap());
+        assert_eq!(wallet.may_sign(), may_sign);
+    }
 }

@@ -80,6 +80,7 @@ kinds! {
     Lost: "blocks final as lost",
     AgainstHash: "forks anchored against the hash",
     Checkpoint: "checkpoints released",
+    Unsigned: "checkpoints taken under a later one's signature",
     Posting: "postings",
     Recomputed: "comparisons with the plain rule",
     Pruned: "phones that pruned their own history",

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, Checkpoint, Hash, Ref, Shelf};
+use crate::{Acct, BlockId, Chain, Checkpoint, Hash, Ref, Shelf};
 
 /// The blocks of the latest checkpoints are remembered, up to this many.
 pub const RECENTLY_ANCHORED: usize = 1 << 14;
@@ -89,9 +89,15 @@ impl<S: Shelf> Lattice<S> {
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
 
-    /// The checkpoint that names an account's last anchored block.
-    pub fn last_anchor(&self, account: Acct) -> Option<Checkpoint> {
-        self.checkpoints_numbered(self.of(account).anchored_by.into()).next()
+    /// The checkpoint that names an account's last anchored block, and those after it as far as a signature.
+    pub fn last_anchor(&self, account: Acct) -> Option<Vec<Checkpoint>> {
+        let mut chain = vec![self.checkpoints_numbered(self.of(account).anchored_by.into()).next()?];
+        while let Some(last) = chain.last().filter(|last| !last.is_signed()) {
+            let hash = last.hash(&self.network);
+            let mut rivals = self.checkpoints_numbered(last.number + 1);
+            chain.push(rivals.find(|next| next.prev == hash && next.heads.len() <= Chain::FEW_HEADS)?);
+        }
+        Some(chain)
     }
 
     /// The numbers and hashes of the checkpoints that are held and do not count, in order.

@@ -46,8 +46,9 @@ pub enum Message {
 pub enum Evidence {
     /// The block, under the wallet's own signature. Any blocks before it that the sender cannot make durable come too.
     Signed(Run),
-    /// A checkpoint that names it, since settled blocks travel without their signatures.
-    Anchored(Checkpoint),
+    /// A checkpoint that names it, since settled blocks travel without their signatures; and those after that as far as
+    /// one that is signed.
+    Anchored(Vec<Checkpoint>),
     /// The same under a seal, and the keys in that seal, which a wallet with an empty disk does not know.
     Sealed(Run, Vec<PublicKey>),
     /// The wallet's height in the census of a snapshot, since a pruned phone has nothing else left.

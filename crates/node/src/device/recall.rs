@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Census, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
+use kestrel_lattice::{BlockId, Census, Chain, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
@@ -163,9 +163,12 @@ impl<D: Disk> Device<D> {
         let (run, keys) = match evidence {
             Evidence::Signed(run) => (run, Vec::new()),
             Evidence::Sealed(run, keys) => (run, keys),
-            Evidence::Anchored(checkpoint) => {
-                let head = checkpoint.heads.iter().find(|head| head.account == me);
-                memory.proven = memory.proven.max(head.copied().filter(|_| checkpoint.is_authentic(network)));
+            Evidence::Anchored(chain) => {
+                let head = chain.first().and_then(|anchor| anchor.heads.iter().find(|head| head.account == me));
+                let is_authentic = chain.len() as u64 <= Chain::SIGNED_EVERY
+                    && Chain::uncovered(network, &chain).is_none()
+                    && !chain.iter().any(|checkpoint| checkpoint.is_forged(network));
+                memory.proven = memory.proven.max(head.copied().filter(|_| is_authentic));
                 return Ok(());
             }
             Evidence::Pruned(stamp, extract) => {
@@ -220,8 +223,8 @@ fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evi
     let news =
         chain.take_while(|at| lattice.record(*at).seq >= height.max(lattice.anchored(account).saturating_sub(1)));
     let Some(proved) = news.take(LOOK_BACK).find(|at| lattice.proof(*at).is_some()) else {
-        let anchor = (lattice.anchored(account) > height).then(|| lattice.last_anchor(account))??;
-        return (anchor.heads.len() <= MOST_HEADS).then_some(Evidence::Anchored(anchor));
+        let chain = (lattice.anchored(account) > height).then(|| lattice.last_anchor(account))??;
+        return (chain[0].heads.len() <= MOST_HEADS).then_some(Evidence::Anchored(chain));
     };
     let run = Run::towards(lattice, proved, u32::MAX)?;
     let Some(Warrant::Sealed(seal)) = &run.warrant else { return Some(Evidence::Signed(run)) };

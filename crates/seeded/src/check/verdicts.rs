@@ -16,6 +16,7 @@ impl World {
         let seen = std::mem::replace(&mut life.watch.checkpoints, shelf.checkpoints());
         for index in shelf.stored_checkpoints().skip_while(|index| *index < seen) {
             let checkpoint = shelf.checkpoint(index);
+            self.coverage.note_if(!checkpoint.is_signed(), Seen::Unsigned);
             let tip @ Tip { number, hash } =
                 Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
             if let Some(known) = self.truth.checkpoints.insert(number, hash) {

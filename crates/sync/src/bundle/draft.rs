@@ -5,7 +5,7 @@ use kestrel_lattice::{Lattice, Ref, Shelf};
 use super::contents::Contents;
 use super::extract::{Copied, Packer, Pass};
 use super::names::Mentioned;
-use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing};
+use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing, thinning};
 use crate::Lack;
 
 /// A bundle that is not coded yet.
@@ -116,6 +116,7 @@ impl Draft {
     /// The bytes, with seals of another size.
     pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
         sealing::seal(&mut self.contents, scale.seal);
+        thinning::thin(&mut self.contents);
         format::encode(self.contents)
     }
 }

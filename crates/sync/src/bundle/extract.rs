@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use kestrel_coder::{Lane, Step};
-use kestrel_lattice::{BlockId, Deed, Hash, Lattice, Proof, Ref, Shelf, Signed};
+use kestrel_lattice::{BlockId, Chain, Deed, Hash, Lattice, Proof, Ref, Shelf, Signed};
 
 use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
 use super::names::{Entry, Mentioned, Names};
@@ -101,6 +101,8 @@ impl<'a, S: Shelf> Packer<'a, S> {
     fn copy_checkpoints(&mut self, most: usize) {
         let (shelf, mark) = (self.lattice.shelf(), self.lack.mark);
         let (mut last, mut size) = (None, 0);
+        // How many checkpoints and heads had been copied when all of them last led up to a signature.
+        let (mut chain, mut closed) = (Chain::default(), (0, 0));
         for index in self.lattice.checkpoints_after(self.lack.checkpoint).filter(|at| shelf.blocks_before(*at) <= mark)
         {
             let checkpoint = shelf.checkpoint(index);
@@ -109,7 +111,9 @@ impl<'a, S: Shelf> Packer<'a, S> {
                 break;
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
-            last = Some((checkpoint.number.wrapping_add(1), checkpoint.hash(self.lattice.network())));
+            let hash = checkpoint.hash(self.lattice.network());
+            last = Some((checkpoint.number.wrapping_add(1), hash));
+            chain.add(&checkpoint, hash);
             let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature: checkpoint.signature };
             for head in &checkpoint.heads {
                 match self.lattice.find(head).filter(|at| at.0 < mark) {
@@ -118,7 +122,12 @@ impl<'a, S: Shelf> Packer<'a, S> {
                 }
             }
             self.copied.contents.checkpoints.push(stub);
+            if chain.is_closed() {
+                closed = (self.copied.contents.checkpoints.len(), self.copied.named.len());
+            }
         }
+        self.copied.contents.checkpoints.truncate(closed.0);
+        self.copied.named.truncate(closed.1);
         let blocks = self.lack.blocks.len();
         let mut proved = vec![false; blocks];
         self.copied.named.iter().filter_map(|(_, at)| self.index(*at)).for_each(|index| proved[index] = true);

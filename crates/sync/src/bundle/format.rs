@@ -1,7 +1,7 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
-use kestrel_lattice::{Proof, Signed};
+use kestrel_lattice::{Proof, Signature, Signed};
 
 use super::contents::{CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
 use super::pointers::Pointers;
@@ -61,7 +61,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     budget.names(outside, heap::POINTER)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
-    let mut starts = Bit::default();
+    let [mut starts, mut signed] = [Bit::default(); 2];
     pointers.change_purpose();
     budget.list(
         coder,
@@ -73,7 +73,9 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
                 *number = Number::default().code(coder, *number);
                 bytes(coder, &mut prev.0);
             }
-            bytes(coder, &mut signature.0);
+            if signed.code(coder, *signature != Signature::default()) {
+                bytes(coder, &mut signature.0);
+            }
             pointers.heads(coder, budget, other_heads, heap::POINTER)
         },
     )?;

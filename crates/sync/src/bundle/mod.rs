@@ -28,6 +28,7 @@ mod pointers;
 mod resolve;
 mod roster;
 mod sealing;
+mod thinning;
 mod verify;
 
 pub use admit::{Admission, Admitted};

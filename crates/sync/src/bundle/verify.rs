@@ -2,7 +2,7 @@
 //!
 //! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
 
-use kestrel_lattice::{Address, Batch, Block, Domain, Hash, Proof, PublicKey, Seal};
+use kestrel_lattice::{Address, Batch, Block, Chain, Domain, Hash, Proof, PublicKey, Seal};
 use rayon::prelude::*;
 
 use super::contents::unanchored_heads;
@@ -109,6 +109,7 @@ impl Verified {
 pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Error> {
     let network = &hashed.graph.network;
     let (mut starts, mut claims, mut next) = (Vec::new(), Vec::new(), None);
+    let mut chain = Chain::default();
     for (index, stub) in hashed.graph.checkpoints.iter().enumerate() {
         let start = stub.start.or(next).ok_or(Error::Corrupt)?;
         let checkpoint = hashed.checkpoint(index, start);
@@ -118,7 +119,11 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Err
         let hash = checkpoint.hash(network);
         next = Some((checkpoint.number.wrapping_add(1), hash));
         starts.push(start);
-        claims.push((hash, &stub.signature));
+        chain.add(&checkpoint, hash);
+        claims.extend(checkpoint.is_signed().then_some((hash, &stub.signature)));
+    }
+    if !chain.is_closed() {
+        return Err(Error::Unproved);
     }
     all_hold(&claims, |claims| {
         let mut batch = Batch::default();

@@ -352,7 +352,8 @@ impl Gossip {
         wants.sort_unstable_by_key(|(head, ..)| *head);
         let (mut runs, mut size) = (Vec::new(), 0);
         for (head, item, wish) in wants {
-            if let Some(checkpoint) = item.find_checkpoint(lattice).filter(|whole| whole.heads.len() <= MOST_HEADS) {
+            let stands_alone = |whole: &Checkpoint| whole.is_signed() && whole.heads.len() <= MOST_HEADS;
+            if let Some(checkpoint) = item.find_checkpoint(lattice).filter(stands_alone) {
                 self.outbox.push((peer, Message::Checkpoint(checkpoint)));
                 continue;
             }

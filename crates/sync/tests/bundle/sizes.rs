@@ -23,7 +23,7 @@ fn the_format_does_not_change_by_accident() {
     let rest = after_bodies(&bytes);
     assert_eq!(
         (&bytes[..2], rest.len(), hex::encode(&blake3::hash(rest).as_bytes()[..8])),
-        (&[1, 0][..], 590, "acafd41946b24ebd".into())
+        (&[1, 0][..], 590, "71a2952feced5e94".into())
     );
 }
 
@@ -38,7 +38,7 @@ fn one_payment_costs_little_more_than_its_signatures() {
 }
 
 #[test]
-fn a_checkpoint_a_second_costs_its_signature_and_about_a_byte_a_payment() {
+fn a_checkpoint_a_second_costs_an_eighth_of_its_signature_and_about_a_byte_a_payment() {
     let (world, mut rng) = (World::new(1, 200), StdRng::seed_from_u64(1));
     let mut peer = world.enrolled();
     let (mut ledger, seconds, payments) = (copy(&peer), 240, 23);
@@ -55,6 +55,6 @@ fn a_checkpoint_a_second_costs_its_signature_and_about_a_byte_a_payment() {
     unpack(&bytes, &mut peer).unwrap();
     assert_eq!((peer.digest(), peer.provisional()), (ledger.digest(), 0));
 
-    let overhead = after_bodies(&bytes).len() as f64 - f64::from(64 * seconds);
+    let overhead = after_bodies(&bytes).len() as f64 - f64::from(8 * seconds);
     assert!(overhead <= 1.1 * f64::from(seconds * payments), "{overhead}");
 }

@@ -1,7 +1,7 @@
 //! Bundles between devices that hold random parts of a graph with no structure.
 
 use kestrel_lattice::fixture::{mint, send};
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Checkpoint, Hash, Ref, Shelf, plain};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Chain, Checkpoint, Hash, Ref, Shelf, plain};
 use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
@@ -103,6 +103,9 @@ proptest! {
             for checkpoint in checkpoints(packer).iter().filter(|checkpoint| checkpoint.number > counted) {
                 prop_assert!(peer.holds_checkpoint(checkpoint.number, &checkpoint.hash(peer.network())));
             }
+            let mut held = checkpoints(peer);
+            held.sort_by_key(|checkpoint| checkpoint.number);
+            prop_assert_eq!(Chain::uncovered(peer.network(), &held), None);
             prop_assert!(packer.schism().is_none() || peer.schism().is_some());
             let (said, due) = plain::said_and_due(peer);
             prop_assert!(peer.schism().is_some() || said == due);
