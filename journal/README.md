@@ -12,6 +12,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
 | | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |
 | | [doubts](doubts.md) | A phone drops nothing that it cannot judge, until the ledger has ruled on it. |
+| | [new-phone](new-phone.md) | A snapshot has addresses, and keys come when a proof needs them. |
 | **Agreeing** | [baseline](baseline.md) | The first version, and its figures. |
 | | [difference](difference.md) | Guess where the logs part; rateless and packed heights are its two extremes. |
 | | [coder](coder.md) | Learn habits, communities and prices. |

@@ -37,9 +37,16 @@ give a send's minute, which leaves 6 bits for the second, and a receive nearly a
 | at the design rate, 23 payments a second | 82,548 | 13,041,123 | 6.9 | 2.8 |
 | at its own rate, 7.3 a second | 259,033 | 24,681,908 | 13.0 | 8.7 |
 
-The goal of 8 bytes is met at the design rate and missed below about 16 payments a second. The last signature would do
-for the whole chain, which would leave 4.1 to 4.3 bytes. I did not do that: each checkpoint must be provable by itself
-when it is passed on live.
+That met the goal of 8 bytes only at the design rate, and only for a long absence. Since then a bundle keeps one of the
+ledger's signatures in eight. Two hours of history went from 8.98 to **6.39** bytes a payment on the wire
+([uplinks.md](uplinks.md)). The table has not been measured again.
+
+- The last signature would do for the whole chain, and save 0.35 bytes more. But a wallet that has forgotten its blocks is
+  shown the checkpoint that names them, and must then be shown all up to a signature. With eight small ones that is at most
+  70 KB. The reader enforces the eight, or a relay could strip the rest.
+- A ledger that signed half as often would save half as much, and make every payment final later.
+- The price is that a checkpoint no longer stands alone. The gossip, that evidence, the audit, and a ledger that takes
+  back lost checkpoints each had to learn that. The seeded simulation takes about 25 unsigned checkpoints a seed.
 
 ## Time
 | CPU seconds, with seals | Extract | Encode | Decode | Resolve | Verify | Admit |

@@ -63,10 +63,7 @@ peaked at 149 to 158 MB a day, both logs at 262 to 295, and the heap went from 4
 - **The device pauses** while it reads the new log: 3.7 to 60 s here, five times a day. Nothing is witnessed meanwhile.
   Building the new lattice alongside the old would end that, but both would not fit in 500 MB.
 - Five prunings a day write about 6 GB to flash.
-- **A snapshot misses its target of 32 MB.** It took 171 bytes an account (6.84 MB for 40,000), which makes 68 MB for 400,000.
-  The key is 128 of those and the head's hash 32. Vouchers are left out, and addresses follow from keys. With addresses
-  in place of keys it would be 75 bytes, or 30 MB. But the unsettled days are signed by nearly every account, so a new
-  phone would fetch those keys at once, and be ready no sooner.
+- A snapshot took 171 bytes an account while it had their keys. It now takes 71: see [new-phone.md](new-phone.md).
 - An unpruned node does a little more for each anchored block. Anchoring 1.3 million took 1.6 to 2.1 s of CPU before.
   With a set of unclaimed sends that was updated for each block it took 2.3 to 2.4. Cancelling sends and their receives
   within a checkpoint first made that 1.7 to 2.2.

@@ -66,10 +66,11 @@ those into its books, and a gateway that has only the enrolments and grants catc
 | Away for | Payments | Checkpoints in all | Uplink | Down a payment | Up a payment |
 |---|---|---|---|---|---|
 | a day | 1,987,200 | 86,470 | 200 KB/s, to save time | **7.61 B** | 0.08 B |
-| two hours | 165,600 | 7,270 | 10 KB/s | **8.98 B**, a miss | 0.35 B |
+| two hours | 165,600 | 7,270 | 10 KB/s | 8.98 B, a miss | 0.35 B |
+| two hours, one signature in eight | 165,600 | 7,270 | 10 KB/s | **6.39 B** | 0.11 B |
 
-A short history names each account about once, which likely explains the miss. The ledger's signatures take 2.8 bytes
-([bundles.md](bundles.md)). This history is a little kind: each receive is anchored together with its send.
+The ledger's signatures took 2.8 bytes in the first two rows, and now take an eighth of that ([bundles.md](bundles.md)).
+The day was not run again. This history is a little kind: each receive is anchored together with its send.
 
 ## The peak
 There are 400,025 accounts and 49 processes: the ledger, 24 gateways, and one paying phone behind each. That was all
