@@ -229,6 +229,13 @@ impl<D: Depot> Swarm<D> {
     pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
         self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
+        if self.is_admitted(name) {
+            // Another round would bring the same again, so what is lacked must come from its sequels, however little.
+            for other in self.transfers.values_mut().filter(|other| other.stance_of(link).is_some()) {
+                let sample = &other.stock.manifest.sample;
+                other.insisted |= sample.milestone == 0 && sample.lacking(lattice) > 0 && sample.is_usable(lattice);
+            }
+        }
         match self.transfers.get_mut(&name) {
             Some(transfer) => {
                 transfer.insisted = true;
