@@ -253,3 +253,17 @@ fn people_enrolled_at_a_kiosk_arrive_with_its_certificate() {
     unpack(&pack(&packer, &peer), &mut peer).unwrap();
     assert!((0..20).map(Ref).all(|at| peer.block(peer.find(&packer.id(at)).unwrap()) == packer.block(at)));
 }
+
+#[test]
+fn a_cut_bundle_tells_a_block_from_a_rival_that_its_packer_got_after_the_cut() {
+    let world = World::new(1, 1);
+    let after = |block: &Block, cents| Block::after(&world.fixture.network.id(block), mint(cents));
+    let [ours, rival] = [1, 2].map(|cents| after(&world.opens[0], cents));
+    let next = after(&ours, 3);
+    let [mut packer, mut peer] = [(); 2].map(|()| world.enrolled());
+    [&ours, &next, &after(&next, 4), &rival].into_iter().for_each(|block| _ = world.hear(&mut packer, block));
+    [&rival, &ours].into_iter().for_each(|block| _ = world.hear(&mut peer, block));
+    [&mut packer, &mut peer].into_iter().for_each(Device::settle);
+    let cut = lack(&packer, &peer).cut(&packer, 1);
+    assert_eq!(unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).map(|new| new.blocks), Ok(1));
+}
