@@ -72,7 +72,9 @@ everything. Of the first 250 such seeds, with one part taken out:
 
 The first two are in `crates/seeded/planted`. A sweep of 6,000 seeds found two bugs. A docket was durable before the later
 block that had its signature (2 seeds). A receipt left in the very flush that pruned its block (1 seed). A storm
-in which one key ran on two phones found that the owner's doubtful payments were called `pruned`, and were in no dump.
+in which one key ran on two phones found that the owner's doubtful payments were called `pruned`, and were in no dump. It also
+found that a dead branch which keeps growing was fetched whole for each new head, which filled a slow link for good. Now
+only new blocks are listed at once, and after a round a phone first guesses that a head follows the branch that it holds.
 
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it

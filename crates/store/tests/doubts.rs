@@ -10,11 +10,13 @@ use kestrel_lattice::{
 };
 use kestrel_store::{Dockets, MemoryDisk};
 use kestrel_sync::doubt::{Docket, Ruling};
-use kestrel_sync::gossip::Gossip;
+use kestrel_sync::gossip::{Gossip, Item};
 use kestrel_sync::merge::{Appeal, Health, Merge, Message};
 use kestrel_sync::{Peer, Policy};
 
 const PEOPLE: u64 = 200;
+const HEALTH: Health =
+    Health { caught_up: true, vouches: true, has_room: true, has_room_for_doubts: true, is_fed: false, is_new: None };
 
 struct Scene {
     fixture: Fixture,
@@ -95,26 +97,38 @@ fn a_walker_carries_a_question_to_the_ledger_and_back_and_cannot_answer_it_himse
     nodes[phone].part(now, Peer(9));
     assert_eq!(nodes[phone].ruling(name), None);
 
-    let health = Health {
-        caught_up: true,
-        vouches: true,
-        has_room: true,
-        has_room_for_doubts: true,
-        is_fed: false,
-        is_new: None,
-    };
     for (other, link) in [phone, ledger, phone].into_iter().zip((0..).map(Peer)) {
         let ways = [(walker, other), (other, walker)];
         ways.iter().for_each(|(near, far)| nodes[*near].meet(now, link, keys[*far].public().address()));
         for (from, to) in ways.into_iter().cycle().take(20) {
             now += Duration::from_millis(100);
-            for (_, message) in nodes[from].poll(now, &full, &mut gossip, health) {
+            for (_, message) in nodes[from].poll(now, &full, &mut gossip, HEALTH) {
                 nodes[to].receive(now, &mut full, &mut gossip, link, message).unwrap();
             }
         }
         ways.iter().for_each(|(near, _)| nodes[*near].part(now, link));
     }
     assert_eq!(nodes[phone].ruling(name), Ruling::sign(&full, &fixture.ledger, &question));
+}
+
+#[test]
+fn a_dead_branch_that_has_grown_is_not_fetched_whole_again() {
+    let Scene { fixture, full, mut stale, stamp, losers } = scene();
+    let dockets: Vec<Docket> = Docket::below(&stale, &Snapshot::take(&full, &stamp).unwrap()).collect();
+    let head = losers.iter().rfind(|id| id.account == fixture.address(0)).unwrap();
+    Pruning::adopt(&mut stale, Snapshot::take(&full, &stamp).unwrap(), None);
+    for (id, block) in dockets.iter().flat_map(|docket| docket.contents(&fixture.network)) {
+        losers.contains(&id).then(|| stale.insert_dead(&id, &block, None));
+    }
+    let (mut gossip, now) = (Gossip::new(Policy::MESH), Duration::ZERO);
+    let mut merge = Merge::open(&stale, MemoryDisk::default(), fixture.key(1), None, &[0; 32]);
+    merge.meet(now, Peer(0), fixture.address(2));
+
+    let account = head.account.prefix().to_be_bytes();
+    let later = Item::Head { account, seq: head.seq + 2, hash: [0; 4] };
+    merge.receive(now, &mut stale, &mut gossip, Peer(0), Message::Strays(vec![(later, 6)])).unwrap();
+    let said = merge.poll(now, &stale, &mut gossip, HEALTH);
+    assert!(said.contains(&(Peer(0), Message::WantStrays(vec![(later, head.seq + 1)]))), "{said:?}");
 }
 
 #[test]

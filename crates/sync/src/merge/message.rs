@@ -43,7 +43,7 @@ pub enum Message {
     WantSnapshot,
     /// It comes by the swarm, under this name.
     Snapshot(Name),
-    /// The heads of dead branches that rounds leave out, each with the sequence number from which I hold it.
+    /// The heads of dead branches that rounds leave out, each with the sequence number from which you may lack it.
     Strays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
     /// Send me these, from that sequence number at the earliest.
     WantStrays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),

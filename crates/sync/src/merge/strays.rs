@@ -17,6 +17,9 @@ use crate::{BadRun, Peer, Run};
 
 /// The most heads in a message, and so the most runs in an answer.
 pub(super) const STRAYS_A_MESSAGE: usize = 32;
+/// So few blocks are fetched again rather than guessed at.
+const FEW: u32 = 4;
+const MOST_GUESSES: usize = 1024;
 const DEAD: Standing = Standing { verdict: Verdict::Lost, is_final: true };
 
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub(super) struct Strays {
     doubted: Vec<Run>,
     /// The head and the start of each that has yet to be ruled on.
     carried: BTreeSet<(Item, u32)>,
+    /// Heads that were taken to follow a branch held here. That is tried once.
+    guessed: BTreeSet<Item>,
 }
 
 impl Strays {
@@ -46,7 +51,7 @@ impl<D: Depot> Merge<D> {
         self.strays.carried.clear();
     }
 
-    /// Lists at once each new dead branch that a neighbour's gossip would take for pruned history.
+    /// Lists at once the new dead blocks that a neighbour's gossip would take for pruned history.
     pub(super) fn tell_strays<S: Shelf>(&mut self, lattice: &Lattice<S>) {
         if self.is_admitting {
             return;
@@ -75,13 +80,23 @@ impl<D: Depot> Merge<D> {
         listed: &[(Item, u32)],
     ) {
         let may_doubt = self.has_room_for_doubts && self.budgets.doubts.left(now, &self.neighbours[&peer].key) > 0;
+        let Strays { carried, guessed, .. } = &mut self.strays;
         let want = |&(item, from): &(Item, u32)| {
             let Item::Head { account, seq, .. } = item else { return None };
             let prefix = u64::from_be_bytes(account);
-            let root = lattice.accounts_in(prefix..=prefix).map(|(_, account)| lattice.root(account)).min()?;
-            let from = if may_doubt && !self.strays.carried.contains(&(item, from)) { from } else { from.max(root) };
-            let held_from = item.find_block(lattice).map_or(Some(seq.saturating_add(1)), |head| start(lattice, head));
-            held_from.is_some_and(|held| from < held).then_some((item, from))
+            let (_, account) = lattice.accounts_in(prefix..=prefix).min_by_key(|(_, it)| lattice.root(*it))?;
+            let is_wanted_whole = may_doubt && !carried.contains(&(item, from));
+            let from = if is_wanted_whole { from } else { from.max(lattice.root(account)) };
+            // A dead branch may still grow, so this is most likely the one that is held here, with more on top.
+            let top = lattice.others(account).rev().find(|at| lattice.record(*at).seq <= seq);
+            let top = top.filter(|at| start(lattice, *at).is_some_and(|start| start <= from));
+            let guess =
+                top.map(|at| lattice.record(at).seq + 1).filter(|next| (from.saturating_add(FEW)..=seq).contains(next));
+            if guessed.len() >= MOST_GUESSES {
+                guessed.clear();
+            }
+            let guess = guess.filter(|_| item.find_block(lattice).is_none() && guessed.insert(item));
+            is_lacked_at(lattice, item, from).then_some((item, guess.unwrap_or(from)))
         };
         let wants: Vec<_> = listed.iter().filter_map(want).collect();
         self.out.extend(want_keys(lattice, wants.iter().map(|(item, _)| item)).map(|keys| (peer, keys)));
@@ -113,11 +128,14 @@ impl<D: Depot> Merge<D> {
             match admitted {
                 Ok(Some(last)) if last.0 >= known => gossip.announce(Item::head(lattice, last), Some(peer)),
                 Ok(_) => {}
-                Err(BadRun::Unrooted | BadRun::Unchecked) => continue,
+                Err(BadRun::Unrooted | BadRun::Unchecked) => {
+                    wants.extend(self.strays.guessed.remove(&item).then_some((item, 0)));
+                    continue;
+                }
                 Err(bad) => return Err(bad),
             }
             let next = run.seq + run.bodies.len() as u32;
-            wants.extend(matches!(item, Item::Head { seq, .. } if next <= seq).then_some((item, next)));
+            wants.extend(is_lacked_at(lattice, item, next).then_some((item, next)));
             let is_doubtful = run.blocks(lattice)?.iter().any(|(id, _)| lattice.is_pruned(id));
             let may_doubt = self.has_room_for_doubts && self.budgets.doubts.left(now, &key) > 0;
             if is_doubtful && may_doubt && self.strays.carried.insert((item, run.seq)) {
@@ -141,28 +159,35 @@ fn list<'a, S: Shelf>(lattice: &Lattice<S>, branches: impl Iterator<Item = &'a (
     heads.chunks(STRAYS_A_MESSAGE).map(|heads| Message::Strays(heads.to_vec())).collect()
 }
 
-/// The heads among these losers, each with the sequence number from which its branch is held. A block with no proof
-/// is no head, since it cannot travel without the one that follows it.
+/// The heads above these losers, each with the sequence number of the first of them on its branch. A block with no
+/// proof is no head, since it cannot travel without the one that follows it.
 fn branches<S: Shelf>(lattice: &Lattice<S>, blocks: &BTreeSet<Ref>) -> Vec<(Ref, u32)> {
-    let prev = |at: Ref| lattice.prev(at, &lattice.record(at));
     let accounts: BTreeSet<_> = blocks.iter().map(|at| lattice.record(*at).account).collect();
-    let mut branches = Vec::new();
+    let mut heads = BTreeMap::new();
     for account in accounts {
-        // For each block: where its branch starts, whether one of `blocks` is on it, and the last block with a proof.
-        let mut ends = BTreeMap::<Ref, (u32, bool, Option<Ref>)>::new();
-        let mut followed = BTreeSet::new();
-        for at in lattice.others(account) {
-            let before = prev(at).and_then(|prev| ends.get(&prev).copied());
-            let (from, matters, proved) = before.unwrap_or((lattice.record(at).seq, false, None));
-            let has_proof = lattice.proof(at).is_some();
-            followed.extend(proved.filter(|_| has_proof));
-            ends.insert(at, (from, matters || blocks.contains(&at), if has_proof { Some(at) } else { proved }));
+        // For each block above one of them: that first sequence number, and the last block with a proof.
+        let mut above = BTreeMap::<Ref, (u32, Option<Ref>)>::new();
+        for (at, record) in lattice.others(account).map(|at| (at, lattice.record(at))) {
+            let before = lattice.prev(at, &record).and_then(|prev| above.get(&prev).copied());
+            let Some((from, mut proved)) = before.or(blocks.contains(&at).then_some((record.seq, None))) else {
+                continue;
+            };
+            if lattice.proof(at).is_some() {
+                proved.replace(at).into_iter().for_each(|followed| _ = heads.remove(&followed));
+                heads.insert(at, from);
+            }
+            above.insert(at, (from, proved));
         }
-        let is_head = |at: Ref, proved| proved == Some(at) && !followed.contains(&at);
-        let heads = ends.iter().filter(|(at, (_, matters, proved))| *matters && is_head(**at, *proved));
-        branches.extend(heads.map(|(at, (from, ..))| (*at, *from)));
     }
-    branches
+    heads.into_iter().collect()
+}
+
+/// Whether the block with this sequence number, on the way to this head, is not known to be held.
+fn is_lacked_at<S: Shelf>(lattice: &Lattice<S>, head: Item, seq: u32) -> bool {
+    match head.find_block(lattice) {
+        Some(held) => start(lattice, held).is_some_and(|start| seq < start),
+        None => matches!(head, Item::Head { seq: last, .. } if seq <= last),
+    }
 }
 
 /// The sequence number from which the losing branch of this block is held, unless it is a winner.
