@@ -75,6 +75,7 @@ block that had its signature (2 seeds). A receipt left in the very flush that pr
 in which one key ran on two phones found that the owner's doubtful payments were called `pruned`, and were in no dump. It also
 found that a dead branch which keeps growing was fetched whole for each new head, which filled a slow link for good. Now
 only new blocks are listed at once, and after a round a phone first guesses that a head follows the branch that it holds.
+And a phone forgot that an account had forked while both rivals were in doubt, so a docket now says so.
 
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it

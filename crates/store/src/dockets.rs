@@ -3,7 +3,7 @@
 //! Each docket is a file that is written once, so every ruling gives room back, even on a full disk. It may hold the
 //! only copy of a loser, so its CRC is used to mend a flipped bit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use kestrel_lattice::{Address, Block, BlockId, Hash, Network};
@@ -27,6 +27,7 @@ struct Entry {
     blocks: u32,
     size: u64,
     payments: BTreeMap<BlockId, Block>,
+    forked: BTreeSet<Address>,
 }
 
 impl Dockets {
@@ -82,6 +83,11 @@ impl Dockets {
         self.open.values().find_map(|entry| entry.payments.get(id))
     }
 
+    /// The accounts in them that were known to have forked.
+    pub fn forked(&self) -> impl Iterator<Item = &Address> {
+        self.open.values().flat_map(|entry| &entry.forked)
+    }
+
     /// How many blocks they have.
     pub fn blocks(&self) -> u32 {
         self.open.values().map(|entry| entry.blocks).sum()
@@ -95,7 +101,16 @@ impl Dockets {
     fn note(&mut self, name: Hash, question: &Question, docket: &Docket, len: usize) {
         let size = (len as u64).next_multiple_of(PAGE);
         let payments = self.owner.iter().flat_map(|owner| docket.payments(&self.network, *owner)).collect();
-        self.open.insert(name, Entry { checkpoint: question.number(), blocks: docket.blocks() as u32, size, payments });
+        self.open.insert(
+            name,
+            Entry {
+                checkpoint: question.number(),
+                blocks: docket.blocks() as u32,
+                size,
+                payments,
+                forked: docket.forked(),
+            },
+        );
     }
 
     fn decode(&self, name: Hash, bytes: &[u8]) -> Option<(Question, Docket)> {

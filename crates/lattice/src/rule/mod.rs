@@ -236,6 +236,11 @@ impl<S: Shelf> Lattice<S> {
         }
     }
 
+    /// Makes [`Lattice::is_forked`] true of an account whose rival blocks are kept elsewhere, until it starts over.
+    pub fn note_fork(&mut self, address: &Address) {
+        self.account(address).into_iter().for_each(|account| self.of_mut(account).forked = true);
+    }
+
     /// The number of an address, which is given one if it has none.
     pub fn intern(&mut self, address: &Address) -> Acct {
         self.account(address).unwrap_or_else(|| {

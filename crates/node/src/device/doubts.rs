@@ -67,6 +67,11 @@ impl<D: Disk> Device<D> {
         Ok(())
     }
 
+    /// A stallholder must go on being warned of a cheat while the evidence is in doubt.
+    pub(super) fn recall_forks(&mut self) {
+        self.doubts.dockets.forked().for_each(|cheat| self.lattice.note_fork(cheat));
+    }
+
     /// Takes in what peers have brought, and then asks about one docket or acts on its ruling.
     pub(super) fn resolve_doubts(&mut self) {
         for docket in Docket::of_runs(&self.lattice, &self.merge.take_doubted()) {

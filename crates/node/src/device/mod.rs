@@ -149,6 +149,7 @@ impl<D: Disk> Device<D> {
             disk,
         };
         device.close_needless_dockets()?;
+        device.recall_forks();
         Ok(device)
     }
 

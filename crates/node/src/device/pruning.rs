@@ -165,6 +165,7 @@ impl<D: Disk> Device<D> {
         }
         let owner = self.owners_account();
         Pruning::adopt(&mut self.lattice, *snapshot, owner);
+        self.recall_forks();
         self.actions.retain(|action| !matches!(action, Action::Send(..)));
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
             self.hang_up(peer);

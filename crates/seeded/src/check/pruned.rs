@@ -31,6 +31,10 @@ impl World {
             ensure!(lattice.is_pruned(id), "{name} has dropped {id:?}, whose place is not settled");
             let is_kept = self.truth.is_anchored(id) || doubted.contains(&id.hash);
             ensure!(is_kept, "{name} has dropped {id:?}, which is not anchored");
+            let has_rival =
+                held.iter().any(|(other, _)| (other.account, other.seq) == (id.account, id.seq) && other != id);
+            let is_forked = lattice.account(&id.account).is_some_and(|account| lattice.is_forked(account));
+            ensure!(is_forked || !has_rival, "{name} has forgotten the fork at {id:?}");
             let is_paid = matches!(self.truth.blocks[id].body, Body::Send { to, .. } if to == owner);
             let matters = id.account == owner || is_paid || standing.verdict != Verdict::Applied;
             let was_named = watch.named.contains(id);

@@ -36,6 +36,8 @@ struct Branch {
     bodies: Vec<Body>,
     /// That of the last block. Without one, a later block has it.
     proof: Option<Proof>,
+    /// Its account was known to have forked, which the lattice alone may no longer show.
+    is_forked: bool,
 }
 
 type Warranted = (Branch, Option<Warrant>);
@@ -53,7 +55,8 @@ impl Docket {
         let branch = move |(last, len): (Ref, usize)| {
             let mut blocks: Vec<Block> = ancestry(lattice, last).take(len).map(|at| lattice.block(at)).collect();
             blocks.reverse();
-            (Branch::of(&blocks), lattice.warrant(last))
+            let is_forked = lattice.is_forked(lattice.record(last).account);
+            (Branch { is_forked, ..Branch::of(&blocks) }, lattice.warrant(last))
         };
         Self::pack((stamp.number, stamp.checkpoint), parts.into_iter().map(branch), MOST_BLOCKS)
     }
@@ -120,6 +123,11 @@ impl Docket {
         branches.flat_map(|branch| branch.blocks(network)).filter(move |(id, block)| is_hers(id.account, &block.body))
     }
 
+    /// The accounts of its blocks that were known to have forked.
+    pub fn forked(&self) -> BTreeSet<Address> {
+        self.branches.iter().filter(|branch| branch.is_forked).map(|branch| branch.account).collect()
+    }
+
     /// How many blocks it has.
     pub fn blocks(&self) -> usize {
         self.branches.iter().map(|branch| branch.bodies.len()).sum()
@@ -165,7 +173,14 @@ impl Docket {
 impl Branch {
     fn of(blocks: &[Block]) -> Self {
         let Block { account, seq, prev, .. } = blocks[0];
-        Self { account, seq, prev, bodies: blocks.iter().map(|block| block.body.clone()).collect(), proof: None }
+        Self {
+            account,
+            seq,
+            prev,
+            bodies: blocks.iter().map(|block| block.body.clone()).collect(),
+            proof: None,
+            is_forked: false,
+        }
     }
 
     fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
