@@ -237,6 +237,13 @@ impl<D: Depot> Swarm<D> {
             }
         }
         match self.transfers.get_mut(&name) {
+            // Then the news is in its sequels. However little of one is lacking, no round will bring a smaller bundle.
+            Some(transfer) if transfer.admitted => {
+                for one in self.transfers.values_mut().filter(|one| one.is_whole_at(link)) {
+                    let sample = &one.stock.manifest.sample;
+                    one.insisted |= sample.lacking(lattice) > 0 && sample.is_usable(lattice);
+                }
+            }
             Some(transfer) => {
                 transfer.insisted = true;
                 transfer.stock.remember(&mut self.depot, Memo { asked_at: Some(mark), ..transfer.stock.memo });
