@@ -20,6 +20,7 @@ times its cores, with the build of "Leave keys out of snapshots..." before it wa
 | 400,004 accounts; settlement is | Snapshot | Bundles | Keys | Down in all | Up | Until saved |
 |---|---|---|---|---|---|---|
 | caught up | **28.4 MB** | 3.2 MB | 0 | 33.7 MB | 0.9 MB | 29 min |
+| two hours behind | 28.4 MB | 4.0 MB | 20.8 MB | 56.7 MB | 2.8 MB | 50 min |
 | three days behind | 28.4 MB | 24.6 MB | 51.2 MB | 110.8 MB | 4.4 MB | not run |
 
 The last row had a link of 2 MB/s, and took 381 s. At the first row's rate it would take 96 minutes. Its phone's heap
