@@ -56,6 +56,8 @@ The limits are 250 MB and 500 MB. On `halves` the peak is now while the bundle i
 and hash. CPU was 17 to 21 s on `ridge` (27 s in the worst run) and 84 s on `halves`. Starting took 1.6 to 2.4 s, and 7.8 s once.
 
 ## What is still wrong
+[Later work](overheads.md) sliced the copying, and timed one crossing.
+
 - **Pay to saved missed its target here.** In that `ridge` run the median was 0.02 s and p95 at most 0.51 s, but p99 was
   1.5 to 3.2 s, against 1 s. I could not separate the machine's load from our own stalls. On `halves` at scale 0.1 it
   was 0.16 to 0.35 s.

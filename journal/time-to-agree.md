@@ -2,6 +2,7 @@
 
 The standard link: 20,000 B/s each way, a 300 ms round trip, 2% loss. Every run is `bench/merge.py` or `bench/busy.py`
 on real processes and a fresh seed, and passed the check of its dumps. Every finished run on these commits is listed.
+[Later work](overheads.md) took a little off every case.
 
 ## Full size
 Commit beeaa7f, each case alone on an 8-core virtual machine. Runs marked † are on f83d47b.
