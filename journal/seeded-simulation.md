@@ -53,7 +53,7 @@ passed.
 with bug 17, and 2,973 wallets were stranded.
 
 **With no excuse for bug 17,** 12,000 seeds from 800,000 on 4534ebb had three failures, all bug 18. With that fixed, one of the
-same seeds failed: see [Still open](#still-open). On 3dc757e, 10,000 seeds from 820,000 passed. All fifteen planted bugs
+same seeds failed: bug 19. On 3dc757e, 10,000 seeds from 820,000 passed. All fifteen planted bugs
 were caught, some on the first of these commits and some on d46a2ba.
 
 ## Bugs found, and fixed
@@ -80,6 +80,7 @@ kept as planted patches or as small tests instead.
 | 16 | A peer with a full disk proved a later block to a wallet, and then lost the last copy in a power cut. The wallet waited until its next start. Such a peer now [sends the blocks too](recall.md). | seeds 36014 and 555641 |
 | 17 | A crash left [part of a bundle](half-admitted.md) that nobody could pass on. The check had excused it. | 10 of 100,000 |
 | 18 | A cut lack named blocks as if the peer held none from after the cut. The peer misread that bundle, at every round. | 3 of 12,000 |
+| 19 | A phone that knew 32 bundles let sequels push out the answer to its round before its pieces came, at every round. | 1 of 12,000 |
 
 One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
@@ -104,9 +105,6 @@ Each is a patch in `crates/seeded/planted`, applied to a scratch copy. The seeds
 | bug 6 | 173 | an honest fork |
 
 ## Still open
-- **A stall with too many bundles about** (1 of 12,000). A phone that knows 32 bundles keeps learning of sequels that it
-  cannot use yet. They seem to push out the answer to its round before its pieces arrive. No answer is wrong. The seed,
-  801059, passes on later code, perhaps only because it draws differently.
 - **Stranded wallets** (2,948). A wallet's receive names a send that no disk holds any more, so all its later blocks
   wait, and it signs no more. That takes two destroyed disks, or one if a cheat made the send. It is
   [a hole in the rule](../docs/promises.md#a-hole-in-the-rule). The count includes wallets that were shown a later block

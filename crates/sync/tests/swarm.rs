@@ -344,3 +344,29 @@ fn a_piece_that_was_coming_to_a_relay_is_asked_of_it_as_soon_as_it_has_all() {
     mesh.pack(0, first, 1000, 0);
     at_most(mesh.run(99.0), 1.0);
 }
+
+#[test]
+fn the_answer_to_a_round_is_not_pushed_out_by_its_sequels_before_its_pieces_come() {
+    let (mut mesh, link) = (Mesh::new(2), Peer(0));
+    mesh.give(0, 50);
+    let Mesh { fixture, phones, .. } = &mut mesh;
+    let [giver, getter] = &mut phones[..] else { unreachable!() };
+    giver.swarm.link_up(Duration::ZERO, link, fixture.address(4));
+    getter.swarm.link_up(Duration::ZERO, link, fixture.address(3));
+    let mut answer = None;
+    for block in 1..=50 {
+        let (now, sample) = (Duration::from_millis(block.into()), Sample::of(&giver.lattice, &[Ref(block)]));
+        let (key, enrolment) = (fixture.key(3), Some(fixture.enrolment(3)));
+        let parcel = Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small");
+        giver.swarm.add(now, link, &parcel);
+        let offers = giver.swarm.take_messages().into_iter().filter(|(_, said)| matches!(said, Message::Offer(..)));
+        offers.for_each(|(_, offer)| getter.swarm.receive(now, &getter.lattice, link, offer));
+        if answer.is_none() {
+            getter.swarm.insist(now, &getter.lattice, link, *answer.insert(parcel.name()), 1);
+        }
+    }
+    let said = getter.swarm.take_messages();
+    let gone: Vec<Name> =
+        said.iter().filter_map(|(_, said)| if let Message::Gone(name) = said { Some(*name) } else { None }).collect();
+    assert!(!gone.is_empty() && gone.iter().all(|name| Some(*name) != answer));
+}

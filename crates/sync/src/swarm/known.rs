@@ -73,7 +73,8 @@ impl<D: Depot> Swarm<D> {
         self.transfers.values().for_each(|one| *shares.entry(one.stock.manifest.packer()).or_default() += weight(one));
         let victim = self.transfers.values().filter(|one| weight(one) > 0).min_by_key(|one| {
             let is_wanted = one.role.needs() || one.neighbours.values().any(|them| them.is_fellow());
-            let is_moving = is_wanted && one.stock.held.count() > 1 && now < one.moved_at + REMEMBERED;
+            let is_moving =
+                is_wanted && (one.insisted || one.stock.held.count() > 1) && now < one.moved_at + REMEMBERED;
             (is_moving, Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
         });
         if let Some(name) = victim.map(|one| one.stock.name) {
