@@ -229,17 +229,10 @@ impl<D: Depot> Swarm<D> {
     pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
         self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
-        if self.is_admitted(name) {
-            // Another round would bring the same again, so what is lacked must come from its sequels, however little.
-            for other in self.transfers.values_mut().filter(|other| other.stance_of(link).is_some()) {
-                let sample = &other.stock.manifest.sample;
-                other.insisted |= sample.milestone == 0 && sample.lacking(lattice) > 0 && sample.is_usable(lattice);
-            }
-        }
         match self.transfers.get_mut(&name) {
             // Then the news is in its sequels. However little of one is lacking, no round will bring a smaller bundle.
             Some(transfer) if transfer.admitted => {
-                for one in self.transfers.values_mut().filter(|one| one.is_whole_at(link)) {
+                for one in self.transfers.values_mut().filter(|one| one.stance_of(link).is_some()) {
                     let sample = &one.stock.manifest.sample;
                     one.insisted |= sample.lacking(lattice) > 0 && sample.is_usable(lattice);
                 }
@@ -309,7 +302,8 @@ impl<D: Depot> Swarm<D> {
         }
     }
 
-    /// A bundle was over its packer's budget, or its keys were not to be had. The same bytes are still welcome from any other packer.
+    /// A bundle was over its packer's budget, or its keys were not to be had. The same bytes are still welcome from
+    /// any other packer.
     pub fn decline<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name, packer: Address) {
         self.declined.take(now, packer);
         self.forget(name);
