@@ -78,9 +78,7 @@ fn signed_descendant<S: Shelf>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {
         if lattice.proof(at).is_some() {
             return Some(at);
         }
-        let record = lattice.record(at);
-        let next = lattice.at_seq(record.account, record.seq + 1);
-        queue.extend(next.filter(|child| lattice.prev(*child, &lattice.record(*child)) == Some(at)));
+        queue.extend(lattice.children(at));
     }
     None
 }

@@ -164,7 +164,7 @@ impl Run {
 
     /// The blocks from sequence number `from` to `last`, or the later of them if they are too many, with its proof.
     pub fn ending_at(lattice: &Lattice<impl Shelf>, last: Ref, from: u32) -> Self {
-        let chain = std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)));
+        let chain = lattice.lineage(last);
         let wanted = |at: &Ref| *at == last || lattice.record(*at).seq >= from && lattice.is_whole(*at);
         let blocks: Vec<Block> = chain.take_while(wanted).take(LONGEST).map(|at| lattice.block(at)).collect();
         let Block { account, seq, prev, .. } = blocks[blocks.len() - 1];

@@ -45,8 +45,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// Whether each block before this one in its account is held or anchored. A dead branch may have lost its start.
     pub fn has_its_past(&self, at: Ref) -> bool {
-        let mut branch = std::iter::successors(Some(at), |at| self.prev(*at, &self.record(*at)));
-        branch.any(|at| self.winner(self.record(at).account, self.record(at).seq) == Some(at))
+        self.lineage(at).any(|at| self.winner(self.record(at).account, self.record(at).seq) == Some(at))
     }
 
     /// All of an account's winners whose deeds are known, in order.

@@ -258,8 +258,7 @@ impl<S: Shelf> Lattice<S> {
             if record.seq == 0 || standing.is_final && standing.verdict != Verdict::Lost || self.proof(at).is_some() {
                 return true;
             }
-            let next = self.at_seq(record.account, record.seq + 1);
-            queue.extend(next.filter(|next| self.prev(*next, &self.record(*next)) == Some(at)));
+            queue.extend(self.children(at));
         }
         false
     }
@@ -268,6 +267,17 @@ impl<S: Shelf> Lattice<S> {
     pub fn prev(&self, at: Ref, record: &Record) -> Option<Ref> {
         let before = record.seq.checked_sub(1).filter(|_| record.deed != Deed::Pruned);
         record.prev.or_else(|| self.find_in(record.account, before?, &self.block(at).prev))
+    }
+
+    /// This block and those before it in its account, newest first, as far back as they are held.
+    pub fn lineage(&self, at: Ref) -> impl Iterator<Item = Ref> {
+        std::iter::successors(Some(at), |at| self.prev(*at, &self.record(*at)))
+    }
+
+    /// The held blocks that follow this one directly, the winner first. Only a fork has several.
+    pub fn children(&self, at: Ref) -> impl Iterator<Item = Ref> {
+        let Record { account, seq, .. } = self.record(at);
+        self.at_seq(account, seq + 1).filter(move |next| self.prev(*next, &self.record(*next)) == Some(at))
     }
 
     /// The block that this receive claims, if it is held. `record` is that of `at`.

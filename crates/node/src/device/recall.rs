@@ -137,8 +137,7 @@ impl<D: Disk> Device<D> {
     fn with_unkept_past(&self, run: &Run) -> Run {
         let lattice = &self.lattice;
         let last = run.last_id(lattice).and_then(|id| lattice.find(&id)).expect("the evidence is a held block");
-        let chain = std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)));
-        let first = chain.take_while(|at| at.0 >= self.grounded).take(LOOK_BACK).last().unwrap_or(last);
+        let first = lattice.lineage(last).take_while(|at| at.0 >= self.grounded).take(LOOK_BACK).last().unwrap_or(last);
         Run::ending_at(lattice, last, lattice.record(first).seq)
     }
 
@@ -219,7 +218,7 @@ impl<D: Disk> Device<D> {
 /// large bundle is on its way in.
 fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evidence> {
     let account = lattice.record(head).account;
-    let chain = std::iter::successors(Some(head), |at| lattice.prev(*at, &lattice.record(*at)));
+    let chain = lattice.lineage(head);
     let news =
         chain.take_while(|at| lattice.record(*at).seq >= height.max(lattice.anchored(account).saturating_sub(1)));
     let Some(proved) = news.take(LOOK_BACK).find(|at| lattice.proof(*at).is_some()) else {

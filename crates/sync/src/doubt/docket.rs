@@ -53,7 +53,7 @@ impl Docket {
             _ => None,
         });
         let branch = move |(last, len): (Ref, usize)| {
-            let mut blocks: Vec<Block> = ancestry(lattice, last).take(len).map(|at| lattice.block(at)).collect();
+            let mut blocks: Vec<Block> = lattice.lineage(last).take(len).map(|at| lattice.block(at)).collect();
             blocks.reverse();
             let is_forked = lattice.is_forked(lattice.record(last).account);
             (Branch { is_forked, ..Branch::of(&blocks) }, lattice.warrant(last))
@@ -202,14 +202,14 @@ fn doubtful<S: Shelf>(lattice: &Lattice<S>, head: &BlockId) -> Vec<(Ref, usize)>
     let place = |at: Ref| (lattice.record(at).seq, at);
     let mut left: BTreeSet<_> =
         held.filter(is_open).map(place).filter(|(seq, _)| (1..head.seq).contains(seq)).collect();
-    for anchored in lattice.find(head).into_iter().flat_map(|head| ancestry(lattice, head)).take_while(is_open) {
+    for anchored in lattice.find(head).into_iter().flat_map(|head| lattice.lineage(head)).take_while(is_open) {
         left.remove(&place(anchored));
     }
 
     let mut parts = Vec::new();
     while let Some((_, last)) = left.pop_last() {
         let (mut part, mut is_proved) = ((last, 1), lattice.proof(last).is_some());
-        for at in ancestry(lattice, last).skip(1).take_while(|at| left.remove(&place(*at))) {
+        for at in lattice.lineage(last).skip(1).take_while(|at| left.remove(&place(*at))) {
             let has_proof = lattice.proof(at).is_some();
             if has_proof && (!is_proved || part.1 >= PROOF_EVERY) || part.1 == MOST_TOKENS {
                 parts.push(std::mem::replace(&mut part, (at, 0)));
@@ -221,8 +221,4 @@ fn doubtful<S: Shelf>(lattice: &Lattice<S>, head: &BlockId) -> Vec<(Ref, usize)>
     // Each block then goes back into the lattice after the one before it.
     parts.sort_by_key(|(last, len)| lattice.record(*last).seq + 1 - *len as u32);
     parts
-}
-
-fn ancestry<S: Shelf>(lattice: &Lattice<S>, last: Ref) -> impl Iterator<Item = Ref> {
-    std::iter::successors(Some(last), |at| lattice.prev(*at, &lattice.record(*at)))
 }

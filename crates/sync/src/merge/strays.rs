@@ -192,7 +192,6 @@ fn is_lacked_at<S: Shelf>(lattice: &Lattice<S>, head: Item, seq: u32) -> bool {
 
 /// The sequence number from which the losing branch of this block is held, unless it is a winner.
 fn start<S: Shelf>(lattice: &Lattice<S>, head: Ref) -> Option<u32> {
-    let branch = std::iter::successors(Some(head), |at| lattice.prev(*at, &lattice.record(*at)));
     let is_loser = |at: &Ref| lattice.winner(lattice.record(*at).account, lattice.record(*at).seq) != Some(*at);
-    branch.take_while(is_loser).last().map(|first| lattice.record(first).seq)
+    lattice.lineage(head).take_while(is_loser).last().map(|first| lattice.record(first).seq)
 }
