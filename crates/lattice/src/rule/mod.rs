@@ -4,6 +4,7 @@
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
+mod checkpoints;
 mod column;
 mod connect;
 mod effect;
@@ -19,8 +20,8 @@ mod winner;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 
-use anchor::Checkpoints;
-pub use anchor::RECENTLY_ANCHORED;
+use checkpoints::Checkpoints;
+pub use checkpoints::RECENTLY_ANCHORED;
 pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};
