@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Error;
 use super::note::Hello;
-use super::snapshot::{BATCH, Snapshot, mix};
+use super::view::{BATCH, View, mix};
 
 /// An estimate is then good to about a third.
 const COUNTERS: usize = 16;
@@ -95,28 +95,28 @@ pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
 
 impl Log {
     /// A block is sketched by its account and sequence number, which needs no read from the shelf.
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot) -> Self {
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, view: &View) -> Self {
         let mut log = Self {
-            blocks: vec![0; lattice.rank(Ref(snapshot.mark))],
+            blocks: vec![0; lattice.rank(Ref(view.mark))],
             opens: Sketch::default(),
-            slots: snapshot.len() as u32,
+            slots: view.len() as u32,
             finer: 0,
-            settled: snapshot.frame.blocks.saturating_sub(lattice.provisional()),
+            settled: view.frame.blocks.saturating_sub(lattice.provisional()),
         };
-        let (salt, mut chains) = (snapshot.salt(), Vec::new());
-        for start in (0..snapshot.len()).step_by(BATCH) {
-            chains.extend((start..snapshot.len()).take(BATCH).map(|slot| snapshot.chain(lattice, slot)));
+        let (salt, mut chains) = (view.salt(), Vec::new());
+        for start in (0..view.len()).step_by(BATCH) {
+            chains.extend((start..view.len()).take(BATCH).map(|slot| view.chain(lattice, slot)));
             // Fetches all these chains from memory at once, where the loop below would wait for each in turn.
             black_box(chains.iter().flatten().flat_map(|chain| [chain[0], chain[chain.len() - 1]]).max());
             for (slot, chain) in (start..).zip(chains.drain(..)) {
-                let seed = mix(snapshot.prefix(slot) ^ salt);
+                let seed = mix(view.prefix(slot) ^ salt);
                 match chain {
                     Some(chain) => log.add(lattice, seed, (0..).zip(chain.iter().copied())),
-                    None => log.add(lattice, seed, snapshot.blocks(lattice, slot)),
+                    None => log.add(lattice, seed, view.blocks(lattice, slot)),
                 }
             }
         }
-        snapshot.frame.keep_inside(lattice, &mut log.blocks);
+        view.frame.keep_inside(lattice, &mut log.blocks);
         log
     }
 

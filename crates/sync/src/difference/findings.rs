@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use super::note::{Confirm, Hello};
-use super::snapshot::Snapshot;
+use super::view::View;
 use super::{Error, Outcome};
 use crate::Lack;
 
@@ -49,11 +49,11 @@ impl Findings {
     }
 
     /// The peer has a block there that we do not.
-    pub fn found_branch(&mut self, snapshot: &Snapshot, slot: usize, seq: u32) {
+    pub fn found_branch(&mut self, view: &View, slot: usize, seq: u32) {
         self.forked.entry(slot).and_modify(|lowest| *lowest = seq.min(*lowest)).or_insert(seq);
         if seq == 0 {
             // An account has one `open`, so this is a twin.
-            self.strangers.push(snapshot.prefix(slot));
+            self.strangers.push(view.prefix(slot));
         }
     }
 
@@ -66,20 +66,14 @@ impl Findings {
     }
 
     /// The first blocks that the peer lacks in a slot, among those below its height.
-    fn fork_points<S: Shelf>(
-        &mut self,
-        lattice: &Lattice<S>,
-        snapshot: &Snapshot,
-        slot: usize,
-        height: u32,
-    ) -> Vec<Ref> {
-        if let Some(chain) = snapshot.chain(lattice, slot) {
+    fn fork_points<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, slot: usize, height: u32) -> Vec<Ref> {
+        if let Some(chain) = view.chain(lattice, slot) {
             let held = chain.partition_point(|at| !self.is_lacked(*at));
             return chain.get(held).filter(|_| (1..height).contains(&(held as u32))).into_iter().copied().collect();
         }
         let mut points = Vec::new();
-        for (seq, at) in snapshot.blocks(lattice, slot) {
-            let Some(prev) = lattice.prev(at, &lattice.record(at)).filter(|prev| prev.0 < snapshot.mark) else {
+        for (seq, at) in view.blocks(lattice, slot) {
+            let Some(prev) = lattice.prev(at, &lattice.record(at)).filter(|prev| prev.0 < view.mark) else {
                 continue;
             };
             if self.is_lacked(prev) {
@@ -94,33 +88,28 @@ impl Findings {
 }
 
 impl Shared {
-    pub fn new<S: Shelf>(
-        lattice: &Lattice<S>,
-        snapshot: &Snapshot,
-        findings: &mut Findings,
-        suspects: &[Suspect],
-    ) -> Self {
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, view: &View, findings: &mut Findings, suspects: &[Suspect]) -> Self {
         let (mut fork_points, mut forked) = (Vec::new(), Vec::new());
         for suspect in suspects {
-            fork_points.extend(findings.fork_points(lattice, snapshot, suspect.slot, suspect.common));
+            fork_points.extend(findings.fork_points(lattice, view, suspect.slot, suspect.common));
         }
         for (slot, height) in std::mem::take(&mut findings.unseen) {
-            let points = findings.fork_points(lattice, snapshot, slot, height);
-            forked.extend(points.first().map(|_| snapshot.prefix(slot).to_be_bytes()));
+            let points = findings.fork_points(lattice, view, slot, height);
+            forked.extend(points.first().map(|_| view.prefix(slot).to_be_bytes()));
             fork_points.extend(points);
         }
         fork_points.sort_unstable();
-        let rivalled = snapshot.frame.rivalled.iter().map(|account| lattice.address(*account).prefix());
+        let rivalled = view.frame.rivalled.iter().map(|account| lattice.address(*account).prefix());
         forked.extend(rivalled.map(u64::to_be_bytes));
-        let digest = snapshot.digest(lattice, |at| !findings.is_lacked(at));
-        Self { confirm: Confirm { blocks: snapshot.frame.blocks - findings.count(), digest, forked }, fork_points }
+        let digest = view.digest(lattice, |at| !findings.is_lacked(at));
+        Self { confirm: Confirm { blocks: view.frame.blocks - findings.count(), digest, forked }, fork_points }
     }
 
     /// Each end has a subset of its own blocks. If those are equal, both hold all that either believes them to share.
     pub fn conclude<S: Shelf>(
         self,
         lattice: &Lattice<S>,
-        snapshot: &Snapshot,
+        view: &View,
         mut findings: Findings,
         peer: &Hello,
         theirs: &Confirm,
@@ -129,16 +118,16 @@ impl Shared {
             return Err(Error::Disagreement);
         }
         // A peer that counts the milestone has every root, and one that is pruned could not be packed.
-        if snapshot.frame.roots(lattice).any(|root| findings.is_lacked(root)) {
+        if view.frame.roots(lattice).any(|root| findings.is_lacked(root)) {
             return Err(Error::Disagreement);
         }
         let wanted = peer.blocks.checked_sub(theirs.blocks).ok_or(Error::Disagreement)?;
         for prefix in &theirs.forked {
-            findings.forked.extend(snapshot.find(u64::from_be_bytes(*prefix)).map(|slot| (slot, 0)));
+            findings.forked.extend(view.find(u64::from_be_bytes(*prefix)).map(|slot| (slot, 0)));
         }
-        let place = |row: u32| move |account| (account, if row == 0 { 0 } else { snapshot.frame.root(account) + row });
+        let place = |row: u32| move |account| (account, if row == 0 { 0 } else { view.frame.root(account) + row });
         let forked =
-            findings.forked.iter().flat_map(|(slot, row)| snapshot.accounts(lattice, *slot).map(place(*row))).collect();
+            findings.forked.iter().flat_map(|(slot, row)| view.accounts(lattice, *slot).map(place(*row))).collect();
 
         let mut blocks = Vec::with_capacity(findings.count() as usize);
         for (start, word) in (0u32..).step_by(64).zip(&findings.lacked).filter(|(_, word)| **word != 0) {
@@ -146,7 +135,7 @@ impl Shared {
         }
         let mut strangers = findings.strangers;
         strangers.sort_unstable();
-        let lack = Lack { blocks, forked, strangers, ..snapshot.frame.no_lack(peer.checkpoint) };
+        let lack = Lack { blocks, forked, strangers, ..view.frame.no_lack(peer.checkpoint) };
         Ok(Outcome { lack, wanted, fork_points: self.fork_points })
     }
 }
@@ -177,7 +166,7 @@ mod tests {
         findings.lacks([Ref(1)]);
         let suspect = Suspect { slot: 0, cut: None, floor: 0, common: 3 };
         let frame = super::super::frame::Frame::new(&lattice, 0, 4).unwrap();
-        let shared = Shared::new(&lattice, &Snapshot::new(&lattice, [0; 16], frame), &mut findings, &[suspect]);
+        let shared = Shared::new(&lattice, &View::new(&lattice, [0; 16], frame), &mut findings, &[suspect]);
         assert_eq!((shared.confirm.blocks, shared.fork_points), (1, vec![Ref(1)]));
     }
 }

@@ -15,7 +15,7 @@ use super::cut::Cut;
 use super::findings::{Findings, Suspect};
 use super::note::Prefix;
 use super::rateless::Found;
-use super::snapshot::{Part, Snapshot};
+use super::view::{Part, View};
 use super::{Asker, Error};
 
 pub(super) struct Heights {
@@ -64,47 +64,47 @@ enum Base {
 
 impl Heights {
     /// Also returns the prefix and the print of each slot in the base.
-    pub fn above<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
-        let (mut slots, mut base) = (Vec::with_capacity(snapshot.len()), Vec::with_capacity(snapshot.len()));
-        for slot in 0..snapshot.len() {
-            let ours = snapshot.height(lattice, slot);
-            if cut.lists_newcomers && snapshot.is_newcomer(lattice, slot, cut.blocks) {
+    pub fn above<S: Shelf>(lattice: &Lattice<S>, view: &View, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
+        let (mut slots, mut base) = (Vec::with_capacity(view.len()), Vec::with_capacity(view.len()));
+        for slot in 0..view.len() {
+            let ours = view.height(lattice, slot);
+            if cut.lists_newcomers && view.is_newcomer(lattice, slot, cut.blocks) {
                 slots.push(Slot::new(Base::OnlyOurs, ours));
             } else {
-                let Part { print, height: floor, is_whole } = snapshot.base(lattice, slot, cut.blocks);
+                let Part { print, height: floor, is_whole } = view.base(lattice, slot, cut.blocks);
                 slots.push(Slot { we_changed: !is_whole, floor, ..Slot::new(Base::Same, ours) });
-                base.push((snapshot.prefix(slot), print));
+                base.push((view.prefix(slot), print));
             }
         }
         (Self { asks, cut: cut.blocks, slots, strangers: Vec::new() }, base)
     }
 
     /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
-    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, asks: Asks, found: Found) -> Self {
-        let slot = |slot| Slot::new(Base::Different, snapshot.height(lattice, slot));
-        let mut heights = Self { asks, cut: 0, slots: (0..snapshot.len()).map(slot).collect(), strangers: Vec::new() };
-        heights.note(snapshot, found);
+    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, view: &View, asks: Asks, found: Found) -> Self {
+        let slot = |slot| Slot::new(Base::Different, view.height(lattice, slot));
+        let mut heights = Self { asks, cut: 0, slots: (0..view.len()).map(slot).collect(), strangers: Vec::new() };
+        heights.note(view, found);
         heights
     }
 
-    pub fn changed(&self, snapshot: &Snapshot) -> Changed {
+    pub fn changed(&self, view: &View) -> Changed {
         let (mut writer, mut flags) = (Writer::new(), Flags::of(self.asks));
-        for slot in self.asks.slots(snapshot).map(|slot| &self.slots[slot]) {
+        for slot in self.asks.slots(view).map(|slot| &self.slots[slot]) {
             flags.code(&mut writer, slot.we_changed.then(|| (slot.ours - slot.floor).into()));
         }
-        let newcomers = (0..snapshot.len()).filter(|slot| self.slots[*slot].base == Base::OnlyOurs);
-        let newcomers = newcomers.map(|slot| snapshot.prefix(slot).to_be_bytes()).collect();
+        let newcomers = (0..view.len()).filter(|slot| self.slots[*slot].base == Base::OnlyOurs);
+        let newcomers = newcomers.map(|slot| view.prefix(slot).to_be_bytes()).collect();
         Changed { flags: writer.finish(), newcomers }
     }
 
     /// Takes in how the bases differ, and with that the peer's flags.
-    pub fn learn(&mut self, snapshot: &Snapshot, mut found: Found, theirs: &Changed) -> Result<(), Error> {
+    pub fn learn(&mut self, view: &View, mut found: Found, theirs: &Changed) -> Result<(), Error> {
         found.only_theirs.extend(theirs.newcomers.iter().copied().map(u64::from_be_bytes));
-        self.note(snapshot, found);
+        self.note(view, found);
         let (mut reader, mut flags) = (Reader::new(&theirs.flags), Flags::of(self.asks.other()));
         let mut strangers = self.strangers.iter().filter(|prefix| !self.asks.about(**prefix)).peekable();
-        for index in self.asks.other().slots(snapshot) {
-            while strangers.next_if(|prefix| **prefix < snapshot.prefix(index)).is_some() {
+        for index in self.asks.other().slots(view) {
+            while strangers.next_if(|prefix| **prefix < view.prefix(index)).is_some() {
                 flags.code(&mut reader, None);
             }
             let slot = &mut self.slots[index];
@@ -121,13 +121,13 @@ impl Heights {
         self.asks != Asks::Nothing
     }
 
-    pub fn awaits_reply(&self, snapshot: &Snapshot) -> bool {
-        self.asks.other().slots(snapshot).any(|slot| self.slots[slot].needs_reply(self.asks.other()))
+    pub fn awaits_reply(&self, view: &View) -> bool {
+        self.asks.other().slots(view).any(|slot| self.slots[slot].needs_reply(self.asks.other()))
     }
 
-    pub fn answer(&self, snapshot: &Snapshot) -> Option<Vec<u8>> {
+    pub fn answer(&self, view: &View) -> Option<Vec<u8>> {
         let (mut writer, mut odds, mut growth) = (Writer::new(), Bit::default(), Growth::default());
-        for slot in self.asks.other().slots(snapshot).map(|slot| &self.slots[slot]) {
+        for slot in self.asks.other().slots(view).map(|slot| &self.slots[slot]) {
             if slot.base == Base::Same && slot.they_changed {
                 odds.code(&mut writer, slot.we_changed);
             }
@@ -139,10 +139,10 @@ impl Heights {
     }
 
     /// Reads the peer's answer, and writes our reply if it needs one.
-    pub fn reply(&mut self, snapshot: &Snapshot, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+    pub fn reply(&mut self, view: &View, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
         let (mut reader, mut odds, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
         let (mut writer, mut lead) = (None, Lead::default());
-        for slot in self.asks.slots(snapshot) {
+        for slot in self.asks.slots(view) {
             let slot = &mut self.slots[slot];
             if slot.base == Base::Same && slot.we_changed {
                 slot.they_changed = odds.code(&mut reader, false);
@@ -158,9 +158,9 @@ impl Heights {
         Ok(writer.map(Writer::finish))
     }
 
-    pub fn read_reply(&mut self, snapshot: &Snapshot, reply: &[u8]) -> Result<(), Error> {
+    pub fn read_reply(&mut self, view: &View, reply: &[u8]) -> Result<(), Error> {
         let (mut reader, mut lead) = (Reader::new(reply), Lead::default());
-        for slot in self.asks.other().slots(snapshot) {
+        for slot in self.asks.other().slots(view) {
             let slot = &mut self.slots[slot];
             if slot.needs_reply(self.asks.other()) {
                 slot.theirs = height(lead.code(&mut reader, slot.floor, slot.ours, slot.ours))?;
@@ -170,21 +170,21 @@ impl Heights {
     }
 
     /// Decides every block that is not a suspect's.
-    pub fn conclude<S: Shelf>(self, lattice: &Lattice<S>, snapshot: &Snapshot) -> (Findings, Vec<Suspect>) {
-        let mut findings = Findings::new(snapshot.mark, self.strangers);
+    pub fn conclude<S: Shelf>(self, lattice: &Lattice<S>, view: &View) -> (Findings, Vec<Suspect>) {
+        let mut findings = Findings::new(view.mark, self.strangers);
         let mut suspects = Vec::new();
         for (index, slot) in self.slots.iter().enumerate() {
             if slot.is_suspect() {
                 let cut = (slot.base == Base::Same).then_some(self.cut);
                 suspects.push(Suspect { slot: index, cut, floor: slot.floor, common: slot.ours.min(slot.theirs) });
             } else if slot.base == Base::OnlyOurs {
-                findings.lacks(snapshot.blocks(lattice, index).map(|(_, at)| at));
+                findings.lacks(view.blocks(lattice, index).map(|(_, at)| at));
             } else if !slot.we_changed {
                 continue;
-            } else if let Some(chain) = snapshot.chain(lattice, index) {
+            } else if let Some(chain) = view.chain(lattice, index) {
                 findings.lacks(chain.iter().skip(slot.floor as usize).copied());
             } else {
-                let news = snapshot.blocks(lattice, index).filter(|block| is_above(self.cut, *block));
+                let news = view.blocks(lattice, index).filter(|block| is_above(self.cut, *block));
                 findings.lacks(news.map(|(_, at)| at));
                 findings.unseen.push((index, slot.floor));
             }
@@ -192,11 +192,11 @@ impl Heights {
         (findings, suspects)
     }
 
-    fn note(&mut self, snapshot: &Snapshot, mut found: Found) {
+    fn note(&mut self, view: &View, mut found: Found) {
         // An account that seems to be the peer's alone may be a newcomer at one end, or at both.
-        found.different.extend(found.only_theirs.extract_if(.., |prefix| snapshot.find(*prefix).is_some()));
+        found.different.extend(found.only_theirs.extract_if(.., |prefix| view.find(*prefix).is_some()));
         for (prefixes, base) in [(found.only_ours, Base::OnlyOurs), (found.different, Base::Different)] {
-            for slot in prefixes.into_iter().filter_map(|prefix| snapshot.find(prefix)) {
+            for slot in prefixes.into_iter().filter_map(|prefix| view.find(prefix)) {
                 self.slots[slot] = Slot::new(base, self.slots[slot].ours);
             }
         }
@@ -239,8 +239,8 @@ impl Asks {
         self == Self::All || matches!(self, Self::Part(part) if part[prefix as usize & 1])
     }
 
-    fn slots(self, snapshot: &Snapshot) -> impl Iterator<Item = usize> {
-        (0..snapshot.len()).filter(move |slot| self.about(snapshot.prefix(*slot)))
+    fn slots(self, view: &View) -> impl Iterator<Item = usize> {
+        (0..view.len()).filter(move |slot| self.about(view.prefix(*slot)))
     }
 }
 

@@ -23,8 +23,8 @@ mod note;
 mod rateless;
 mod roster;
 mod rows;
-mod snapshot;
 mod talk;
+mod view;
 
 use frame::Frame;
 use kestrel_lattice::{Lattice, Ref, Shelf};

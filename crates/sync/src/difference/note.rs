@@ -43,7 +43,7 @@ pub(super) enum Note {
     Confirm(Confirm),
 }
 
-/// The size of a snapshot.
+/// The size of a view.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Hello {
     pub blocks: u32,

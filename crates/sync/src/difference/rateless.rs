@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use super::Error;
-use super::snapshot::mix;
+use super::view::mix;
 
 /// The largest prime below 2^64.
 const PRIME: u64 = u64::MAX - 58;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::Error;
 use super::note::Prefix;
 use super::rateless::Found;
-use super::snapshot::Snapshot;
+use super::view::View;
 
 /// The answer to a roster.
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,20 +21,19 @@ pub(super) fn is_far_smaller(slots: usize, than: usize) -> bool {
     slots < than.div_ceil(2)
 }
 
-pub(super) fn list(snapshot: &Snapshot) -> Vec<Prefix> {
-    (0..snapshot.len()).map(|slot| snapshot.prefix(slot).to_be_bytes()).collect()
+pub(super) fn list(view: &View) -> Vec<Prefix> {
+    (0..view.len()).map(|slot| view.prefix(slot).to_be_bytes()).collect()
 }
 
 /// At the larger end: which accounts are at one end only, and what to tell the other.
-pub(super) fn compare(snapshot: &Snapshot, roster: &[Prefix]) -> Result<(Found, Strangers), Error> {
-    if !is_far_smaller(roster.len(), snapshot.len()) {
+pub(super) fn compare(view: &View, roster: &[Prefix]) -> Result<(Found, Strangers), Error> {
+    if !is_far_smaller(roster.len(), view.len()) {
         return Err(Error::Malformed);
     }
     let theirs = ascending(roster)?;
-    let unknown: Vec<u32> =
-        (0..theirs.len() as u32).filter(|at| snapshot.find(theirs[*at as usize]).is_none()).collect();
+    let unknown: Vec<u32> = (0..theirs.len() as u32).filter(|at| view.find(theirs[*at as usize]).is_none()).collect();
     let only_theirs = unknown.iter().map(|at| theirs[*at as usize]).collect();
-    let ours = (0..snapshot.len()).map(|slot| snapshot.prefix(slot));
+    let ours = (0..view.len()).map(|slot| view.prefix(slot));
     let only_ours: Vec<u64> = ours.filter(|prefix| theirs.binary_search(prefix).is_err()).collect();
 
     let mut neighbours = Vec::new();
@@ -49,13 +48,11 @@ pub(super) fn compare(snapshot: &Snapshot, roster: &[Prefix]) -> Result<(Found, 
 }
 
 /// At the smaller end.
-pub(super) fn read(snapshot: &Snapshot, strangers: &Strangers) -> Result<Found, Error> {
-    if strangers.neighbours.len() > 2 * snapshot.len()
-        || strangers.unknown.iter().any(|at| *at as usize >= snapshot.len())
-    {
+pub(super) fn read(view: &View, strangers: &Strangers) -> Result<Found, Error> {
+    if strangers.neighbours.len() > 2 * view.len() || strangers.unknown.iter().any(|at| *at as usize >= view.len()) {
         return Err(Error::Malformed);
     }
-    let only_ours = strangers.unknown.iter().map(|at| snapshot.prefix(*at as usize)).collect();
+    let only_ours = strangers.unknown.iter().map(|at| view.prefix(*at as usize)).collect();
     Ok(Found { only_ours, only_theirs: ascending(&strangers.neighbours)?, different: Vec::new() })
 }
 

@@ -13,7 +13,7 @@ use super::Error;
 use super::findings::{Findings, Suspect};
 use super::heights::is_above;
 use super::rateless::Rateless;
-use super::snapshot::Snapshot;
+use super::view::View;
 
 /// Among more suspects than this, the forked ones are first sifted out by their top rows.
 const FEW_SUSPECTS: usize = 3000;
@@ -50,12 +50,11 @@ impl Search {
     }
 
     /// The highest row that both ends have of each suspect, to be compared in bulk, if there are many.
-    pub fn sieve<S: Shelf>(&self, lattice: &Lattice<S>, snapshot: &Snapshot) -> Option<Rateless> {
-        let top = |suspect: &Suspect| {
-            (snapshot.prefix(suspect.slot), snapshot.row_print(lattice, suspect.slot, suspect.common - 1))
-        };
+    pub fn sieve<S: Shelf>(&self, lattice: &Lattice<S>, view: &View) -> Option<Rateless> {
+        let top =
+            |suspect: &Suspect| (view.prefix(suspect.slot), view.row_print(lattice, suspect.slot, suspect.common - 1));
         (self.suspects.len() > FEW_SUSPECTS)
-            .then(|| Rateless::new(snapshot.salt(), self.suspects.iter().map(top).collect(), 64))
+            .then(|| Rateless::new(view.salt(), self.suspects.iter().map(top).collect(), 64))
     }
 
     /// If most suspects are forked, sifting saves nothing. Give up when it has cost a third as much as their rows.
@@ -64,14 +63,14 @@ impl Search {
     }
 
     /// `sifted` is the prefixes of the suspects whose top rows differ, if that is known.
-    pub fn begin<S: Shelf>(&mut self, lattice: &Lattice<S>, snapshot: &Snapshot, sifted: Option<&[u64]>) {
+    pub fn begin<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, sifted: Option<&[u64]>) {
         for (index, suspect) in (0..).zip(&self.suspects) {
-            let tops_agree = sifted.is_some_and(|sifted| sifted.binary_search(&snapshot.prefix(suspect.slot)).is_err());
-            if tops_agree && let Some(chain) = snapshot.chain(lattice, suspect.slot) {
+            let tops_agree = sifted.is_some_and(|sifted| sifted.binary_search(&view.prefix(suspect.slot)).is_err());
+            if tops_agree && let Some(chain) = view.chain(lattice, suspect.slot) {
                 self.findings.lacks(chain[suspect.common as usize..].iter().copied());
                 continue;
             }
-            for mut doubt in branches(lattice, snapshot, index, suspect) {
+            for mut doubt in branches(lattice, view, index, suspect) {
                 doubt.lacked_from(suspect.common, &mut self.findings);
                 let is_held = tops_agree && doubt.at(suspect.common - 1).is_some();
                 if !is_held && !doubt.blocks.is_empty() {
@@ -87,7 +86,7 @@ impl Search {
     }
 
     /// The rows that we owe, and those that we need next, if there are any.
-    pub fn write<S: Shelf>(&mut self, lattice: &Lattice<S>, snapshot: &Snapshot) -> Option<Vec<u8>> {
+    pub fn write<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View) -> Option<Vec<u8>> {
         if self.awaited.is_empty() {
             self.awaited = self.needed();
             self.asked_before = true;
@@ -101,7 +100,7 @@ impl Search {
         model.sizes.code(&mut writer, places.len() as u64);
         for place in &places {
             let suspect = model.place(&mut writer, &self.suspects, *place).expect("our own places are in range").1;
-            let row: Vec<u64> = snapshot.row(lattice, suspect.slot, place.1).collect();
+            let row: Vec<u64> = view.row(lattice, suspect.slot, place.1).collect();
             let names = names(model.counts.code(&mut writer, row.len() as u64));
             for print in row {
                 writer.below(names, print % names);
@@ -111,7 +110,7 @@ impl Search {
         Some(writer.finish())
     }
 
-    pub fn read<S: Shelf>(&mut self, lattice: &Lattice<S>, snapshot: &Snapshot, bytes: &[u8]) -> Result<(), Error> {
+    pub fn read<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, bytes: &[u8]) -> Result<(), Error> {
         let (mut reader, mut model) = (Reader::new(bytes), Model::default());
         let mut rows = BTreeMap::new();
         for _ in 0..model.sizes.code(&mut reader, 0) {
@@ -125,15 +124,15 @@ impl Search {
             let mut row: Vec<u64> = (0..count).map(|_| reader.below(names(count), 0)).collect();
             reader.check()?;
             row.sort_unstable();
-            if snapshot.row(lattice, suspect.slot, place.1).filter(|print| has(&row, *print)).count() < row.len() {
-                self.findings.found_branch(snapshot, suspect.slot, place.1);
+            if view.row(lattice, suspect.slot, place.1).filter(|print| has(&row, *print)).count() < row.len() {
+                self.findings.found_branch(view, suspect.slot, place.1);
             }
             rows.insert(place, row);
         }
         self.doubts.retain_mut(|doubt| {
             for ((_, seq), row) in rows.range((doubt.suspect, doubt.first)..=(doubt.suspect, u32::MAX)) {
                 match doubt.at(*seq) {
-                    Some(at) if has(row, snapshot.print(lattice, at)) => doubt.held_to(*seq),
+                    Some(at) if has(row, view.print(lattice, at)) => doubt.held_to(*seq),
                     Some(_) => doubt.lacked_from(*seq, &mut self.findings),
                     None => break,
                 }
@@ -158,18 +157,18 @@ impl Search {
 }
 
 /// A suspect's blocks outside a shared base, as runs.
-fn branches<S: Shelf>(lattice: &Lattice<S>, snapshot: &Snapshot, index: u32, suspect: &Suspect) -> Vec<Doubt> {
+fn branches<S: Shelf>(lattice: &Lattice<S>, view: &View, index: u32, suspect: &Suspect) -> Vec<Doubt> {
     let in_doubt = |seq: u32, at: Ref| suspect.cut.is_none_or(|cut| is_above(cut, (seq, at)));
     let mut doubts = Vec::new();
-    for account in snapshot.accounts(lattice, suspect.slot) {
-        let winners = snapshot.winners(lattice, account);
+    for account in view.accounts(lattice, suspect.slot) {
+        let winners = view.winners(lattice, account);
         let first = suspect.cut.map_or(0, |cut| winners.partition_point(|at| at.0 < cut).max(1));
         doubts.push(Doubt { suspect: index, first: first as u32, blocks: winners[first..].iter().copied().collect() });
 
         let mut ends: BTreeMap<Ref, usize> = BTreeMap::new();
-        for at in snapshot.others(lattice, account) {
+        for at in view.others(lattice, account) {
             let record = lattice.record(at);
-            let seq = record.seq - snapshot.frame.root(account);
+            let seq = record.seq - view.frame.root(account);
             if in_doubt(seq, at) {
                 let run = lattice.prev(at, &record).and_then(|prev| ends.remove(&prev)).unwrap_or_else(|| {
                     doubts.push(Doubt { suspect: index, first: seq, blocks: VecDeque::new() });

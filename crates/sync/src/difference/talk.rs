@@ -9,12 +9,12 @@ use super::heights::{Asks, Changed, Heights};
 use super::note::{Confirm, Hello, Note};
 use super::rateless::Rateless;
 use super::rows::Search;
-use super::snapshot::Snapshot;
+use super::view::View;
 use super::{Asker, Error, Key, Outcome, roster};
 
 /// What is kept from the first note to the last.
 pub(super) struct Talk {
-    snapshot: Snapshot,
+    view: View,
     /// What we ask about, unless the cut is brief.
     asks: Asks,
     peer: Hello,
@@ -50,7 +50,7 @@ impl Talk {
     ) -> (Box<Self>, Awaited) {
         let cuts = first_cuts(frame.blocks);
         let (floor, mut talk) = (frame.floor, Self::new(lattice, key, frame, Asks::of(asker, true)));
-        let (digest, log) = (talk.snapshot.digest(lattice, |_| true), Log::new(lattice, &talk.snapshot));
+        let (digest, log) = (talk.view.digest(lattice, |_| true), Log::new(lattice, &talk.view));
         let ladder = cut.map_or_else(|| log.ladder_about(cuts), |cut| log.ladder(&[cut]));
         talk.out.push(Note::Open { key, floor, asker, digest, hello: talk.hello(lattice), ladder });
         (talk, Awaited::Hello(log, digest))
@@ -64,12 +64,12 @@ impl Talk {
             Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?,
             Asks::of(asker, false),
         );
-        let ours = (hello.blocks == talk.snapshot.frame.blocks).then(|| talk.snapshot.digest(lattice, |_| true));
+        let ours = (hello.blocks == talk.view.frame.blocks).then(|| talk.view.digest(lattice, |_| true));
         talk.peer = hello;
         talk.out.push(Note::Hello(talk.hello(lattice), ours));
         let awaited = match talk.without_a_cut(ours == Some(digest)) {
             Some(awaited) => awaited,
-            None => talk.climb(lattice, Log::new(lattice, &talk.snapshot), &ladder)?,
+            None => talk.climb(lattice, Log::new(lattice, &talk.view), &ladder)?,
         };
         Ok((talk, awaited))
     }
@@ -84,22 +84,22 @@ impl Talk {
             (Awaited::Ladder(log), Note::Ladder(ladder)) => self.climb(lattice, log, &ladder)?,
             (Awaited::Ladder(log), Note::Cut(cut)) => self.cut_at(lattice, log, cut, Asks::Nothing),
             (Awaited::Roster, Note::Roster(roster)) => {
-                let (overlap, strangers) = roster::compare(&self.snapshot, &roster)?;
+                let (overlap, strangers) = roster::compare(&self.view, &roster)?;
                 self.out.push(Note::Strangers(strangers));
-                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.asks, overlap))?
+                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, overlap))?
             }
             (Awaited::Strangers, Note::Strangers(strangers)) => {
-                let overlap = roster::read(&self.snapshot, &strangers)?;
-                self.answer(lattice, Heights::without_base(lattice, &self.snapshot, self.asks, overlap))?
+                let overlap = roster::read(&self.view, &strangers)?;
+                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, overlap))?
             }
             (Awaited::Changed(heights, rateless), Note::Changed(changed)) => Awaited::Base(heights, rateless, changed),
             (Awaited::Base(mut heights, mut rateless, changed), Note::Cells(cells)) => {
                 match rateless.receive(&cells)? {
                     Some(found) => {
-                        heights.learn(&self.snapshot, found, &changed)?;
+                        heights.learn(&self.view, found, &changed)?;
                         self.answer(lattice, heights)?
                     }
-                    None if rateless.cells() > 2 * (self.snapshot.len() + self.peer.slots as usize) + 1024 => {
+                    None if rateless.cells() > 2 * (self.view.len() + self.peer.slots as usize) + 1024 => {
                         return Err(Error::TooLong);
                     }
                     None => {
@@ -109,11 +109,11 @@ impl Talk {
                 }
             }
             (Awaited::Answer(mut heights), Note::Answer(answer)) => {
-                self.out.extend(heights.reply(&self.snapshot, &answer)?.map(Note::Reply));
+                self.out.extend(heights.reply(&self.view, &answer)?.map(Note::Reply));
                 self.await_reply(lattice, heights)?
             }
             (Awaited::Reply(mut heights), Note::Reply(reply)) => {
-                heights.read_reply(&self.snapshot, &reply)?;
+                heights.read_reply(&self.view, &reply)?;
                 self.sift(lattice, heights)?
             }
             (Awaited::Sift(search, mut rateless), Note::Cells(cells)) => match rateless.receive(&cells)? {
@@ -124,12 +124,12 @@ impl Talk {
                 found => self.begin_search(lattice, search, found.as_ref().map(|found| &found.different[..]))?,
             },
             (Awaited::Rows(mut search), Note::Rows(rows)) => {
-                search.read(lattice, &self.snapshot, &rows)?;
+                search.read(lattice, &self.view, &rows)?;
                 self.search(lattice, search)?
             }
             (Awaited::Confirm(mut search, ours), Note::Rows(rows)) => {
-                search.read(lattice, &self.snapshot, &rows)?;
-                self.out.extend(search.write(lattice, &self.snapshot).map(Note::Rows));
+                search.read(lattice, &self.view, &rows)?;
+                self.out.extend(search.write(lattice, &self.view).map(Note::Rows));
                 Awaited::Confirm(search, ours)
             }
             (Awaited::Rows(search), Note::Confirm(theirs)) if self.confirmed.is_none() => {
@@ -148,7 +148,7 @@ impl Talk {
 
     fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, asks: Asks) -> Box<Self> {
         Box::new(Self {
-            snapshot: Snapshot::new(lattice, key, frame),
+            view: View::new(lattice, key, frame),
             asks,
             peer: Hello::default(),
             confirmed: None,
@@ -157,21 +157,17 @@ impl Talk {
     }
 
     fn hello<S: Shelf>(&self, lattice: &Lattice<S>) -> Hello {
-        Hello {
-            blocks: self.snapshot.frame.blocks,
-            slots: self.snapshot.len() as u32,
-            checkpoint: lattice.last_checkpoint().0,
-        }
+        Hello { blocks: self.view.frame.blocks, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
     }
 
     /// The cases that both ends can tell from the first exchange.
     fn without_a_cut(&mut self, same: bool) -> Option<Awaited> {
-        let (ours, theirs) = (self.snapshot.len(), self.peer.slots as usize);
+        let (ours, theirs) = (self.view.len(), self.peer.slots as usize);
         if same {
-            let lack = self.snapshot.frame.no_lack(self.peer.checkpoint);
+            let lack = self.view.frame.no_lack(self.peer.checkpoint);
             Some(Awaited::Nothing(Outcome { lack, wanted: 0, fork_points: Vec::new() }))
         } else if roster::is_far_smaller(ours, theirs) {
-            self.out.push(Note::Roster(roster::list(&self.snapshot)));
+            self.out.push(Note::Roster(roster::list(&self.view)));
             Some(Awaited::Strangers)
         } else {
             roster::is_far_smaller(theirs, ours).then_some(Awaited::Roster)
@@ -195,26 +191,26 @@ impl Talk {
     fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut, if_brief: Asks) -> Awaited {
         // It is a byte a block, and memory is about to peak.
         drop(log);
-        let cut = Cut { blocks: self.snapshot.frame.place(cut.blocks), ..cut };
+        let cut = Cut { blocks: self.view.frame.place(cut.blocks), ..cut };
         let asks = if cut.is_brief { if_brief } else { self.asks };
-        let (heights, base) = Heights::above(lattice, &self.snapshot, asks, cut);
-        let mut rateless = Rateless::new(self.snapshot.salt(), base, cut.distance);
-        self.out.extend([Note::Changed(heights.changed(&self.snapshot)), Note::Cells(rateless.more())]);
+        let (heights, base) = Heights::above(lattice, &self.view, asks, cut);
+        let mut rateless = Rateless::new(self.view.salt(), base, cut.distance);
+        self.out.extend([Note::Changed(heights.changed(&self.view)), Note::Cells(rateless.more())]);
         Awaited::Changed(heights, rateless)
     }
 
     fn answer<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
-        self.out.extend(heights.answer(&self.snapshot).map(Note::Answer));
+        self.out.extend(heights.answer(&self.view).map(Note::Answer));
         if heights.awaits_answer() { Ok(Awaited::Answer(heights)) } else { self.await_reply(lattice, heights) }
     }
 
     fn await_reply<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
-        if heights.awaits_reply(&self.snapshot) { Ok(Awaited::Reply(heights)) } else { self.sift(lattice, heights) }
+        if heights.awaits_reply(&self.view) { Ok(Awaited::Reply(heights)) } else { self.sift(lattice, heights) }
     }
 
     fn sift<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
-        let search = Search::new(heights.conclude(lattice, &self.snapshot));
-        let Some(mut rateless) = search.sieve(lattice, &self.snapshot) else {
+        let search = Search::new(heights.conclude(lattice, &self.view));
+        let Some(mut rateless) = search.sieve(lattice, &self.view) else {
             return self.begin_search(lattice, search, None);
         };
         self.out.push(Note::Cells(rateless.more()));
@@ -227,16 +223,16 @@ impl Talk {
         mut search: Search,
         sifted: Option<&[u64]>,
     ) -> Result<Awaited, Error> {
-        search.begin(lattice, &self.snapshot, sifted);
+        search.begin(lattice, &self.view, sifted);
         self.search(lattice, search)
     }
 
     fn search<S: Shelf>(&mut self, lattice: &Lattice<S>, mut search: Search) -> Result<Awaited, Error> {
-        self.out.extend(search.write(lattice, &self.snapshot).map(Note::Rows));
+        self.out.extend(search.write(lattice, &self.view).map(Note::Rows));
         if !search.is_over() {
             return Ok(Awaited::Rows(search));
         }
-        let ours = Shared::new(lattice, &self.snapshot, &mut search.findings, &search.suspects);
+        let ours = Shared::new(lattice, &self.view, &mut search.findings, &search.suspects);
         self.out.push(Note::Confirm(ours.confirm.clone()));
         match self.confirmed.take() {
             Some(theirs) => self.conclude(lattice, search, ours, &theirs),
@@ -251,6 +247,6 @@ impl Talk {
         ours: Shared,
         theirs: &Confirm,
     ) -> Result<Awaited, Error> {
-        ours.conclude(lattice, &self.snapshot, search.findings, &self.peer, theirs).map(Awaited::Nothing)
+        ours.conclude(lattice, &self.view, search.findings, &self.peer, theirs).map(Awaited::Nothing)
     }
 }

@@ -16,7 +16,7 @@ pub(super) const BATCH: usize = 64;
 /// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
 ///
 /// Sequence numbers are counted from each account's root in the frame, which plays the part of its `open`.
-pub(super) struct Snapshot {
+pub(super) struct View {
     pub mark: u32,
     pub frame: Frame,
     hasher: SipHasher13,
@@ -46,12 +46,12 @@ pub(super) struct Part {
     pub is_whole: bool,
 }
 
-impl Snapshot {
+impl View {
     pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame) -> Self {
-        let mut snapshot = Self { mark: frame.mark, frame, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+        let mut view = Self { mark: frame.mark, frame, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
-            let winners = snapshot.winners(lattice, Acct(account));
+            let winners = view.winners(lattice, Acct(account));
             Some((*winners.last()?, NonZeroU32::new(winners.len() as u32)?))
         };
         let heads: Vec<_> = (0..lattice.shelf().addresses()).map(head).collect();
@@ -74,11 +74,11 @@ impl Snapshot {
             tips.extend(batch.iter().filter_map(|slot| Some(slot.tip?.head)));
             lattice.shelf().warm(&tips);
             for tip in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()) {
-                tip.print = snapshot.print(lattice, tip.head);
+                tip.print = view.print(lattice, tip.head);
             }
         }
-        snapshot.slots = slots;
-        snapshot
+        view.slots = slots;
+        view
     }
 
     pub fn len(&self) -> usize {
