@@ -19,7 +19,7 @@ use crate::{Disk, Error, File, rest};
 /// that many of 400,000 accounts.
 const STRETCH: u32 = 1 << 21;
 
-/// See the module's notes. Reads panic if a file changes underneath.
+/// A [`Shelf`] that outlasts a crash. Reads panic if a file changes underneath.
 pub struct Log<F> {
     network: Network,
     pub(crate) closed: Vec<Segment<F>>,

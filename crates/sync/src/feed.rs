@@ -68,9 +68,16 @@ pub struct Feed {
     left_behind: Vec<Peer>,
     /// When a delivery last made a checkpoint count.
     fed_at: Option<Duration>,
-    /// How many blocks were held at two recent moments, [`HEARD`] apart, and when the later was.
-    marks: (u32, u32, Duration),
+    marks: Marks,
     outbox: Vec<(Peer, Message)>,
+}
+
+/// How many blocks were held at two recent moments, [`HEARD`] apart.
+#[derive(Default)]
+struct Marks {
+    earlier: u32,
+    later: u32,
+    later_at: Duration,
 }
 
 struct Source {
@@ -146,8 +153,8 @@ impl Feed {
         now: Duration,
         withholds: impl Fn(Ref) -> bool,
     ) -> Vec<(Peer, Message)> {
-        if now >= self.marks.2 + HEARD {
-            self.marks = (self.marks.1, lattice.len(), now);
+        if now >= self.marks.later_at + HEARD {
+            self.marks = Marks { earlier: self.marks.later, later: lattice.len(), later_at: now };
         }
         for peer in self.peers.keys().copied().collect::<Vec<_>>() {
             self.tell_count(lattice, peer);
@@ -197,7 +204,7 @@ impl Feed {
         self.packed.retain(|(reach, _)| *reach == ours);
         let known = self.packed.iter().find(|(_, packed)| (packed.after, packed.form) == (after, form));
         let delivery = known.map(|(_, delivery)| delivery.clone()).unwrap_or_else(|| {
-            let heard_below = if form == Form::Lean && self.relays_blocks { self.marks.0 } else { 0 };
+            let heard_below = if form == Form::Lean && self.relays_blocks { self.marks.earlier } else { 0 };
             let mut blocks = unheard(lattice, anchored.collect(), |at| at.0 < heard_below && !withholds(at));
             blocks.sort_unstable();
             let lack = Lack { mark: lattice.len(), blocks, checkpoint: after, ..Lack::default() };

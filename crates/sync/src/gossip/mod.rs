@@ -5,6 +5,7 @@
 mod brief;
 mod extent;
 mod item;
+mod message;
 mod untold;
 mod withheld;
 
@@ -15,11 +16,10 @@ pub use brief::Brief;
 use extent::Extent;
 pub use item::Item;
 use kestrel_lattice::{Checkpoint, Lattice, Ref, Shelf, Warrant};
-use serde::{Deserialize, Serialize};
+pub use message::{Answer, Message, Offence, Wish};
 use untold::{NEAR, Untold};
 use withheld::Withheld;
 
-use crate::bounded::at_most;
 use crate::{BadRun, Peer, Policy, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
@@ -39,56 +39,11 @@ const MOST_CHECKPOINTS: usize = 4;
 /// An answer is sent once it holds this many blocks.
 const ANSWER_SIZE: usize = 64;
 
-/// What peers say to each other.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
-    /// I hold these, and each has made so many hops.
-    Have(Vec<(Item, u8)>),
-    /// Send me these.
-    Want(Vec<(Item, Wish)>),
-    /// Blocks towards each head that was wanted.
-    Runs(#[serde(deserialize_with = "at_most::<_, _, WINDOW>")] Vec<(Item, Answer)>),
-    /// A checkpoint that was wanted.
-    Checkpoint(Checkpoint),
-}
-
-/// How a head is wanted.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wish {
-    /// The sequence number to start from.
-    pub from: u32,
-    /// A brief will not do, since one has been tried.
-    pub whole: bool,
-}
-
-/// What a wanted head is answered with.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Answer {
-    /// The usual case.
-    Brief(Brief),
-    /// It may stop short of the head.
-    Whole(Run),
-    /// I cannot vouch for any of it.
-    Nothing,
-}
-
-/// What no honest peer sends.
-#[derive(Debug, thiserror::Error)]
-pub enum Offence {
-    /// Blocks that are not authentic, or not well formed.
-    #[error("a bad run of blocks: {0}")]
-    Run(#[from] BadRun),
-    /// A checkpoint that is not authentic.
-    #[error("a checkpoint that the ledger did not sign")]
-    Checkpoint,
-}
-
 /// One node's gossip with all its peers.
 pub struct Gossip {
     policy: Policy,
     peers: BTreeMap<Peer, Neighbour>,
-    /// What is being fetched, the hops that it will have made, and who else has it.
-    fetching: BTreeMap<Item, (u8, Vec<Peer>)>,
+    fetching: BTreeMap<Item, Fetch>,
     extent: Extent,
     /// In a wide mesh, the neighbour that checkpoints are arriving from, who is therefore nearer the ledger.
     upstream: Option<Peer>,
@@ -108,12 +63,27 @@ struct Neighbour {
     /// Some of its news should not wait for a beat.
     is_pressing: bool,
     is_on_hold: bool,
-    /// What it has and we have not asked for yet, with its hops, and where to start if a first try has shown that.
-    offered: VecDeque<(Item, u8, Option<u32>)>,
+    /// What it has and we have not asked for yet.
+    offered: VecDeque<Offer>,
     asked: BTreeSet<Item>,
     answered_at: Duration,
     /// It has left much of a window unanswered, which on a link that is up means that the link is full.
     is_choked: bool,
+}
+
+struct Offer {
+    item: Item,
+    hops: u8,
+    /// Where to start, if a first try has shown that.
+    from: Option<u32>,
+}
+
+#[derive(Default)]
+struct Fetch {
+    /// How many the item will have made.
+    hops: u8,
+    /// Who else has it.
+    holders: Vec<Peer>,
 }
 
 impl Neighbour {
@@ -149,7 +119,7 @@ impl Gossip {
     /// A link has gone down.
     pub fn part(&mut self, peer: Peer) {
         let Some(gone) = self.peers.remove(&peer) else { return };
-        let begun = gone.offered.into_iter().filter(|(.., from)| from.is_some()).map(|(item, ..)| item);
+        let begun = gone.offered.into_iter().filter(|offer| offer.from.is_some()).map(|offer| offer.item);
         for item in gone.asked.into_iter().chain(begun) {
             self.ask_another(item);
         }
@@ -157,7 +127,7 @@ impl Gossip {
 
     /// Tells every peer, but the one that it came from, of something new.
     pub fn announce(&mut self, item: Item, from: Option<Peer>) {
-        let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
+        let Fetch { hops, holders } = self.fetching.remove(&item).unwrap_or_default();
         if hops <= NEAR {
             self.extent.count_near();
         }
@@ -208,7 +178,7 @@ impl Gossip {
                 && (self.policy.chases_checkpoints || !is_fed)
                 && !item.is_held(lattice)
             {
-                neighbour.offered.push_back((item, hops.saturating_add(1), None));
+                neighbour.offered.push_back(Offer { item, hops: hops.saturating_add(1), from: None });
             }
         }
     }
@@ -225,7 +195,7 @@ impl Gossip {
             return false;
         };
         neighbour.is_choked = false;
-        for (item, ..) in std::mem::take(&mut neighbour.offered).into_iter().filter(|(.., from)| from.is_some()) {
+        for Offer { item, .. } in std::mem::take(&mut neighbour.offered).into_iter().filter(|it| it.from.is_some()) {
             self.ask_another(item);
         }
         true
@@ -296,18 +266,18 @@ impl Gossip {
             }
             let mut wants = Vec::new();
             while neighbour.asked.len() < WINDOW
-                && let Some((item, hops, from)) = neighbour.offered.pop_front()
+                && let Some(Offer { item, hops, from }) = neighbour.offered.pop_front()
             {
                 if item.is_held(lattice) {
                     if from.is_some() {
                         self.fetching.remove(&item);
                     }
-                } else if let (Some((_, holders)), None) = (self.fetching.get_mut(&item), from) {
+                } else if let (Some(Fetch { holders, .. }), None) = (self.fetching.get_mut(&item), from) {
                     if !holders.contains(&peer) && !neighbour.asked.contains(&item) {
                         holders.push(peer);
                     }
                 } else {
-                    self.fetching.entry(item).or_insert((hops, Vec::new()));
+                    self.fetching.entry(item).or_insert(Fetch { hops, holders: Vec::new() });
                     // Answers come in order, so what is asked for already need not be asked for again.
                     let coming = neighbour.asked.range(..item).next_back().and_then(|earlier| item.after(earlier));
                     neighbour.asked.insert(item);
@@ -424,7 +394,7 @@ impl Gossip {
             match (again_from, self.peers.get_mut(&peer)) {
                 _ if item.is_held(lattice) => _ = self.fetching.remove(item),
                 (Some(from), Some(neighbour)) if neighbour.offered.len() < 2 * BACKLOG => {
-                    neighbour.offered.push_front((*item, 0, Some(from)))
+                    neighbour.offered.push_front(Offer { item: *item, hops: 0, from: Some(from) })
                 }
                 _ => self.ask_another(*item),
             }
@@ -433,10 +403,10 @@ impl Gossip {
     }
 
     fn ask_another(&mut self, item: Item) {
-        let (hops, holders) = self.fetching.remove(&item).unwrap_or_default();
+        let Fetch { hops, holders } = self.fetching.remove(&item).unwrap_or_default();
         for peer in holders {
             if let Some(neighbour) = self.peers.get_mut(&peer) {
-                neighbour.offered.push_front((item, hops, None));
+                neighbour.offered.push_front(Offer { item, hops, from: None });
             }
         }
     }
