@@ -11,6 +11,8 @@ use crate::{Bodies, Error, Step, minutes, order, payees};
 
 /// The names of the streams, in the order of [`stream_sizes`].
 pub const STREAMS: [&str; 5] = ["shape", "minutes", "payees", "amounts", "order"];
+/// They follow the lengths of all but the last, as varints.
+type Lens = [u32; STREAMS.len() - 1];
 
 /// Every step costs at least a quarter of a bit, so a few bytes cannot ask for much work.
 const MOST_STEPS_A_BYTE: usize = 32;
@@ -47,14 +49,8 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
         },
     );
     let streams = [write(|writer| shape::code(writer, &shape, usize::MAX)), minutes, payees, amounts, order];
-    let mut bytes = Vec::new();
-    for mut len in streams[..STREAMS.len() - 1].iter().map(Vec::len) {
-        while len >= 0x80 {
-            bytes.push(len as u8 | 0x80);
-            len >>= 7;
-        }
-        bytes.push(len as u8);
-    }
+    let lens: Lens = std::array::from_fn(|index| u32::try_from(streams[index].len()).expect("a stream is under 4 GiB"));
+    let mut bytes = postcard::to_stdvec(&lens).expect("numbers always serialise");
     streams.iter().for_each(|stream| bytes.extend(stream));
     bytes.resize(bytes.len().max(shape.steps.div_ceil(MOST_STEPS_A_BYTE)), 0);
     bytes
@@ -104,16 +100,11 @@ pub fn stream_sizes(bytes: &[u8]) -> Result<[usize; STREAMS.len()], Error> {
     Ok(split(bytes)?.map(<[u8]>::len))
 }
 
-fn split(mut bytes: &[u8]) -> Result<[&[u8]; STREAMS.len()], Error> {
-    let mut lens = [0; STREAMS.len() - 1];
-    for len in &mut lens {
-        let last = bytes.iter().take(5).position(|byte| byte & 0x80 == 0).ok_or(Error::Corrupt)?;
-        let digits = bytes[..=last].iter().rev().fold(0, |len, byte| len << 7 | u64::from(byte & 0x7f));
-        (*len, bytes) = (usize::try_from(digits).map_err(|_| Error::Corrupt)?, &bytes[last + 1..]);
-    }
+fn split(bytes: &[u8]) -> Result<[&[u8]; STREAMS.len()], Error> {
+    let (lens, bytes): (Lens, _) = postcard::take_from_bytes(bytes).map_err(|_| Error::Corrupt)?;
     let mut streams = [bytes; STREAMS.len()];
     for (index, len) in lens.into_iter().enumerate() {
-        (streams[index], streams[index + 1]) = streams[index].split_at_checked(len).ok_or(Error::Corrupt)?;
+        (streams[index], streams[index + 1]) = streams[index].split_at_checked(len as usize).ok_or(Error::Corrupt)?;
     }
     Ok(streams)
 }

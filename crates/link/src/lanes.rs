@@ -74,12 +74,8 @@ impl Outbox {
 }
 
 fn frame(message: &[u8]) -> Vec<u8> {
-    let (mut framed, mut length) = (Vec::with_capacity(message.len() + 4), message.len());
-    while length >= 0x80 {
-        framed.push(length as u8 | 0x80);
-        length >>= 7;
-    }
-    framed.push(length as u8);
+    let room = Vec::with_capacity(message.len() + 4);
+    let mut framed = postcard::to_extend(&message.len(), room).expect("a number always serialises");
     framed.extend_from_slice(message);
     framed
 }
@@ -116,6 +112,7 @@ impl Inbox {
     }
 }
 
+/// Its length is read by hand, since it comes a byte at a time and must be refused as soon as it is too large.
 #[derive(Default)]
 struct Partial {
     length: usize,
