@@ -64,14 +64,14 @@ struct Neighbour {
     is_pressing: bool,
     is_on_hold: bool,
     /// What it has and we have not asked for yet.
-    offered: VecDeque<Offer>,
+    offered: VecDeque<Offered>,
     asked: BTreeSet<Item>,
     answered_at: Duration,
     /// It has left much of a window unanswered, which on a link that is up means that the link is full.
     is_choked: bool,
 }
 
-struct Offer {
+struct Offered {
     item: Item,
     hops: u8,
     /// Where to start, if a first try has shown that.
@@ -178,7 +178,7 @@ impl Gossip {
                 && (self.policy.chases_checkpoints || !is_fed)
                 && !item.is_held(lattice)
             {
-                neighbour.offered.push_back(Offer { item, hops: hops.saturating_add(1), from: None });
+                neighbour.offered.push_back(Offered { item, hops: hops.saturating_add(1), from: None });
             }
         }
     }
@@ -195,7 +195,7 @@ impl Gossip {
             return false;
         };
         neighbour.is_choked = false;
-        for Offer { item, .. } in std::mem::take(&mut neighbour.offered).into_iter().filter(|it| it.from.is_some()) {
+        for Offered { item, .. } in std::mem::take(&mut neighbour.offered).into_iter().filter(|it| it.from.is_some()) {
             self.ask_another(item);
         }
         true
@@ -266,7 +266,7 @@ impl Gossip {
             }
             let mut wants = Vec::new();
             while neighbour.asked.len() < WINDOW
-                && let Some(Offer { item, hops, from }) = neighbour.offered.pop_front()
+                && let Some(Offered { item, hops, from }) = neighbour.offered.pop_front()
             {
                 if item.is_held(lattice) {
                     if from.is_some() {
@@ -394,7 +394,7 @@ impl Gossip {
             match (again_from, self.peers.get_mut(&peer)) {
                 _ if item.is_held(lattice) => _ = self.fetching.remove(item),
                 (Some(from), Some(neighbour)) if neighbour.offered.len() < 2 * BACKLOG => {
-                    neighbour.offered.push_front(Offer { item: *item, hops: 0, from: Some(from) })
+                    neighbour.offered.push_front(Offered { item: *item, hops: 0, from: Some(from) })
                 }
                 _ => self.ask_another(*item),
             }
@@ -406,7 +406,7 @@ impl Gossip {
         let Fetch { hops, holders } = self.fetching.remove(&item).unwrap_or_default();
         for peer in holders {
             if let Some(neighbour) = self.peers.get_mut(&peer) {
-                neighbour.offered.push_front(Offer { item, hops, from: None });
+                neighbour.offered.push_front(Offered { item, hops, from: None });
             }
         }
     }
