@@ -124,6 +124,6 @@ pub enum Error {
     #[error("cannot listen on UDP {0}: {1}")]
     Listen(std::net::SocketAddr, std::io::Error),
     /// The system gave no randomness, or TLS refused our settings.
-    #[error("cannot set up encryption: {0}")]
+    #[error("cannot set up encryption")]
     Encryption(#[from] rustls::Error),
 }

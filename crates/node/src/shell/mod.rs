@@ -69,10 +69,10 @@ pub enum Error {
     #[error("cannot listen on TCP {0}: {1}")]
     Api(SocketAddr, io::Error),
     /// mDNS cannot be started.
-    #[error("cannot look for phones nearby: {0}")]
+    #[error("cannot look for phones nearby")]
     Discovery(#[from] mdns_sd::Error),
     /// A thread, a signal or the disk failed.
-    #[error("the system failed: {0}")]
+    #[error("the system failed")]
     System(#[from] io::Error),
 }
 
