@@ -192,7 +192,8 @@ impl<D: Depot> Merge<D> {
     fn end_tunnel(&mut self, now: Duration, link: Peer, is_ours: bool) -> Peer {
         let (end, key) = (Peer(u64::MAX - self.tunnels.ends), self.neighbours[&link].key);
         self.tunnels.ends += 1;
-        self.neighbours.insert(end, Neighbour::new(now, key, is_ours));
+        // An end that hushed the opener would be expected to begin the next talk, and only the opener begins any.
+        self.neighbours.entry(end).or_insert(Neighbour::new(now, key, is_ours)).hush = is_ours;
         self.swarm.link_up(now, end, key);
         end
     }
