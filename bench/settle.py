@@ -4,6 +4,7 @@
     settle.py KESTREL CASE... [--scale F] [--gateways N] [--crash-every S] [--seed N]
 
 same     every gateway holds the whole three-day backlog (12 million blocks at scale 1)
+relayed  the same, but it came to them in bundles, so their folders are half the size
 valleys  each holds its own valley's backlog, and the first three quarters of the next valley's
 history  a gateway that was away fetches settled history: 23 payments and one checkpoint a second
 peak     230 payments a second, from one phone behind each gateway; one payment in 20 is followed until it is final
@@ -39,7 +40,7 @@ QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
 RADIO = {"rate": 20_000, "delay_s": 0.025}
 PEAK, FOLLOWED, PATIENCE_S, CLIENTS = 230, 20, 120, 7
-CASES = ("same", "valleys", "history", "peak")
+CASES = ("same", "relayed", "valleys", "history", "peak")
 
 
 class Rows(list):
@@ -66,7 +67,7 @@ def trade(args, case):
     if case == "history":
         return grants, {"whole": among(world.residents, args.history * PAYMENTS_A_SECOND, args.history)}
     payments, count = int(BACKLOG * args.scale), economy.VALLEYS
-    if case == "same":
+    if case in ("same", "relayed"):
         return grants, {"whole": among(world.residents, payments, 3 * economy.DAY)}
     valleys = [among(world.valleys(i, i + 1), payments // count, 3 * economy.DAY) for i in range(count)]
     sides = {f"valley-{i}": rows + valleys[i - 1][: len(rows) * 3 // 4] for i, rows in enumerate(valleys)}
@@ -89,8 +90,8 @@ class Run:
             flags = ["--settled"] if case in ("history", "peak") else []
             rig.forge(args.kestrel, self.trace, folder / "forging", [*self.keys, *self.payers], flags)
             (folder / "forging").rename(self.forged)
-        self.addresses = rig.addresses(self.forged)
-        self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else ["whole"]
+        self.addresses, self.whole = rig.addresses(self.forged), "relayed" if case == "relayed" else "whole"
+        self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else [self.whole]
         claims = Counter(row[3] for row in self.rows("whole"))
         self.payments, self.new_blocks = claims[0] + claims[1], claims[0] + 2 * claims[1]
 
@@ -150,7 +151,21 @@ class Run:
         books = shutil.copytree(self.forged / "ledger", self.folder / "books")
         return shutil.copytree(self.forged / side, books, dirs_exist_ok=True)
 
+    def relay(self):
+        """Makes the side `relayed`: the whole backlog as a gateway has it after merges, with seals and no signatures."""
+        giver = self.start("giver", self.forged / "whole", self.keys[0])
+        getter = self.start("getter", self.forged / "all", self.keys[1], flags=["--peer", f"{rig.HOST}:{giver.port}"])
+        rig.wait_for(lambda: rig.agreed([giver, getter]), self.args.limit, "merge")
+        for node in (giver, getter):
+            node.stop()
+        (self.forged / "relayed").mkdir()
+        for file in (self.forged / "all").iterdir():
+            shutil.move(getter.data / file.name, self.forged / "relayed")
+        shutil.rmtree(giver.data)
+
     def backlog(self):
+        if self.sides == ["relayed"] and not (self.forged / "relayed").exists():
+            self.relay()
         args, (host, port) = self.args, self.args.office.split(":")
         before, blocks, _ = self.settle("before", self.forged / "ledger", "all")
         ledger, office = self.start("ledger", before.data, "ledger", "ledger"), Office((host, int(port)), self.forged)
@@ -168,7 +183,7 @@ class Run:
         rig.wait_for(lambda: office.all("started"), args.limit, "start")
         rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", 600, "signing ledger")
         figures = self.watch(ledger, office, links, until=lambda status: rig.is_settled(status, office.plan["blocks"]))
-        lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, "whole")
+        lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, self.whole)
         figures |= self.watch(ledger, office, links, until=lambda _: office.all("digest"))
         rule.require(set(office.all("digest")) == {ledger.status()["digest"]}, "the digests differ")
         office.phase = "over"
