@@ -111,6 +111,46 @@ fn a_gateway_that_crashes_while_its_bundle_is_on_its_way_begins_no_round() {
 }
 
 #[test]
+fn on_a_busy_uplink_a_round_begins_only_when_a_block_does_not_become_final() {
+    let mut mesh = Mesh::new(&[Some(&*SHARED); 3]);
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    (1..=2).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    let (is_lossy, words) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    let (loses, counter) = (is_lossy.clone(), words.clone());
+    mesh.meddler = Box::new(move |from, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Merge(merge::Message::Word { .. }))));
+        if from == 2 && loses.get() && matches!(message, Message::Gossip(_) | Message::Keep(_)) {
+            vec![]
+        } else {
+            vec![message]
+        }
+    });
+    let busy_until = |mesh: &mut Mesh, seconds: u64| {
+        mesh.until(|mesh| {
+            if mesh.now.subsec_millis() % 250 == 0 {
+                _ = mesh.pay(1);
+                anchor(mesh);
+            }
+            mesh.now.as_secs() >= seconds
+        })
+    };
+    mesh.until(|mesh| mesh.now.as_secs() >= 5);
+    assert_eq!(words.get(), 0, "all three were level when the links came up");
+    // The first checkpoint has all the enrolments, which is too much for the feed.
+    busy_until(&mut mesh, 20);
+    words.set(0);
+    busy_until(&mut mesh, 130);
+    assert_eq!(words.get(), 0);
+
+    is_lossy.set(true);
+    let id = mesh.pay(2).unwrap();
+    busy_until(&mut mesh, 160);
+    let lattice = mesh.phones[2].lattice();
+    assert!(lattice.standing(lattice.find(&id).unwrap()).is_final);
+}
+
+#[test]
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
     let mut mesh = star(Scale::REAL.bundle);
     mesh.meddler = Box::new(|from, message| {

@@ -27,7 +27,7 @@ impl Lack {
         (all - lacked <= lacked / TRIFLE).then(|| Self { checkpoint: 0, ..self.with(blocks) })
     }
 
-    /// The older part of this lack, of at most `most` blocks. A later round finds the rest.
+    /// The older part of this lack, of at most `most` blocks. A sequel, or a later round, brings the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
     /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.

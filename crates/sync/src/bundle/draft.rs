@@ -32,8 +32,8 @@ pub struct Extraction {
 
 impl Extraction {
     /// Starts on what the peer lacks, or the older part of that if it is more than one bundle holds.
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, lack: Lack, most_blocks: usize) -> Self {
-        Self::within(lattice, lack, heap::AIM, most_blocks.min(MOST_BLOCKS))
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, lack: Lack) -> Self {
+        Self::within(lattice, lack, heap::AIM, MOST_BLOCKS)
     }
 
     fn within<S: Shelf>(lattice: &Lattice<S>, lack: Lack, aim: usize, most_blocks: usize) -> Self {
@@ -78,9 +78,7 @@ impl Draft {
     ///
     /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
     pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
-        Extraction::new(lattice, lack.clone(), MOST_BLOCKS)
-            .advance(lattice, usize::MAX)
-            .expect("that slice has room for everything")
+        Extraction::new(lattice, lack.clone()).advance(lattice, usize::MAX).expect("that slice has room for everything")
     }
 
     /// How many blocks it holds.

@@ -27,12 +27,15 @@ const COUNTERS: usize = 12;
 const VISIT: Duration = Duration::from_secs(45);
 /// During a hold, so many gateways are asked for the rest of a bundle that they share: one to spare, for a crash.
 const SOURCES: usize = 2;
+/// Rounds begin at least this far apart for each account, so that they leave most of the time for signing.
+const ROUND_GAP: Duration = Duration::from_nanos(750);
 const MOST_PACKED: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Desk {
     hold_until: Duration,
     is_holding: bool,
+    next_round_at: Duration,
     queue: VecDeque<Peer>,
     /// Those who have been called, when, and the last talk before that.
     called: BTreeMap<Peer, (Duration, u32)>,
@@ -44,6 +47,15 @@ impl Desk {
     /// A large bundle has brought so many times `Scale::heavy` blocks.
     pub fn earn(&mut self, now: Duration, heavies: usize) {
         self.hold_until = self.hold_until.max(now) + EARNED * heavies as u32;
+    }
+
+    /// Whether a round may begin now. If so, it is taken that one does.
+    pub fn begins_round<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) -> bool {
+        let may = now >= self.next_round_at;
+        if may {
+            self.next_round_at = now + ROUND_GAP * lattice.shelf().addresses();
+        }
+        may
     }
 
     pub fn is_holding(&self) -> bool {

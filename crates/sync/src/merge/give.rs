@@ -76,7 +76,8 @@ impl<D: Depot> Merge<D> {
     ) {
         self.is_labouring |= errand.is_heavy;
         let most = if errand.is_heavy { self.packer.scale.bundle } else { usize::MAX };
-        let (extraction, history) = (Extraction::new(lattice, lack.clone(), most), (lattice.era(), lattice.floor()));
+        let (extraction, history) =
+            (Extraction::new(lattice, lack.cut(lattice, most)), (lattice.era(), lattice.floor()));
         self.copy_slice(now, lattice, Copying { errand, lack, extraction, history, widened, after });
     }
 

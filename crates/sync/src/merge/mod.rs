@@ -7,6 +7,7 @@
 //! | File | Idea |
 //! |---|---|
 //! | `neighbour` | when to begin a talk |
+//! | `watch` | when differing digests are a reason |
 //! | `desk` | the ledger's say in that |
 //! | `talk` | one round and its answers, in order |
 //! | `give`, `get` | the two halves of the trade |
@@ -35,6 +36,7 @@ mod snapshots;
 mod strays;
 mod talk;
 mod tunnels;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -196,7 +198,8 @@ impl<D: Depot> Merge<D> {
 
     /// A link has come up.
     pub fn meet(&mut self, now: Duration, peer: Peer, address: Address) {
-        self.neighbours.insert(peer, Neighbour::new(now, address, self.packer.key.public().address() < address));
+        let watch = watch::Watch::between(self.policy, Policy::of(&self.packer.network, &address));
+        self.neighbours.insert(peer, Neighbour::new(now, address, self.packer.key.public().address() < address, watch));
         self.swarm.link_up(now, peer, address);
     }
 
@@ -358,7 +361,12 @@ impl<D: Depot> Merge<D> {
             reach: self.reach(lattice),
         };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
-        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
+        let mut peers: Vec<Peer> = self.neighbours.keys().copied().collect();
+        if self.desk.is_some() {
+            // Rounds begin one at a time there, so whoever has waited longest goes first.
+            peers.sort_by_key(|peer| self.neighbours[peer].talked_at);
+        }
+        for peer in peers {
             self.tend(now, lattice, gossip, us, peer);
             self.listen(now, lattice, peer);
             self.request(now, lattice, peer);
@@ -466,9 +474,16 @@ impl<D: Depot> Merge<D> {
         }
         let blocked = is_bringing || must_wait || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
+        neighbour.watch.look(now, lattice);
+        if lattice.schism().is_none() {
+            neighbour.skip_first_round(now, us);
+        }
         let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none() || self.tunnels.serves(peer));
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
         let Some(floor) = floor.filter(|_| leads || follows && !is_changing) else { return };
+        if self.desk.as_mut().is_some_and(|desk| !desk.begins_round(now, lattice)) {
+            return;
+        }
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
         // for makes it pack the very same one. Even a fork point that has come since would change every byte.
         let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);

@@ -10,15 +10,12 @@ use kestrel_lattice::Address;
 use super::message::{Pulse, Reach};
 use super::sequel::Sequel;
 use super::talk::{Stage, Talk};
+use super::watch::Watch;
 use super::{rulings, snapshots};
 use crate::difference::Round;
 
 /// The end that yields waits this much longer, so that both seldom begin at once.
 const YIELD: Duration = Duration::from_millis(1500);
-/// Live news has arrived, or is lost, once neither digest has moved for this long.
-const STILL: Duration = Duration::from_secs(2);
-/// Rounds on a busy mesh mostly find what is on its way, and fetch it twice.
-const BUSY: Duration = Duration::from_secs(45);
 /// A cheat can make digests collide, but not a round's keyed ones.
 const AT_THE_LEAST: Duration = Duration::from_secs(600);
 const LONGEST_REST: Duration = Duration::from_secs(60);
@@ -49,11 +46,12 @@ pub(super) struct Neighbour {
     pub sequel: Option<Sequel>,
     pub snapshots: snapshots::Conversation,
     pub rulings: rulings::Conversation,
+    pub watch: Watch,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
     /// How many checkpoints counted when it was last asked for a pulse.
     counted: u64,
-    talked_at: Option<Duration>,
+    pub talked_at: Option<Duration>,
     /// Whether it was we who began the last talk.
     led: bool,
     due_since: Option<Duration>,
@@ -77,7 +75,7 @@ pub(super) struct Us {
 }
 
 impl Neighbour {
-    pub fn new(now: Duration, key: Address, goes_first: bool) -> Self {
+    pub fn new(now: Duration, key: Address, goes_first: bool, watch: Watch) -> Self {
         Self {
             key,
             talk: Talk::default(),
@@ -92,6 +90,7 @@ impl Neighbour {
             sequel: None,
             snapshots: snapshots::Conversation::default(),
             rulings: rulings::Conversation::default(),
+            watch,
             theirs: None,
             ours: None,
             counted: 0,
@@ -149,6 +148,14 @@ impl Neighbour {
         is_due.then(|| self.ours.insert((pulse, now)).0)
     }
 
+    /// A new uplink whose two ends are level needs no first round. After a restart, the ledger would have sixty.
+    pub fn skip_first_round(&mut self, now: Duration, us: Us) {
+        let is_level = self.theirs.is_some_and(|theirs| theirs.digest == us.digest && theirs.caught_up && us.vouches);
+        if is_level && self.talk.id == 0 && self.talked_at.is_none() && !matches!(self.watch, Watch::Mesh) {
+            (self.hush, self.is_owed, self.talked_at) = (false, false, Some(now));
+        }
+    }
+
     /// Whether to begin a talk now, unless something `blocks` it. Call it often.
     pub fn is_due(&mut self, now: Duration, us: Us, blocked: bool) -> bool {
         // Its first pulse comes after its word on the bundles that are under way, which may make a round needless.
@@ -159,10 +166,8 @@ impl Neighbour {
         if us.digest == theirs.digest {
             self.level_at = now;
         }
-        // On a busy mesh the digests never stand still or meet, and a round now and then is the only check.
-        let busy_period = BUSY + Duration::from_secs(u64::from(us.held) / 250_000);
-        let is_still = self.still_since.is_some_and(|since| now >= since + STILL);
-        let differs = us.digest != theirs.digest && (is_still || now >= self.level_at + busy_period);
+        let still = self.still_since.map(|since| now - since);
+        let differs = us.digest != theirs.digest && self.watch.calls_for_round(still, now - self.level_at, us.held);
         // A peer that has hushed us is known to differ, and will begin a talk itself when it is ready.
         let has_reason = self.hush
             || theirs.caught_up && !us.caught_up
@@ -196,6 +201,7 @@ impl Neighbour {
     pub fn begin(&mut self, now: Duration, us: Us, mark: u32, round: Round, led: bool) {
         (self.talk.stage, self.led) = (Stage::Comparing(Box::new(round)), led);
         (self.talk.mark, self.talk.round_mark) = (us.blocks, mark);
+        self.watch.clear();
         self.has_rewound |= mark < us.blocks;
         self.talk.caught_up = us.vouches && mark == us.blocks;
         (self.talked_at, self.level_at, self.still_since, self.is_owed) = (Some(now), now, None, false);

@@ -193,7 +193,8 @@ impl<D: Depot> Merge<D> {
         let (end, key) = (Peer(u64::MAX - self.tunnels.ends), self.neighbours[&link].key);
         self.tunnels.ends += 1;
         // An end that hushed the opener would be expected to begin the next talk, and only the opener begins any.
-        self.neighbours.entry(end).or_insert(Neighbour::new(now, key, is_ours)).hush = is_ours;
+        self.neighbours.entry(end).or_insert(Neighbour::new(now, key, is_ours, super::watch::Watch::Mesh)).hush =
+            is_ours;
         self.swarm.link_up(now, end, key);
         end
     }

@@ -141,7 +141,7 @@ proptest! {
         let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
         let bytes = Draft::extract(&packer, &lack).encode();
         let schism = packer.schism();
-        let (mut extraction, mut arrivals) = (Extraction::new(&packer, lack.clone(), usize::MAX), 0..late.len());
+        let (mut extraction, mut arrivals) = (Extraction::new(&packer, lack.clone()), 0..late.len());
         let in_slices = std::iter::repeat_with(|| {
             let draft = extraction.advance(&packer, 7);
             arrivals.next().map(|at| tangle.world.hear(&mut packer, &late.block(Ref(at))));
