@@ -38,19 +38,22 @@ impl Lack {
             let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
             checkpoints.sort_unstable();
             let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
-            let mut named_early = BTreeSet::new();
+            // A checkpoint that came without its signature proves nothing until a signed one follows.
+            let (mut named_early, mut is_signed) = (BTreeSet::new(), true);
             for (count, &at) in self.blocks.iter().enumerate() {
                 if count > most && kept < self.blocks.len() {
                     break;
                 }
                 while let Some(index) = checkpoints.next_if(|index| shelf.blocks_before(*index) <= at.0) {
-                    for head in shelf.checkpoint(index).heads.iter().filter_map(|head| lattice.find(head)) {
+                    let checkpoint = shelf.checkpoint(index);
+                    is_signed = checkpoint.is_signed();
+                    for head in checkpoint.heads.iter().filter_map(|head| lattice.find(head)) {
                         if !unproved.remove(&head) && head >= at {
                             named_early.insert(head);
                         }
                     }
                 }
-                if unproved.is_empty() && count > 0 {
+                if unproved.is_empty() && is_signed && count > 0 {
                     kept = count;
                 }
                 if let Some(prev) = lattice.record(at).prev {

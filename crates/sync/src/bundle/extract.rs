@@ -97,7 +97,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
         }
     }
 
-    /// Stops short of `most` checkpoints and heads.
+    /// Stops short of `most` checkpoints and heads, but not of the first signature, without which no block is proved.
     fn copy_checkpoints(&mut self, most: usize) {
         let (shelf, mark) = (self.lattice.shelf(), self.lack.mark);
         let (mut last, mut size) = (None, 0);
@@ -107,7 +107,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
         {
             let checkpoint = shelf.checkpoint(index);
             size += 1 + checkpoint.heads.len();
-            if size > most {
+            if size > most && closed.0 > 0 {
                 break;
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
