@@ -129,10 +129,12 @@ impl<S: Shelf> Lattice<S> {
         anchored.sort();
         anchored.iter().for_each(|at| self.place_relic(*at));
         let mut anchored = anchored.into_iter().peekable();
+        // This is read for every block, and unlike the accounts it fits in a cache.
+        let heights: Vec<u32> = self.accounts.iter().map(|account| account.anchored).collect();
         for at in self.shelf.stored_blocks().take_while(|at| at.0 < mark) {
             let (Record { hash, account, seq, .. }, is_relic) =
                 (self.shelf.record(at), anchored.next_if_eq(&at).is_some());
-            if is_relic || seq >= self.of(account).anchored || losers.binary_search(&at).is_ok() {
+            if is_relic || seq >= heights[account.0 as usize] || losers.binary_search(&at).is_ok() {
                 self.standings.push(at, &hash);
                 self.claims.grow(at);
             }

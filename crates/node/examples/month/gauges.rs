@@ -97,6 +97,16 @@ pub fn queued() -> Duration {
     Duration::from_nanos(str::from_utf8(&text[..length]).unwrap().split(' ').nth(1).map_or(0, |n| n.parse().unwrap()))
 }
 
+/// The one setting that `kestrel` gives its allocator, in `memory.rs`.
+#[allow(unsafe_code)]
+pub fn allocate_as_kestrel_does() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it sets one number in the allocator, and no other thread exists yet.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+    }
+}
+
 pub fn watch_heap() -> ! {
     loop {
         MOST_HEAP.fetch_max(heap(), Relaxed);

@@ -29,6 +29,7 @@ fn main() {
     let folder = args.next().expect("an empty folder to work in");
     let [days, accounts, a_day, behind, budget, seed] = [30, 400_000, 2_000_000, 3, 1_250_000_000, 1]
         .map(|usual| args.next().map_or(usual, |n| n.parse::<u64>().unwrap()));
+    gauges::allocate_as_kestrel_does();
     std::thread::spawn(gauges::watch_heap);
 
     let fixture = Fixture::new(1);
