@@ -151,6 +151,28 @@ fn on_a_busy_uplink_a_round_begins_only_when_a_block_does_not_become_final() {
 }
 
 #[test]
+fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
+    let mut mesh = Mesh::new(&[Some(&SHARED.trade(0..400, 10_000)); 5]);
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    mesh.phones[LEDGER].set_scale(Scale { heavy: 10, ..Scale::REAL });
+    anchor(&mut mesh);
+    anchor(&mut mesh);
+    let packed = Rc::new(Cell::new(0));
+    let counter = packed.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        if let Message::Merge(merge::Message::Word { word: Word::Answer { bundle, .. }, .. }) = &message {
+            assert!(!matches!(bundle, Delivery::Inline(_)), "that was packed on the spot, for one gateway");
+            counter.set(counter.get() + usize::from(matches!(bundle, Delivery::Swarm(_))));
+        }
+        vec![message]
+    });
+    (1..5).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+    mesh.until(|mesh| mesh.agrees());
+    assert_eq!(packed.get(), 4);
+}
+
+#[test]
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
     let mut mesh = star(Scale::REAL.bundle);
     mesh.meddler = Box::new(|from, message| {

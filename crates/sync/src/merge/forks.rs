@@ -114,7 +114,7 @@ mod tests {
 
         let lack = Lack { mark: ours.len(), blocks: (100..ours.len()).map(Ref).collect(), ..Lack::default() };
         let mut size = 0;
-        for message in show(&ours, &Offer { lack, fork_points, question: None }, 0) {
+        for message in show(&ours, &Offer { lack, fork_points, is_heavy: true, question: None }, 0) {
             let Message::Forks(bytes) = message else { unreachable!() };
             bundle::admit_small(&mut theirs, &bytes, FORKS_A_MESSAGE).unwrap();
             size += bytes.len();

@@ -18,6 +18,19 @@ const REPACK: Duration = Duration::from_micros(30);
 /// So many blocks can be copied out in the time that it takes to admit one.
 const COPIES_AN_ADMISSION: usize = 8;
 
+/// Checkpoints are heavy by themselves when they name this many times as many heads as a heavy lack has blocks.
+const HEADS_A_BLOCK: usize = 16;
+
+/// Whether a lack must wait its turn to be packed. A gateway that brought a whole backlog lacks only its checkpoints.
+pub(super) fn is_heavy<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, heavy: usize) -> bool {
+    let mut heads = 0;
+    lack.blocks.len() > heavy
+        || lattice.checkpoints_after(lack.checkpoint).any(|index| {
+            heads += lattice.shelf().checkpoint(index).heads.len();
+            heads > HEADS_A_BLOCK * heavy
+        })
+}
+
 /// A bundle that is being copied out, and what its packing will need.
 pub(super) struct Copying {
     errand: Errand,
@@ -35,7 +48,7 @@ impl<D: Depot> Merge<D> {
     pub(super) fn give<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
-        let is_heavy = matches!(giving, Giving::Asked(offer) if offer.lack.blocks.len() > self.packer.scale.heavy);
+        let is_heavy = matches!(giving, Giving::Asked(offer) if offer.is_heavy);
         let question = if let Giving::Asked(offer) = giving { offer.question } else { None };
         let errand =
             Errand { peer, key: neighbour.key, talk: Some(neighbour.talk.id), follows: None, is_heavy, question };

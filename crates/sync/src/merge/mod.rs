@@ -554,9 +554,9 @@ impl<D: Depot> Merge<D> {
             neighbour.talk.strays = lack.strays.len();
             let offers = strays::offer(lattice, &lack.strays, neighbour.reach());
             self.out.extend(offers.into_iter().map(|offer| (peer, offer)));
-            let is_heavy = lack.blocks.len() > self.packer.scale.heavy;
+            let is_heavy = give::is_heavy(lattice, &lack, self.packer.scale.heavy);
             let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
-            let offer = Box::new(Offer { lack, fork_points, question });
+            let offer = Box::new(Offer { lack, fork_points, is_heavy, question });
             neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
         }
         if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wish)) =

@@ -69,7 +69,7 @@ impl<D: Depot> Merge<D> {
     /// Asks whoever gave each doubted bundle. For a large one, any neighbour will do, so they are asked in turn.
     pub(super) fn plead<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
         // A doubted bundle holds the one place for heavy work, so it gives way when there is other.
-        let is_asked = |stage: &Stage| matches!(stage, Stage::Trading(Giving::Asked(offer)) if offer.lack.blocks.len() > self.packer.scale.heavy);
+        let is_asked = |stage: &Stage| matches!(stage, Stage::Trading(Giving::Asked(offer)) if offer.is_heavy);
         let is_in_the_way = self.swarm.whole() > 1 || self.neighbours.values().any(|them| is_asked(&them.talk.stage));
         let is_hopeless = |_: &u32, case: &mut Case| match case.origin {
             Origin::Inline(errand, _) => {

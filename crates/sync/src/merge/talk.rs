@@ -58,6 +58,8 @@ pub(super) enum Giving {
 pub(super) struct Offer {
     pub lack: Lack,
     pub fork_points: Vec<kestrel_lattice::Ref>,
+    /// Packing it takes real time and memory.
+    pub is_heavy: bool,
     /// Its name at the desk, if it is a heavy one.
     pub question: Option<blake3::Hash>,
 }
