@@ -29,6 +29,8 @@ def command(kestrel, name, seed):
         return ["bench/storm.py", kestrel, name, "--seed", seed]
     if name == "postgres":
         return ["deploy/postgres/failover.py", kestrel]
+    if name == "seeded":
+        return ["cargo", "run", "-qp", "kestrel-seeded", "--", "sweep", "--from", seed, "--seeds", "600", "--threads", "4"]
     return [kestrel, "sim", name, "--seed", seed, "--json"]
 
 
@@ -54,7 +56,7 @@ def run(args, folder, name):
 if __name__ == "__main__":
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel", type=os.path.abspath)
-    cli.add_argument("names", nargs="*", metavar="NAME", default=["postgres", *STORMS, *SCENARIOS], help="default: all")
+    cli.add_argument("names", nargs="*", metavar="NAME", default=["seeded", "postgres", *STORMS, *SCENARIOS], help="default: all")
     cli.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="runs side by side")
     arguments, scratch = cli.parse_intermixed_args(), Path(tempfile.mkdtemp(prefix="kestrel-promises."))
     print("| Command | Payments saved | Took | Result |\n|---|---|---|---|", flush=True)

@@ -23,6 +23,7 @@ loses its key too, and is restored from its phrase. --sabotage goes beyond that,
 Prints one line of JSON. Exits 1 on a breach, keeping the record and the disks, and 2 if a fault found no moment to strike.
 """
 import argparse
+import itertools
 import json
 import random
 import shutil
@@ -171,9 +172,10 @@ def main(args, folder):
     facts = (blocks, postings, owners, cheats, {name for name, view in storm.views.items() if view["pruned"]})
     shared = rule.read(storm.run("dump", "--data", storm.forged / "all").splitlines()).values()
     funded = {block.account for block in shared if block.kind == "receive"}
-    breaches = [*judge_record(storm.record, *facts), *judge_memory(storm.record, funded), *judge_disks(storm, blocks, cheats)]
-    for lie, record in doctored(storm.record) if not breaches else ():
-        rule.require(any(judge_record(record, *facts)), f"the judge believed a false {lie}")
+    judge = lambda record: itertools.chain(judge_record(record, *facts), judge_memory(record, funded))
+    breaches = [*judge(storm.record), *judge_disks(storm, blocks, cheats)]
+    for lie, record in doctored(storm.record, funded) if not breaches else ():
+        rule.require(any(judge(record)), f"the judge believed a false {lie}")
     told = [line["told"] for line in storm.record if line.get("status") in (200, 201)]
     saved = {line["told"]["id"] for line in storm.record if line.get("status") == 201}
     figures = {"case": args.case, "seed": args.seed, "calls": len(storm.record), "saved": len(saved), "struck": storm.struck}

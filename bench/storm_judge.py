@@ -162,7 +162,7 @@ def judge_record(record, blocks, postings, owners, cheats, pruners):
         yield from (f"{what} | {json.dumps(line)}" for what in wrong)
 
 
-def doctored(record):
+def doctored(record, funded):
     """Records with one false answer each. The judge must object to every one."""
     lies = [("pay", "id", "kes1.1.00"), ("payments", "verdict", "lost"), ("accounts", "final_balance", 7)]
     lies += [("accounts", "balance", 7), ("history", "advice", "refuse"), ("history", "amount", 7)]
@@ -170,6 +170,12 @@ def doctored(record):
         fit = (line for line in reversed(record) if line["event"] == event and line["status"] in (200, 201))
         if line := next((line for line in fit if line["told"].get("verdict") in (None, "applied")), None):
             yield field, [*record, line | {"told": line["told"] | {field: value}}]
+    later = lambda line, **told: line | {"sent": line["t"] + 1e-6, "t": line["t"] + 2e-6, "told": line["told"] | told}
+    answers = [line for line in record if line.get("status") == 200 and line["node"] != "ledger"]
+    if line := next((line for line in answers if line["event"] == "payments" and line["told"]["final"]), None):
+        yield "return to provisional", [*record, later(line, final=False)]
+    if line := next((line for line in answers if line["event"] == "accounts" and line["about"] in funded), None):
+        yield "early balance", [*record, later(line, balance=0, final_balance=0)]
     known = (line for line in record if (line["event"], line["node"], line.get("status")) == ("accounts", "ledger", 200))
     if line := next(known, None):
-        yield "404", [*record, line | {"sent": line["t"] + 1e-6, "t": line["t"] + 2e-6, "status": 404}]
+        yield "404", [*record, later(line) | {"status": 404}]

@@ -17,7 +17,7 @@ import rule
 PHONES = range(1, 8)  # the accounts that run on nodes; they sign nothing in the trace
 PATIENCE_S = 300
 GRANT = 10**9
-LOSSES = ("wipe", "restore", "roll back", "rot")
+LOSSES = ("wipe", "restore", "roll back", "rot")  # the faults that lose what was durable
 
 
 def spawn(work, *args):
