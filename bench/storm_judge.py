@@ -63,9 +63,8 @@ def judge_crashes(storm, blocks):
         if line.get("everywhere"):
             cut[name] = set(held)
         if len(cut) == len(storm.nodes):
-            # A cheat's block may be waiting for a ruling, where no dump shows it. It must still reach the ledger.
             alone = (id for payer, id in saved if not any(id in ids for other, ids in cut.items() if other != payer))
-            yield from (f"1: a power cut left no second copy | {id}" for id in alone if id not in blocks or blocks[id].anchored)
+            yield from (f"1: a power cut left no second copy | {id}" for id in alone)
             cut = {}
 
 

@@ -14,7 +14,7 @@ fn forge() -> Valley {
         (0..200).map(|n| format!("{n},town,{},{},{},1\n", traders[n % 5], traders[(n + 1 + n / 70) % 5], 1 + n)),
     );
     trace.push_str("200,town,6,3,777,0\n1,away,5,4,9000,1\n2,away,6,2,8000,0\n");
-    Valley::of(&trace, "1,2,3,4,7")
+    Valley::of(&trace, "1,2,3,4,6,7")
 }
 
 impl Node {
@@ -93,4 +93,34 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
     PATIENCE.wait_for(|| first.history().into_iter().find(|payment| payment[1] == 8000 && payment[2] == "lost"));
     let whole = full.once(|status| status["blocks"] == gateway.get("/v1/status")["blocks"]);
     assert_eq!(whole["pruned"], 0, "it got all history through a pruned neighbour");
+}
+
+#[test]
+fn an_owner_s_losing_payment_waits_for_its_ruling_and_is_in_the_dump_meanwhile() {
+    let valley = forge();
+    let phone = |key: u16, data: &str, peer: u16| {
+        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
+        valley.start(&line, &key.to_string(), data, 9000 + key)
+    };
+    let uplink = || {
+        let gateway = valley.start(&format!("node --ledger {}:9000", valley.host), "1", "net/town", 9001);
+        (valley.ledger("--stamp-every 1"), gateway)
+    };
+    valley.copy("net/town", "first");
+    valley.copy("net/away", "witness");
+    let (first, towers) = (phone(2, "first", 9001), uplink());
+    let (payer, witness) = (phone(6, "net/away", 9004), phone(4, "witness", 9006));
+    let order = json!({"to": witness.get("/v1/status")["address"], "amount": 5}).to_string();
+    let paid = PATIENCE.wait_for(|| payer.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
+    first.once(|status| status["pruned"] != 0);
+    drop((payer, witness, towers));
+
+    let (id, payer) = (paid["id"].as_str().unwrap(), phone(6, "net/away", 9002));
+    payer.once(|status| status["pruned"] != 0 && status["doubtful"] != 0);
+    assert_eq!(payer.get(&format!("/v1/payments/{id}"))["verdict"], "waiting");
+    drop(payer);
+    assert!(valley.output("dump --data net/away").unwrap().lines().any(|row| row.starts_with(id)));
+
+    let (payer, _towers) = (phone(6, "net/away", 9002), uplink());
+    PATIENCE.until(|| payer.get(&format!("/v1/payments/{id}"))["verdict"] == "lost");
 }
