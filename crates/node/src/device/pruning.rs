@@ -29,7 +29,7 @@ const RETRY: Duration = Duration::from_secs(30);
 
 pub(super) struct Pruner<F> {
     task: Option<Task<F>>,
-    /// The size of the log, and its latest stamp, when there was last nothing to do.
+    /// The size of the log, and its latest usable stamp, when there was last nothing to do.
     idle: Option<(u64, Option<u64>)>,
     guesses: Guesses,
     retry_at: Duration,
@@ -83,7 +83,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn next_task(&mut self, budget: u64, segment: u64) -> io::Result<Option<Task<D::File>>> {
-        let (size, latest) = (self.lattice.shelf().size(), self.merge.stamps().next_back().map(|stamp| stamp.number));
+        let (size, latest) = (self.lattice.shelf().size(), self.usable_stamps().next_back().map(|stamp| stamp.number));
         // What is not settled may alone be over the budget, and must not be looked through again and again.
         let has_changed = self.pruner.idle.is_none_or(|idle| size > idle.0 + segment / 4 || latest != idle.1);
         // The evidence of a schism is kept.
@@ -114,10 +114,15 @@ impl<D: Disk> Device<D> {
         None
     }
 
+    fn usable_stamps(&self) -> impl DoubleEndedIterator<Item = &Stamp> {
+        let allowed = self.lattice.floor() + 1..=self.merge.oldest_loan(self.now).unwrap_or(u64::MAX);
+        self.merge.stamps().filter(move |stamp| allowed.contains(&stamp.number))
+    }
+
     /// Half of the settled history is kept, and if possible all since the last stamp but one. Otherwise a neighbour that
     /// had been away for a minute would need a whole snapshot. `excess` is in thousandths of the budget.
     fn stamp_to_prune_to(&self, excess: u64) -> Option<Stamp> {
-        let stamps: Vec<&Stamp> = self.merge.stamps().filter(|stamp| stamp.number > self.lattice.floor()).collect();
+        let stamps: Vec<&Stamp> = self.usable_stamps().collect();
         let earlier = &stamps[..stamps.len().saturating_sub(1)];
         let (floor, settled) = (self.lattice.stamp().map_or(0, |floor| floor.blocks), self.lattice.settled());
         let chosen = earlier.iter().find(|stamp| stamp.blocks >= floor.midpoint(settled)).or(earlier.last());

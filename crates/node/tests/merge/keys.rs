@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, BlockId, Checkpoint, Hash, Proof, Shelf, Stamp};
+use kestrel_lattice::{Acct, Address, BlockId, Checkpoint, Proof, Shelf, Stamp};
 use kestrel_node::Message;
 use kestrel_sync::Peer;
 use kestrel_sync::merge::{self, Retention};
@@ -18,19 +18,7 @@ const RESTORED: usize = 4;
 fn start() -> (Mesh, History) {
     let settled = History::granting(4);
     let mut mesh = Mesh::new(&[Some(&settled), None, None, Some(&settled), None]);
-    let (network, ledger) = (mesh.fixture.network.clone(), mesh.fixture.ledger.clone());
-    let mut heads: Vec<BlockId> = settled.heads.values().copied().collect();
-    heads.sort_unstable();
-    let checkpoint = Checkpoint::sign(&network, &ledger, 1, Hash::default(), heads);
-    for phone in FULL {
-        let phone = &mut mesh.phones[phone];
-        phone.admit(|lattice| lattice.insert_checkpoint(&checkpoint));
-        let stamp = merge::Message::Stamp(Stamp::sign(phone.lattice(), &ledger, 1).unwrap().into());
-        phone.link_up(Peer(u64::MAX), ledger.public());
-        phone.receive(Peer(u64::MAX), &Message::Merge(stamp).encode(), Duration::ZERO);
-        phone.flush(Duration::ZERO).unwrap();
-        phone.link_down(Peer(u64::MAX));
-    }
+    FULL.into_iter().for_each(|phone| stamp(&mut mesh, phone, &settled));
     for phone in NEW {
         mesh.phones[phone].set_retention(Retention { budget: Some(1 << 30), ..Retention::KEEP_ALL });
         mesh.join(0, phone, FAST);
@@ -39,14 +27,31 @@ fn start() -> (Mesh, History) {
     (mesh, settled)
 }
 
+/// Shows a phone the next checkpoint, which anchors all of this history, and the stamp on that.
+fn stamp(mesh: &mut Mesh, phone: usize, history: &History) {
+    let (phone, ledger) = (&mut mesh.phones[phone], &mesh.fixture.ledger);
+    let (lattice, (last, prev)) = (phone.lattice(), phone.lattice().last_checkpoint());
+    let is_new = |head: &BlockId| !lattice.standing(lattice.find(head).unwrap()).is_final;
+    let mut heads: Vec<BlockId> = history.heads.values().copied().filter(is_new).collect();
+    heads.sort_unstable();
+    let checkpoint = Checkpoint::sign(&mesh.fixture.network, ledger, last + 1, prev, heads);
+    phone.admit(|lattice| lattice.insert_checkpoint(&checkpoint));
+    let stamp = merge::Message::Stamp(Stamp::sign(phone.lattice(), ledger, last + 1).unwrap().into());
+    phone.link_up(Peer(u64::MAX), ledger.public());
+    phone.receive(Peer(u64::MAX), &Message::Merge(stamp).encode(), Duration::ZERO);
+    phone.flush(Duration::ZERO).unwrap();
+    phone.link_down(Peer(u64::MAX));
+}
+
 /// Gives the full phones so many unsettled payments among half of the people.
-fn trade(mesh: &mut Mesh, settled: &History, payments: u64) {
+fn trade(mesh: &mut Mesh, settled: &History, payments: u64) -> History {
     let valley = settled.trade(0..PEOPLE / 2, payments);
     let keys: Vec<_> = (0..PEOPLE / 2).map(|who| mesh.fixture.key(who)).collect();
     for (who, id, block) in &valley.blocks[settled.blocks.len()..] {
         let proof = (valley.heads[who] == *id).then(|| Proof::Signed(keys[*who as usize].sign_block(id)));
         FULL.into_iter().for_each(|phone| _ = mesh.phones[phone].admit(|it| it.insert(id, block, proof.as_ref())));
     }
+    valley
 }
 
 fn agree(mesh: &Mesh, a: usize, b: usize) -> bool {
@@ -129,4 +134,17 @@ fn a_stranger_s_live_payment_is_witnessed_and_relayed_with_no_wait_for_a_round()
     mesh.until(|mesh| mesh.unsaved.is_empty() && mesh.phones[2].lattice().find(&paid).is_some());
     assert!(mesh.longest_wait < Duration::from_millis(500) && mesh.now < began + Duration::from_secs(1));
     assert_eq!(NEW.map(|phone| learned(&mesh, phone)), [[paid.account]; 2]);
+}
+
+#[test]
+fn a_phone_does_not_prune_past_a_snapshot_that_it_has_just_lent() {
+    let (mut mesh, settled) = start();
+    let later = trade(&mut mesh, &settled, 2 * PEOPLE);
+    stamp(&mut mesh, 0, &later);
+    mesh.phones[0].set_retention(Retention { budget: Some(100_000), ..Retention::KEEP_ALL });
+    let lent = mesh.now.as_secs_f64();
+    assert!(mesh.until(|mesh| mesh.phones[0].lattice().floor() == 1) < lent + 20.0);
+    mesh.until(|mesh| mesh.now.as_secs_f64() > lent + 25.0);
+    assert_eq!(mesh.phones[0].lattice().floor(), 1);
+    mesh.until(|mesh| mesh.phones[0].lattice().floor() == 2);
 }

@@ -16,6 +16,10 @@ const ASK_AGAIN: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Taking a snapshot holds up the device, so it is not done more often than this.
 const REST: Duration = Duration::from_secs(10);
+/// A neighbour gets this long to adopt a snapshot and begin a round above it, and more for each account: a fifth of
+/// the standard link would carry its part.
+const LOAN: Duration = Duration::from_secs(30);
+const LOAN_AN_ACCOUNT: Duration = Duration::from_millis(18);
 const MOST_STAMPS: usize = 256;
 /// About what a settled block and its place in a checkpoint take on disk.
 const BYTES_A_BLOCK: u64 = 132;
@@ -41,6 +45,8 @@ pub(super) struct Snapshots {
     /// The snapshot that was last taken for a peer, and when another may be.
     packed: Option<(u64, Name)>,
     pack_at: Duration,
+    /// The milestones of the snapshots that peers were offered, each with when its loan ends.
+    lent: BTreeMap<u64, Duration>,
     fetched: Option<Snapshot>,
     pub owner_is_new: Option<bool>,
     /// The last checkpoint that is known to exist, and that a neighbour could not bring us to.
@@ -65,6 +71,7 @@ impl Snapshots {
             stamps,
             packed: None,
             pack_at: Duration::ZERO,
+            lent: BTreeMap::new(),
             fetched: None,
             owner_is_new: None,
             missed: 0,
@@ -78,6 +85,11 @@ impl Snapshots {
 
     fn latest(&self) -> Option<Stamp> {
         self.stamps.values().next_back().copied()
+    }
+
+    fn lend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, number: u64) {
+        self.lent.retain(|_, until| now < *until);
+        self.lent.insert(number, now + LOAN + LOAN_AN_ACCOUNT * lattice.shelf().addresses());
     }
 
     fn add(&mut self, stamp: Stamp) {
@@ -117,6 +129,12 @@ impl<D: Depot> Merge<D> {
     /// The known stamps of milestones that count here, oldest first.
     pub fn stamps(&self) -> impl DoubleEndedIterator<Item = &Stamp> {
         self.snapshots.stamps.values()
+    }
+
+    /// The milestone past which not to prune for now. A neighbour that is fetching its snapshot would be out of reach
+    /// again on arrival, and could go on so for ever without handing over what it holds.
+    pub fn oldest_loan(&self, now: Duration) -> Option<u64> {
+        self.snapshots.lent.iter().find(|(_, until)| now < **until).map(|(number, _)| *number)
     }
 
     /// A snapshot that has come from a peer. No large bundle is unpacked until [`Merge::start_over`] or
@@ -225,14 +243,16 @@ impl<D: Depot> Merge<D> {
         let Some(stamp) = self.snapshots.latest() else { return };
         let is_resting = now < self.snapshots.pack_at || self.is_labouring;
         let will_do = |(number, _): &(u64, Name)| *number == stamp.number || is_resting && *number >= lattice.floor();
-        if let Some((_, name)) = self.snapshots.packed.filter(will_do)
+        if let Some((number, name)) = self.snapshots.packed.filter(will_do)
             && self.swarm.offer(peer, name)
         {
+            self.snapshots.lend(now, lattice, number);
             self.collect_swarm();
             self.out.push((peer, Message::Snapshot(name)));
         } else if !is_resting {
             self.snapshots.pack_at = now + REST;
             let Some(snapshot) = Snapshot::take(lattice, &stamp) else { return };
+            self.snapshots.lend(now, lattice, stamp.number);
             self.is_labouring = true;
             self.jobs.push(Job(Box::new(Work::Wrap(peer, snapshot, self.packer.clone().into()))));
         }
