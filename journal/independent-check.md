@@ -58,3 +58,33 @@ contract promises only `status` and `dump` of a ledger. Its 404 was then judged 
 
 A second reader found that excuse too wide: a ledger could have forgotten an account in mid-run, unnoticed. Now its 404 is
 excused only until it has told of that account itself, or any node has shown a final balance for it.
+
+## A third check, far from the gateway
+A third reader listed the promises afresh, after pruning had been rebuilt, and looked for what the two checks left out.
+
+| Left out | Now |
+|---|---|
+| No dump of a killed node was judged if anybody pruned, and only the last dump otherwise. | Each is, against what that node had confirmed. |
+| A pruned phone could lack any block. | It must hold every loser, and its owner's chain. |
+| An answer was held only against the end, so *final* could go back to provisional. | It is also held against the node's last answer. |
+| A final balance of 0 was always allowed, so an empty phone could answer early. | A balance must include the shared history. |
+| Cheats signed only before the run, and no payment was unfunded. | One key runs on two phones throughout, and mules pass bad money on. |
+| `kestrel sim` could not prune, so no pruning phone had ever lost its power. | `storage_budget`, and `storm.py power`. |
+
+A power cut cannot be timed to an admission of one second. So the storm stops the process at that moment, and the cut
+comes later. Unsynced writes are lost all the same.
+
+No payment was lost, and no verdict or balance was wrong. The cheat that goes on paying found all three faults:
+
+- **An owner's own losers vanished for a while.** Her stale phone put them aside as doubts, called them *pruned*, and left
+  218 saved payments out of its dump. They are now `waiting`, and in the dump.
+- **A dead branch that still grew was fetched whole for each new head.** With 3,700 losers that filled a 20,000 B/s link for
+  good: a phone heard 4.7 MB of them in 270 s, and not one piece of the snapshot that it needed.
+- **A snapshot was stale on arrival, ten times in a row.** The giver had pruned past it meanwhile, so no round followed, and
+  the valley behind could not hand over its sends. Their receives waited at the ledger, the unclaimed sends grew, and each
+  snapshot was larger than the last: from 31 KB to 650 KB. A phone now keeps its floor at or below a snapshot that it has
+  lent, for 30 s and 18 ms an account.
+
+My first guess for the last was that the test was unfair, as its load fills a budget in about 20 s. I had begun to give it a
+faster link. The sizes of the snapshots showed that the first few had come in time, so the link stayed as it was. The limit
+is real, though: a phone whose link cannot carry a snapshot before the load has filled its budget stays behind.
