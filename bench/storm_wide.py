@@ -117,7 +117,7 @@ def power(args, folder):
     nodes, cuts = storm.nodes, sum(line["event"] == "life" for line in storm.record)
     if not cuts:
         os.sync()
-    late = {"new-a": 2, "new-b": 5}
+    late = {"new-a": args.cuts // 5, "new-b": args.cuts // 2}
     for node in nodes.values():
         if cuts > late.get(node.name, 0):
             storm.note_down(node, everywhere=cuts)
