@@ -16,8 +16,8 @@ const ASK_AGAIN: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Taking a snapshot holds up the device, so it is not done more often than this.
 const REST: Duration = Duration::from_secs(10);
-/// A neighbour gets this long to adopt a snapshot and begin a round above it, and more for each account: a fifth of
-/// the standard link would carry its part.
+/// A neighbour that has fallen behind gets this long to go on from its milestone. If it must first fetch the snapshot,
+/// it gets more for each account: a fifth of the standard link would carry that part.
 const LOAN: Duration = Duration::from_secs(30);
 const LOAN_AN_ACCOUNT: Duration = Duration::from_millis(18);
 const MOST_STAMPS: usize = 256;
@@ -45,7 +45,7 @@ pub(super) struct Snapshots {
     /// The snapshot that was last taken for a peer, and when another may be.
     packed: Option<(u64, Name)>,
     pack_at: Duration,
-    /// The milestones of the snapshots that peers were offered, each with when its loan ends.
+    /// The milestones that peers stood at or were offered, each with when its loan ends.
     lent: BTreeMap<u64, Duration>,
     fetched: Option<Snapshot>,
     pub owner_is_new: Option<bool>,
@@ -81,6 +81,7 @@ impl Snapshots {
     pub fn follow_floor<S: Shelf>(&mut self, lattice: &Lattice<S>) {
         self.stamps = self.stamps.split_off(&lattice.floor());
         self.stamps.extend(lattice.stamp().map(|stamp| (stamp.number, stamp)));
+        self.lent = self.lent.split_off(&lattice.floor());
     }
 
     fn latest(&self) -> Option<Stamp> {
@@ -88,7 +89,6 @@ impl Snapshots {
     }
 
     fn lend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, number: u64) {
-        self.lent.retain(|_, until| now < *until);
         self.lent.insert(number, now + LOAN + LOAN_AN_ACCOUNT * lattice.shelf().addresses());
     }
 
@@ -96,6 +96,7 @@ impl Snapshots {
         self.stamps.insert(stamp.number, stamp);
         if self.stamps.len() > MOST_STAMPS {
             self.stamps.pop_first();
+            self.lent.retain(|number, _| self.stamps.contains_key(number));
         }
     }
 }
@@ -131,8 +132,8 @@ impl<D: Depot> Merge<D> {
         self.snapshots.stamps.values()
     }
 
-    /// The milestone past which not to prune for now. A neighbour that is fetching its snapshot would be out of reach
-    /// again on arrival, and could go on so for ever without handing over what it holds.
+    /// The milestone past which not to prune for now. A neighbour that lags a little would need a snapshot. One that is
+    /// fetching it would be out of reach again on arrival, and could go on so for ever, handing over nothing.
     pub fn oldest_loan(&self, now: Duration) -> Option<u64> {
         self.snapshots.lent.iter().find(|(_, until)| now < **until).map(|(number, _)| *number)
     }
@@ -177,6 +178,12 @@ impl<D: Depot> Merge<D> {
         let ours = self.reach(lattice).stamped;
         for (&peer, neighbour) in &mut self.neighbours {
             let stamped = neighbour.reach().map_or(0, |reach| reach.stamped);
+            // Each milestone is waited at only once, so that no peer can keep a phone from pruning.
+            let stands_at =
+                neighbour.reach().and_then(|reach| self.snapshots.stamps.range(..=reach.milestone).next_back());
+            if let Some((&number, _)) = stands_at.filter(|(number, _)| **number < ours) {
+                self.snapshots.lent.entry(number).or_insert(now + LOAN);
+            }
             let talk = &mut neighbour.snapshots;
             let counts = |stamp: &Stamp| lattice.knows_milestone(stamp);
             talk.stamp
