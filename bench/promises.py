@@ -19,9 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-STORMS = "failover bulk drain far hoard merge wipe prune strays mixed whole grants".split()
+STORMS = "hoard failover bulk drain far merge wipe prune strays mixed whole grants".split()
 SCENARIOS = """chaos-pruning flood gateway-storm walker hasty-lossy hasty hasty-old chaos ledger-disks forgetful higher-hash
 lost-sender lost-witness alone steady story""".split()
+FIRST_SEEDS = {"seeded": 0, "seeded-pruning": 10**9}
 
 
 def command(kestrel, name, seed):
@@ -29,8 +30,9 @@ def command(kestrel, name, seed):
         return ["bench/storm.py", kestrel, name, "--seed", seed]
     if name == "postgres":
         return ["deploy/postgres/failover.py", kestrel]
-    if name == "seeded":
-        return ["cargo", "run", "-qp", "kestrel-seeded", "--", "sweep", "--from", seed, "--seeds", "600", "--threads", "4"]
+    if name in FIRST_SEEDS:
+        first = str(FIRST_SEEDS[name] + int(seed) % 10**8)
+        return ["cargo", "run", "-qp", "kestrel-seeded", "--", "sweep", "--from", first, "--seeds", "400", "--threads", "4"]
     return [kestrel, "sim", name, "--seed", seed, "--json"]
 
 
@@ -56,7 +58,7 @@ def run(args, folder, name):
 if __name__ == "__main__":
     cli = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     cli.add_argument("kestrel", type=os.path.abspath)
-    cli.add_argument("names", nargs="*", metavar="NAME", default=["seeded", "postgres", *STORMS, *SCENARIOS], help="default: all")
+    cli.add_argument("names", nargs="*", metavar="NAME", default=["postgres", *STORMS, *FIRST_SEEDS, *SCENARIOS], help="default: all")
     cli.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="runs side by side")
     arguments, scratch = cli.parse_intermixed_args(), Path(tempfile.mkdtemp(prefix="kestrel-promises."))
     print("| Command | Payments saved | Took | Result |\n|---|---|---|---|", flush=True)
