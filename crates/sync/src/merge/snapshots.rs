@@ -57,6 +57,8 @@ pub(super) struct Snapshots {
 #[derive(Default)]
 pub(super) struct Conversation {
     stamp: Option<Stamp>,
+    /// An earlier one, kept until its milestone counts. A device that stays behind would else never have a stamp.
+    awaited: Option<Stamp>,
     ask_at: Duration,
     /// Since when only a snapshot could let us merge with it.
     out_of_reach: Option<Duration>,
@@ -186,9 +188,11 @@ impl<D: Depot> Merge<D> {
             }
             let talk = &mut neighbour.snapshots;
             let counts = |stamp: &Stamp| lattice.knows_milestone(stamp);
-            talk.stamp
-                .filter(|stamp| stamp.number > ours && counts(stamp))
+            talk.awaited = talk.awaited.or(talk.stamp);
+            [talk.awaited.take_if(|stamp| stamp.number <= milestone), talk.stamp]
                 .into_iter()
+                .flatten()
+                .filter(|stamp| stamp.number > ours && counts(stamp))
                 .for_each(|stamp| self.snapshots.add(stamp));
             if stamped > ours.max(talk.stamp.map_or(0, |stamp| stamp.number)) && talk.may_ask(now) {
                 self.out.push((peer, Message::WantStamp));
