@@ -74,10 +74,11 @@ A third reader listed the promises afresh, after pruning had been rebuilt, and l
 A power cut cannot be timed to an admission of one second. So the storm stops the process at that moment, and the cut
 comes later. Unsynced writes are lost all the same.
 
-No payment was lost, and no verdict or balance was wrong. The cheat that goes on paying found all three faults:
+No payment was lost, and no verdict or balance was wrong. The new cases found these faults:
 
 - **An owner's own losers vanished for a while.** Her stale phone put them aside as doubts, called them *pruned*, and left
   218 saved payments out of its dump. They are now `waiting`, and in the dump.
+- **A known fork was forgotten** for the same while, so that a cheat's payment could have been called safe.
 - **A dead branch that still grew was fetched whole for each new head.** With 3,700 losers that filled a 20,000 B/s link for
   good: a phone heard 4.7 MB of them in 270 s, and not one piece of the snapshot that it needed.
 - **A snapshot was stale on arrival, ten times in a row.** The giver had pruned past it meanwhile, so no round followed, and
@@ -86,5 +87,16 @@ No payment was lost, and no verdict or balance was wrong. The cheat that goes on
   lent, for 30 s and 18 ms an account.
 
 My first guess for the last was that the test was unfair, as its load fills a budget in about 20 s. I had begun to give it a
-faster link. The sizes of the snapshots showed that the first few had come in time, so the link stayed as it was. The limit
-is real, though: a phone whose link cannot carry a snapshot before the load has filled its budget stays behind.
+faster link. The sizes of the snapshots showed that the first few had come in time, so the link stayed as it was. It took
+three changes before the far end of `hoard` pruned within the 300 s allowed:
+
+| With | Runs in time |
+|---|---|
+| no change | 1 of 2 |
+| the floor held for a snapshot that is lent | 2 of 3; and 3 of 4 once growing branches were cured |
+| also held for 30 s at the milestone of a neighbour that lags | 2 of 4 |
+| a stamp kept until it counts: a device that stayed behind had never had one to pass on | HOARD |
+
+So few runs prove little, and the load is no real one. Two limits remain. A phone whose link cannot carry a snapshot before
+the load has filled its budget stays behind. And under this load a device that keeps everything, among pruned neighbours, ran a
+minute or more behind the ledger, because its tunnel opens only after it has fallen out of reach. Both end when the load does.
