@@ -40,8 +40,8 @@ def saved(text):
     """How many payments a run says were saved."""
     for line in text.splitlines():
         if line.startswith("{"):
-            return json.loads(line).get("saved", "")
-    return "".join(re.findall(r"(\d+) payments saved", text))
+            return json.loads(line).get("saved") or ""
+    return "".join(re.findall(r"(\d+) payments saved \(", text))
 
 
 def run(args, folder, name):

@@ -299,7 +299,9 @@ class Storm:
             rule.require(all(node.process.poll() is None for node in self.nodes.values()), "a node died by itself")
             views = [node.status() for node in self.nodes.values()]
             ready = all(view and not view["provisional"] and (view["may_sign"] or view["settlement"]) for view in views)
-            return ready and len({view["digest"] for view in views}) == 1 and views
+            # A digest leaves out the losers that are final, and those may still be on their way.
+            is_level = ready and len({view["blocks"] for view in views if not view["pruned"]}) == 1
+            return is_level and len({view["digest"] for view in views}) == 1 and views
 
         def settled():
             first = views()

@@ -95,8 +95,12 @@ three changes before the far end of `hoard` pruned within the 300 s allowed:
 | no change | 1 of 2 |
 | the floor held for a snapshot that is lent | 2 of 3; and 3 of 4 once growing branches were cured |
 | also held for 30 s at the milestone of a neighbour that lags | 2 of 4 |
-| a stamp kept until it counts: a device that stayed behind had never had one to pass on | HOARD |
+| a stamp kept until it counts: a device that stayed behind had never had one to pass on | 4 of 4, on the seeds that had failed |
 
 So few runs prove little, and the load is no real one. Two limits remain. A phone whose link cannot carry a snapshot before
 the load has filled its budget stays behind. And under this load a device that keeps everything, among pruned neighbours, ran a
-minute or more behind the ledger, because its tunnel opens only after it has fallen out of reach. Both end when the load does.
+minute or more behind the ledger, because its tunnel opens only after it has fallen out of reach.
+
+One of those four runs (583828243) showed a mistake in the storm. It took equal digests for the end, but a digest leaves out
+final losers. The ledger lacked seven of them a second later, and had them when it stopped. The storm now also waits, within
+the same limit, until all who keep everything hold as many blocks, as `kestrel sim` always has.
