@@ -103,7 +103,7 @@ impl Audit {
         check_ancestry(&lattice, anchors.chain(warrants.iter().map(|(at, _)| *at)))?;
         check_warrants(&lattice, &warrants)?;
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
-        lattice.settle();
+        lattice.update();
         lattice.schism().map_or(Ok(()), |number| Err(Finding::Schism(number)))?;
         Ok(Self { double_spends: Trail::whole(&lattice), lattice })
     }

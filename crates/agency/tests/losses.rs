@@ -38,7 +38,7 @@ impl Town {
         let block = Block::after(&self.heads[account], body);
         let id = self.fixture.network.id(&block);
         self.lattice.insert(&id, &block, Some(&Proof::Signed(self.keys[account].sign_block(&id))));
-        self.lattice.settle();
+        self.lattice.update();
         self.heads[account] = id;
         id
     }
@@ -63,7 +63,7 @@ impl Town {
             prev,
             heads,
         ));
-        self.lattice.settle();
+        self.lattice.update();
     }
 
     /// The file of losses as (account, cents). The search must give the same in the smallest steps.

@@ -65,7 +65,7 @@ impl World {
                 lattice.insert_checkpoint(checkpoint);
             }
         }
-        lattice.settle();
+        lattice.update();
     }
 
     pub fn lattice(&self, blocks: usize) -> Lattice<MemoryShelf> {

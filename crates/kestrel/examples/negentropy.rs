@@ -153,7 +153,7 @@ fn admit(lattice: &mut Blocks, blocks: &[(Block, Signature)]) -> Result<()> {
         let proof = Proof::Signed(Signed { signature: *signature, share: None });
         lattice.insert(&lattice.network().id(block), block, Some(&proof));
     }
-    lattice.settle();
+    lattice.update();
     Ok(lattice.shelf_mut().commit()?)
 }
 

@@ -42,7 +42,7 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
 fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
     (0..from.len()).map(Ref).for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
     (0..from.shelf().checkpoints()).for_each(|index| _ = to.insert_checkpoint(&from.shelf().checkpoint(index)));
-    to.settle();
+    to.update();
 }
 
 /// Doubtful blocks come last, as `waiting`.

@@ -102,7 +102,7 @@ fn main() -> Result<()> {
 
     println!("   history  blocks/s  prepare  commit  release (µs a block)  longest hold (ms)");
     for _ in 0..=args.rounds {
-        valley.lattice.settle();
+        valley.lattice.update();
         let (blocks, mut spent, mut longest) = (valley.lattice.provisional(), [Duration::ZERO; 3], Duration::ZERO);
         while valley.lattice.provisional() > 0 {
             let start = Instant::now();

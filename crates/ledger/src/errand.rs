@@ -65,6 +65,6 @@ pub(crate) fn restore<S: Shelf>(lattice: &mut Lattice<S>, entries: &[Entry]) {
         }
         entry.insert_blocks(lattice);
         lattice.insert_checkpoint(entry.checkpoint());
-        lattice.settle();
+        lattice.update();
     }
 }

@@ -111,7 +111,7 @@ impl Settlement {
                 // If a rival turned up during the commit, ours stays in the books and nobody ever sees two.
                 if !tip.is_contradicted_by(lattice) {
                     lattice.insert_checkpoint(entry.checkpoint());
-                    lattice.settle();
+                    lattice.update();
                 }
                 self.kept.extend(away.keeps);
                 away.has_backlog

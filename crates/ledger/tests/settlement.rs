@@ -67,7 +67,7 @@ fn two_processes_settle(seed: u64, books: &mut dyn Books) {
             }
             8..10 => {
                 released.values().for_each(|checkpoint| _ = process.lattice.insert_checkpoint(checkpoint));
-                process.lattice.settle();
+                process.lattice.update();
             }
             draw => match (errand.take(), outcome.take()) {
                 (Some(errand), _) if draw < 14 => {
@@ -128,7 +128,7 @@ fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its
 
             process.lattice.insert_checkpoint(&Checkpoint { signature: Default::default(), ..checkpoints[0].clone() });
             checkpoints.iter().for_each(|checkpoint| _ = process.lattice.insert_checkpoint(checkpoint));
-            process.lattice.settle();
+            process.lattice.update();
             process.finish(&mut *books);
             assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
             assert_eq!(books.entry(1).unwrap().checkpoint(), &checkpoints[0], "it is signed again");
@@ -160,7 +160,7 @@ fn a_commit_that_meets_a_rival_is_never_released_and_signing_stops() {
     process.step(&mut books).unwrap();
     let outcome = process.prepare().unwrap().run(&mut books);
     process.lattice.insert_checkpoint(&rival);
-    process.lattice.settle();
+    process.lattice.update();
     process.settlement.release(&mut process.lattice, outcome).unwrap();
     process.finish(&mut books);
     assert_eq!((process.settlement.state(), process.checkpoints()), (State::Schism(1), vec![rival]));
@@ -217,7 +217,7 @@ fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
         let offer = { offers }.find(|offer| fixture.network.id(&claim(offer)).hash < loser.hash).unwrap();
         add(2, heads[2], offer.body.clone());
         add(0, fork, claim(&offer).body);
-        process.lattice.settle();
+        process.lattice.update();
         assert_eq!(process.lattice.standing(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
 
         process.finish(&mut books);

@@ -167,11 +167,11 @@ impl Economy {
         };
         let proofs: Vec<_> = blocks.par_iter().with_min_len(256).map(prove).collect();
         blocks.iter().zip(proofs).for_each(|((_, id, block), proof)| _ = device.insert(id, block, proof.as_ref()));
-        device.settle();
+        device.update();
         while self.settled && device.provisional() > 0 {
             let ((number, prev), heads) = (device.last_checkpoint(), device.propose(1 << 17).heads);
             device.insert_checkpoint(&Checkpoint::sign(network, &self.fixture.ledger, number + 1, prev, heads));
-            device.settle();
+            device.update();
         }
         Ok(())
     }

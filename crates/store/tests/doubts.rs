@@ -53,7 +53,7 @@ fn scene() -> Scene {
     }
     heads.sort_unstable();
     full.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
-    [&mut full, &mut stale].into_iter().for_each(Lattice::settle);
+    [&mut full, &mut stale].into_iter().for_each(Lattice::update);
     Scene { stamp: Stamp::sign(&full, &fixture.ledger, 1).unwrap(), fixture, full, stale, losers }
 }
 

@@ -59,7 +59,7 @@ impl Town {
     fn cost(&mut self, arrive: impl FnOnce(&mut Lattice<Log<MappedFile>>)) -> (u64, Duration) {
         let (visits, began) = (self.lattice.visits(), Instant::now());
         arrive(&mut self.lattice);
-        self.lattice.settle();
+        self.lattice.update();
         (self.lattice.visits() - visits, began.elapsed())
     }
 }

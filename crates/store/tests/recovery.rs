@@ -26,7 +26,7 @@ fn fill(disk: &mut impl Disk, fixture: &Fixture) -> Vec<Hash> {
             let heads = vec![id(&minted)];
             lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
         }
-        lattice.settle();
+        lattice.update();
         lattice.shelf_mut().commit().unwrap();
         assert_eq!((&lattice.block(at), lattice.warrant(at)), (block, Some(warrant)));
         digests.push(lattice.digest());

@@ -58,10 +58,10 @@ fn live(
             append(&mut phone, payee, Body::Receive { source });
         }
         append(&mut phone, 3, send(fixture.address(0), if round % 7 == 0 { 9_999_999 } else { 1 }));
-        phone.settle();
+        phone.update();
         let ((number, prev), heads) = (phone.last_checkpoint(), phone.propose(phone.provisional() as usize / 3).heads);
         phone.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads));
-        phone.settle();
+        phone.update();
         if round % 4 == 3 {
             let stamp = Stamp::sign(&phone, &fixture.ledger, phone.last_milestone().0).unwrap();
             Pruning::begin(&phone, stamp, OWNER).finish(&mut phone).unwrap();

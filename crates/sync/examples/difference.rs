@@ -134,7 +134,7 @@ fn device(sides: &Sides, parts: &str, args: &Args, fixture: &Fixture) -> Result<
     for block in (0..args.strangers).map(|_| open(Address(rand::random()), &body)) {
         lattice.insert(&fixture.network.id(&block), &block, None);
     }
-    lattice.settle();
+    lattice.update();
     Ok(lattice)
 }
 

@@ -14,10 +14,10 @@ fn fate_of(enrolments: u64) -> (bool, bool) {
     for open in (0..enrolments).map(|account| fixture.open(account)) {
         lattice.insert(&fixture.network.id(&open), &open, None);
     }
-    lattice.settle();
+    lattice.update();
     let (heads, prev) = (lattice.propose(1000).heads, lattice.last_checkpoint().1);
     lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, prev, heads));
-    lattice.settle();
+    lattice.update();
 
     let mut feed = Feed::new(Policy::LEDGER);
     feed.meet(follower);

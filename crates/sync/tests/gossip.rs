@@ -50,7 +50,7 @@ impl Phone {
         self.gossip.offer(&self.lattice, TELLER, [(item, hops)]);
         self.told(0.0, Some(UPSTREAM));
         let at = self.lattice.insert(&id, &block, None);
-        self.lattice.settle();
+        self.lattice.update();
         self.gossip.announce(item, Some(TELLER));
         at
     }

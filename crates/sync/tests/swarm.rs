@@ -69,7 +69,7 @@ impl Mesh {
             self.phones[phone].lattice.insert(&id, &block, None);
             block = Block::after(&id, send(payee, 1));
         }
-        self.phones[phone].lattice.settle();
+        self.phones[phone].lattice.update();
     }
 
     fn join(&mut self, a: usize, b: usize, profile: (f64, f64)) -> Peer {

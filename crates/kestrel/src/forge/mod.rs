@@ -151,13 +151,13 @@ impl Forge<'_> {
 
 /// Signs checkpoints, of the size that a ledger would, until all is anchored.
 fn anchor(lattice: &mut Lattice<Log<MappedFile>>, key: &SecretKey) {
-    lattice.settle();
+    lattice.update();
     while let heads = lattice.propose(kestrel_ledger::Pace::ALONE.most).heads
         && !heads.is_empty()
     {
         let (number, hash) = lattice.last_checkpoint();
         lattice.insert_checkpoint(&Checkpoint::sign(lattice.network(), key, number + 1, hash, heads));
-        lattice.settle();
+        lattice.update();
     }
 }
 

@@ -1,6 +1,6 @@
 //! The rule, one file for each step: `connect`, `winner`, `effect`, and `anchor` for finality.
 //!
-//! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::settle`]
+//! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::update`]
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
@@ -101,7 +101,7 @@ impl Account {
 }
 
 impl<S: Shelf> Lattice<S> {
-    /// The lattice of everything on `shelf`, settled.
+    /// The lattice of everything on `shelf`, with its verdicts up to date.
     pub fn new(network: Network, shelf: S) -> Self {
         let mut lattice = Self::unread(network, shelf);
         lattice.replay();
@@ -154,11 +154,11 @@ impl<S: Shelf> Lattice<S> {
             if !self.stands_for(&checkpoint) {
                 self.replay_to(mark, self.shelf.blocks_before(index));
                 self.note_checkpoint(&checkpoint, index);
-                self.settle();
+                self.update();
             }
         }
         self.replay_to(mark, self.shelf.blocks());
-        self.settle();
+        self.update();
         self.find_mentioned();
     }
 
@@ -254,7 +254,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// Brings every verdict and balance up to date with what was inserted.
-    pub fn settle(&mut self) {
+    pub fn update(&mut self) {
         while self.count_next_checkpoint() {}
         self.take_effect();
     }

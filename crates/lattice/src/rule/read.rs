@@ -1,4 +1,4 @@
-//! Questions that a settled lattice answers.
+//! Questions that a lattice answers once it is up to date.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -177,7 +177,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// An account's balance after all its winners.
     pub fn balance(&self, account: Acct) -> u64 {
-        u64::try_from(self.of(account).balance).expect("a settled balance is at most all the money there is")
+        u64::try_from(self.of(account).balance).expect("an updated balance is at most all the money there is")
     }
 
     /// An account's balance after its anchored blocks.

@@ -67,7 +67,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
             for block in blocks.iter().filter(|_| rng.random_bool(0.7)) {
                 ledger.insert(&id(block), block, None);
             }
-            ledger.settle();
+            ledger.update();
             let most = if rng.random() { rng.random_range(1..30) } else { 1 };
             let proposal = ledger.propose(most);
             assert!(proposal.blocks.len() <= 3 * most);
@@ -75,7 +75,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
             let (number, prev) = ledger.last_checkpoint();
             checkpoints.push(Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, proposal.heads));
             ledger.insert_checkpoint(checkpoints.last().unwrap());
-            ledger.settle();
+            ledger.update();
             assert_eq!(ledger.last_checkpoint().0, number + 1);
             for ((at, verdict), change) in proposal.blocks.iter().zip(verdicts).zip(proposal.changes) {
                 let cuts_a_knot = verdict == Verdict::Lost && proposal.blocks.len() == 1;
@@ -100,7 +100,7 @@ proptest! {
 
         let mut in_order = empty(&fixture);
         items.iter().for_each(|item| insert(&mut in_order, item));
-        in_order.settle();
+        in_order.update();
 
         let mut arrivals: Vec<&Item> = items.iter().chain(items.choose_multiple(&mut rng, 5)).collect();
         let disorder = rng.random_range(1..=arrivals.len());
@@ -108,7 +108,7 @@ proptest! {
         let (mut shuffled, mut finals) = (empty(&fixture), plain::Outcome::default().standings);
         for batch in arrivals.chunks(rng.random_range(1..8)) {
             batch.iter().for_each(|item| insert(&mut shuffled, item));
-            shuffled.settle();
+            shuffled.update();
             let (said, due) = plain::said_and_due(&shuffled);
             prop_assert_eq!(&said, &due);
             prop_assert!(finals.iter().all(|(id, standing)| said.standings[id] == *standing), "final is for ever");
@@ -131,7 +131,7 @@ fn fork(fixture: &Fixture) -> (Lattice<MemoryShelf>, [BlockId; 2]) {
     let mut ids = blocks.each_ref().map(|block| fixture.network.id(block));
     ids.sort();
     [open].into_iter().chain(blocks).for_each(|block| insert(&mut lattice, &Item::Block(block)));
-    lattice.settle();
+    lattice.update();
     (lattice, ids)
 }
 
@@ -142,7 +142,7 @@ fn an_anchor_outranks_a_lower_hash() {
     let verdicts = |lattice: &Lattice<_>| ids.map(|id| lattice.standing(lattice.find(&id).unwrap()).verdict);
     assert_eq!(verdicts(&lattice), [Verdict::Applied, Verdict::Lost]);
     lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), vec![high]));
-    lattice.settle();
+    lattice.update();
     assert_eq!(verdicts(&lattice), [Verdict::Lost, Verdict::Applied]);
     assert_eq!(lattice.provisional(), 0);
 }
@@ -163,7 +163,7 @@ fn a_losing_branch_takes_back_all_that_was_claimed_before_it_arrived() {
     let mut lattice = empty(&fixture);
     for block in [agency, payee, minted, claim, next_claim, first, second, winner] {
         insert(&mut lattice, &Item::Block(block));
-        lattice.settle();
+        lattice.update();
     }
     let (said, due) = plain::said_and_due(&lattice);
     assert_eq!(said, due);
@@ -177,7 +177,7 @@ fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
     let first = sign(1, Hash::default(), vec![high]);
     for checkpoint in [&first, &sign(1, Hash::default(), vec![low]), &sign(2, first.hash(&fixture.network), vec![])] {
         assert!(lattice.insert_checkpoint(checkpoint));
-        lattice.settle();
+        lattice.update();
     }
     for lattice in [&lattice, &Lattice::new(fixture.network.clone(), lattice.shelf().clone())] {
         assert_eq!((lattice.schism(), lattice.last_checkpoint().0), (Some(1), 1));
@@ -196,10 +196,10 @@ fn a_receive_of_a_send_that_nobody_holds_stops_its_account_until_the_owner_forks
     let [stuck, rival] = [&claim, &funded].map(|prev| Block::after(&id(prev), send(fixture.address(1), 5)));
     let mut verdicts_after = |blocks: &[&Block]| {
         blocks.iter().for_each(|block| _ = lattice.insert(&id(block), block, None));
-        lattice.settle();
+        lattice.update();
         let ((number, prev), heads) = (lattice.last_checkpoint(), lattice.propose(100).heads);
         lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads));
-        lattice.settle();
+        lattice.update();
         [&stuck, &rival].map(|block| lattice.find(&id(block)).map(|at| lattice.standing(at).verdict))
     };
     let held = [&fixture.open(0), &fixture.open(1), &funded, &claim, &stuck];

@@ -82,7 +82,7 @@ proptest! {
             if turn < away_from {
                 offer(&mut stale, item);
             }
-            [&mut full, &mut pruned, &mut stale].into_iter().for_each(Lattice::settle);
+            [&mut full, &mut pruned, &mut stale].into_iter().for_each(Lattice::update);
             agree(&pruned, &full)?;
 
             stamps.extend(Stamp::sign(&full, &fixture.ledger, full.last_milestone().0));
@@ -110,7 +110,7 @@ proptest! {
             let account = stale.account(&owner);
             Pruning::adopt(&mut stale, Snapshot::read(&fixture.network, bytes.clone()).unwrap(), account);
             items.iter().for_each(|item| offer(&mut stale, item));
-            stale.settle();
+            stale.update();
             agree(&stale, &full)?;
             let key = |lattice: &Small, address| lattice.key(lattice.account(&address)?);
             prop_assert!((0..3).map(|who| fixture.address(who)).all(|address| key(&stale, address) == key(&full, address)));
@@ -134,7 +134,7 @@ fn keys_outlive_a_pruning_whenever_they_came() {
     }
     heads.sort_unstable();
     full.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
-    full.settle();
+    full.update();
     let stamp = Stamp::sign(&full, &fixture.ledger, 1).unwrap();
 
     // A key comes with its `open` before the snapshot, or after it, or alone.

@@ -77,7 +77,7 @@ impl Economy {
         for (id, block, signature) in &self.blocks {
             lattice.insert(id, block, signature.as_ref());
         }
-        lattice.settle();
+        lattice.update();
     }
 }
 

@@ -113,7 +113,7 @@ impl Valley {
         heads.sort_unstable();
         heads.dedup();
         anchor(lattice, heads);
-        lattice.settle();
+        lattice.update();
         for (payer, ..) in payments.into_iter().filter(|(.., fate)| *fate == Fate::Rivalled) {
             let rival = Block { body: send(lattice.address(payer), 1000), ..lattice.block(head(lattice, payer)) };
             self.keepsakes.push((insert(lattice, &rival), Verdict::Lost));

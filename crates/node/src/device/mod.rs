@@ -115,7 +115,7 @@ impl<D: Disk> Device<D> {
             for note in notes {
                 wallet.record(&mut lattice, note);
             }
-            lattice.settle();
+            lattice.update();
             let memory = recall::Memory::new(lattice.shelf().is_caught_up());
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
@@ -185,7 +185,7 @@ impl<D: Disk> Device<D> {
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
         let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
-        self.lattice.settle();
+        self.lattice.update();
         if let Err(offence) = handled {
             tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
             self.shut_out(&key);
@@ -236,11 +236,11 @@ impl<D: Disk> Device<D> {
     /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts.
     pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
         let inserted = insert(&mut self.lattice);
-        self.lattice.settle();
+        self.lattice.update();
         inserted
     }
 
-    /// All that it holds, settled.
+    /// All that it holds, with the verdicts up to date.
     pub fn lattice(&self) -> &Lattice<Log<D::File>> {
         &self.lattice
     }

@@ -57,7 +57,7 @@ impl<D: Disk> Device<D> {
     pub(super) fn claim(&mut self) {
         if let Some(owner) = &mut self.owner {
             owner.wallet.place(&mut self.lattice);
-            self.lattice.settle();
+            self.lattice.update();
         }
         for _ in 0..CLAIMS_A_FLUSH {
             let may_sign = self.may_sign();
@@ -98,7 +98,7 @@ impl<D: Disk> Device<D> {
         self.must_sync = true;
         self.grounded += u32::from(self.grounded == self.lattice.len());
         owner.wallet.record(&mut self.lattice, note);
-        self.lattice.settle();
+        self.lattice.update();
         Ok(self.lattice.find(&id).expect("a new block follows a held one"))
     }
 }

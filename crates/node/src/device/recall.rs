@@ -29,7 +29,7 @@ pub(super) struct Memory {
     gather_until: Duration,
     /// When a peer that could be expected to know was first seen to hold nothing of ours that we lack.
     confirmed_at: Option<Duration>,
-    is_settled: bool,
+    has_compared: bool,
     /// The highest block of ours that a peer has proved to exist.
     proven: Option<BlockId>,
     /// The blocks that came as that proof, until the one before them is held. No disk may have them.
@@ -41,7 +41,7 @@ pub(super) struct Memory {
 impl Memory {
     pub fn new(is_caught_up: bool) -> Self {
         let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
-        Self { gather_until, confirmed_at: None, is_settled: false, proven: None, returned: None, settled: 0 }
+        Self { gather_until, confirmed_at: None, has_compared: false, proven: None, returned: None, settled: 0 }
     }
 }
 
@@ -60,7 +60,7 @@ impl<D: Disk> Device<D> {
         self.owner.as_ref().is_some_and(|owner| {
             let proven = owner.memory.proven.filter(|id| self.lattice.find(id).is_none());
             let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);
-            owner.memory.is_settled
+            owner.memory.has_compared
                 && self.lattice.anchored(owner.wallet.account()) >= owner.memory.settled
                 && owner.wallet.head(&self.lattice).is_some_and(is_latest)
         })
@@ -79,7 +79,7 @@ impl<D: Disk> Device<D> {
             }
         }
 
-        let Some(owner) = self.owner.as_mut().filter(|owner| !owner.memory.is_settled) else { return };
+        let Some(owner) = self.owner.as_mut().filter(|owner| !owner.memory.has_compared) else { return };
         if now < owner.memory.gather_until {
             return;
         }
@@ -90,7 +90,8 @@ impl<D: Disk> Device<D> {
             owner.memory.confirmed_at.get_or_insert(now);
         }
         let unanimous = talks().all(agrees);
-        owner.memory.is_settled = owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
+        owner.memory.has_compared =
+            owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
     /// Whether the owner has never signed a block, as far as anybody knows. None until a peer has answered.
@@ -149,7 +150,7 @@ impl<D: Disk> Device<D> {
         let Some(run) = owner.memory.returned.take_if(follows) else { return };
         let known = lattice.len();
         if let Some(last) = Run::admit(lattice, [&run].into_iter())[0].ok().filter(|last| last.0 >= known) {
-            lattice.settle();
+            lattice.update();
             self.gossip.announce(Item::head(lattice, last), None);
         }
     }

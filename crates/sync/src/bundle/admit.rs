@@ -118,7 +118,7 @@ impl Admission {
             }
         }
         self.admitted.blocks += lattice.len() - before;
-        lattice.settle();
+        lattice.update();
         (slice > 0).then_some(self.admitted)
     }
 

@@ -42,7 +42,7 @@ mod tests {
             let (id, prev) = (fixture.network.id(&block), ledger.last_checkpoint().1);
             ledger.insert(&id, &block, None);
             ledger.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number, prev, vec![id]));
-            ledger.settle();
+            ledger.update();
             block = Block::after(&id, mint(1));
         }
         let all = Lack { mark: 12, blocks: (0..12).map(Ref).collect(), ..Lack::default() };
@@ -63,7 +63,7 @@ mod tests {
         let mut partial = empty();
         (0..12).map(Ref).for_each(|at| _ = partial.insert(&relay.id(at), &relay.block(at), None));
         held[..11].iter().for_each(|checkpoint| _ = partial.insert_checkpoint(checkpoint));
-        partial.settle();
+        partial.update();
         assert_eq!(admit_small(&mut empty(), &Draft::extract(&partial, &all).encode(), 0).unwrap().checkpoints, 8);
     }
 }

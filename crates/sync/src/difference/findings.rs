@@ -160,7 +160,7 @@ mod tests {
         let trunk = insert(Block::after(&open, mint(1)));
         insert(Block::after(&trunk, mint(2)));
         insert(Block::after(&trunk, mint(3)));
-        lattice.settle();
+        lattice.update();
 
         let mut findings = Findings::new(4, Vec::new());
         findings.lacks([Ref(1)]);

@@ -100,7 +100,7 @@ impl Docket {
                 has_losers = true;
             }
         }
-        lattice.settle();
+        lattice.update();
         has_losers
     }
 

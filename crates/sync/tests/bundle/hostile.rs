@@ -42,7 +42,7 @@ fn answer(mischief: impl FnOnce(&World, &mut Device)) -> Result<(), Error> {
     let mut packer = copy(&peer);
     world.extend(&mut packer, 0, mint(9));
     mischief(&world, &mut packer);
-    packer.settle();
+    packer.update();
     check(&pack(&packer, &peer), &peer).map(|_| ())
 }
 

@@ -24,7 +24,7 @@ fn busy(world: &World, mut spoil: impl FnMut(usize, Share) -> Option<Share>) -> 
             Some(&Proof::Signed(Signed { share: spoil(payer, signed.share.unwrap()), ..signed })),
         );
     }
-    device.settle();
+    device.update();
     device
 }
 
@@ -93,7 +93,7 @@ fn a_seal_alone_proves_one_branch_of_a_fork_and_nothing_else() {
     assert_eq!(Run::admit(&mut stranger, [&run].into_iter()), [Err(BadRun::Unchecked)]);
 
     assert!(Run::admit(&mut other, [&run].into_iter())[0].is_ok() && other.is_forked(other.account(&cheat).unwrap()));
-    other.settle();
+    other.update();
     let mut next = world.enrolled();
     assert_eq!(unpack(&pack(&other, &next), &mut next).unwrap().blocks, 2);
 }

@@ -41,7 +41,7 @@ impl Tangle {
                 for block in &blocks[..rng.random_range(0..=blocks.len())] {
                     ledger.insert(&id(block), block, None);
                 }
-                ledger.settle();
+                ledger.update();
                 checkpoints.push(world.anchor(&mut ledger, rng.random_range(1..30)));
             }
         }
@@ -61,7 +61,7 @@ impl Tangle {
             }
         }
         self.checkpoints.iter().filter(|_| rng.random_bool(share)).for_each(|one| _ = device.insert_checkpoint(one));
-        device.settle();
+        device.update();
         device
     }
 
@@ -76,7 +76,7 @@ impl Tangle {
             }
         }
         checkpoints(device).iter().rev().for_each(|checkpoint| _ = twin.insert_checkpoint(checkpoint));
-        twin.settle();
+        twin.update();
         twin
     }
 }
@@ -263,7 +263,7 @@ fn a_cut_bundle_tells_a_block_from_a_rival_that_its_packer_got_after_the_cut() {
     let [mut packer, mut peer] = [(); 2].map(|()| world.enrolled());
     [&ours, &next, &after(&next, 4), &rival].into_iter().for_each(|block| _ = world.hear(&mut packer, block));
     [&rival, &ours].into_iter().for_each(|block| _ = world.hear(&mut peer, block));
-    [&mut packer, &mut peer].into_iter().for_each(Device::settle);
+    [&mut packer, &mut peer].into_iter().for_each(Device::update);
     let cut = lack(&packer, &peer).cut(&packer, 1);
     assert_eq!(unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).map(|new| new.blocks), Ok(1));
 }

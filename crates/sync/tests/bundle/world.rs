@@ -39,7 +39,7 @@ impl World {
         let id = self.fixture.network.id(block);
         let owner = self.opens.iter().position(|open| open.account == block.account).unwrap();
         device.insert(&id, block, Some(&Proof::Signed(self.keys[owner].sign_block(&id))));
-        device.settle();
+        device.update();
         id
     }
 
@@ -64,7 +64,7 @@ impl World {
         let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose(most).heads);
         let checkpoint = Checkpoint::sign(&self.fixture.network, &self.fixture.ledger, number + 1, prev, heads);
         ledger.insert_checkpoint(&checkpoint);
-        ledger.settle();
+        ledger.update();
         checkpoint
     }
 }

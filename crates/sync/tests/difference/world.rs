@@ -74,7 +74,7 @@ impl World {
                 device.insert(id, block, None);
             }
         }
-        device.settle();
+        device.update();
     }
 
     fn push(&mut self, account: usize, block: Block) {

@@ -31,7 +31,7 @@ impl Market {
         let block = Block::after(&prev, body);
         let id = self.fixture.network.id(&block);
         self.lattice.insert(&id, &block, None);
-        self.lattice.settle();
+        self.lattice.update();
         id
     }
 
