@@ -92,21 +92,21 @@ fn a_walker_carries_a_question_to_the_ledger_and_back_and_cannot_answer_it_himse
     nodes[phone].seek_ruling(name, question.clone());
 
     let forged = Message::Appeal(Appeal::Ruling(Ruling::sign(&full, &keys[walker], &question).unwrap()));
-    nodes[phone].meet(now, Peer(9), fixture.address(2));
+    nodes[phone].link_up(now, Peer(9), fixture.address(2));
     nodes[phone].receive(now, &mut full, &mut gossip, Peer(9), forged).unwrap();
-    nodes[phone].part(now, Peer(9));
+    nodes[phone].link_down(now, Peer(9));
     assert_eq!(nodes[phone].ruling(name), None);
 
     for (other, link) in [phone, ledger, phone].into_iter().zip((0..).map(Peer)) {
         let ways = [(walker, other), (other, walker)];
-        ways.iter().for_each(|(near, far)| nodes[*near].meet(now, link, keys[*far].public().address()));
+        ways.iter().for_each(|(near, far)| nodes[*near].link_up(now, link, keys[*far].public().address()));
         for (from, to) in ways.into_iter().cycle().take(20) {
             now += Duration::from_millis(100);
             for (_, message) in nodes[from].poll(now, &full, &mut gossip, HEALTH) {
                 nodes[to].receive(now, &mut full, &mut gossip, link, message).unwrap();
             }
         }
-        ways.iter().for_each(|(near, _)| nodes[*near].part(now, link));
+        ways.iter().for_each(|(near, _)| nodes[*near].link_down(now, link));
     }
     assert_eq!(nodes[phone].ruling(name), Ruling::sign(&full, &fixture.ledger, &question));
 }
@@ -122,7 +122,7 @@ fn a_dead_branch_that_has_grown_is_not_fetched_whole_again() {
     }
     let (mut gossip, now) = (Gossip::new(Policy::MESH), Duration::ZERO);
     let mut merge = Merge::open(&stale, MemoryDisk::default(), fixture.key(1), None, &[0; 32]);
-    merge.meet(now, Peer(0), fixture.address(2));
+    merge.link_up(now, Peer(0), fixture.address(2));
 
     let account = head.account.prefix().to_be_bytes();
     let later = Item::Head { account, seq: head.seq + 2, hash: [0; 4] };

@@ -111,18 +111,18 @@ impl Feed {
     }
 
     /// A link has come up.
-    pub fn meet(&mut self, peer: Peer) {
+    pub fn link_up(&mut self, peer: Peer) {
         self.peers.insert(peer, Neighbour::default());
     }
 
     /// A link has gone down.
-    pub fn part(&mut self, peer: Peer) {
+    pub fn link_down(&mut self, peer: Peer) {
         self.peers.remove(&peer);
         self.source.take_if(|source| source.peer == peer);
     }
 
     /// Handles a peer's message. Whatever is new and authentic in it is inserted.
-    pub fn receive(&mut self, lattice: &mut Lattice<impl Shelf>, peer: Peer, message: Message, now: Duration) {
+    pub fn receive(&mut self, now: Duration, lattice: &mut Lattice<impl Shelf>, peer: Peer, message: Message) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         match message {
             Message::Counted(number) => neighbour.counted = neighbour.counted.max(number),
@@ -149,8 +149,8 @@ impl Feed {
     /// The messages that are due. A block that the gossip `withholds` is not taken to have been heard.
     pub fn poll(
         &mut self,
-        lattice: &Lattice<impl Shelf>,
         now: Duration,
+        lattice: &Lattice<impl Shelf>,
         withholds: impl Fn(Ref) -> bool,
     ) -> Vec<(Peer, Message)> {
         if now >= self.marks.later_at + HEARD {

@@ -20,10 +20,10 @@ fn fate_of(enrolments: u64) -> (bool, bool) {
     lattice.update();
 
     let mut feed = Feed::new(Policy::LEDGER);
-    feed.meet(follower);
-    feed.receive(&mut lattice, follower, Message::Follow(Some(Form::Full)), Duration::ZERO);
+    feed.link_up(follower);
+    feed.receive(Duration::ZERO, &mut lattice, follower, Message::Follow(Some(Form::Full)));
     let is_pushed =
-        feed.poll(&lattice, Duration::ZERO, |_| false).iter().any(|(_, said)| matches!(said, Message::Settled(_)));
+        feed.poll(Duration::ZERO, &lattice, |_| false).iter().any(|(_, said)| matches!(said, Message::Settled(_)));
     (is_pushed, feed.take_left_behind() == [follower])
 }
 

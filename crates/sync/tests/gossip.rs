@@ -21,7 +21,7 @@ impl Phone {
     /// In a wide mesh, most blocks come by the feed.
     fn new(is_wide: bool) -> Self {
         let (fixture, mut gossip) = (Fixture::new(1), Gossip::new(Policy::MESH));
-        [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.meet(peer, Policy::MESH));
+        [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.link_up(peer, Policy::MESH));
         let mut phone =
             Self { lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture, gossip };
         let open = phone.fixture.open(1);
@@ -57,7 +57,7 @@ impl Phone {
 
     /// Those who are sent news at this moment.
     fn told(&mut self, seconds: f64, upstream: Option<Peer>) -> Vec<Peer> {
-        let sent = self.gossip.poll(&self.lattice, Duration::from_secs_f64(seconds), upstream);
+        let sent = self.gossip.poll(Duration::from_secs_f64(seconds), &self.lattice, upstream);
         sent.into_iter().filter(|(_, message)| matches!(message, Message::Have(_))).map(|(peer, _)| peer).collect()
     }
 }

@@ -162,17 +162,17 @@ impl<D: Disk> Device<D> {
             peer,
             Neighbour { key, recall: Default::default(), witness: Default::default(), uplink: Default::default() },
         );
-        self.gossip.meet(peer, Policy::of(self.lattice.network(), &key.address()));
-        self.feed.meet(peer);
-        self.merge.meet(self.now, peer, key.address());
+        self.gossip.link_up(peer, Policy::of(self.lattice.network(), &key.address()));
+        self.feed.link_up(peer);
+        self.merge.link_up(self.now, peer, key.address());
     }
 
     /// A link has gone down.
     pub fn link_down(&mut self, peer: Peer) {
         self.neighbours.remove(&peer);
-        self.gossip.part(peer);
-        self.feed.part(peer);
-        self.merge.part(self.now, peer);
+        self.gossip.link_down(peer);
+        self.feed.link_down(peer);
+        self.merge.link_down(self.now, peer);
     }
 
     /// Handles a peer's bytes.
@@ -212,11 +212,11 @@ impl<D: Disk> Device<D> {
         self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
         self.prune()?;
-        for (peer, message) in self.feed.poll(&self.lattice, now, |at| self.gossip.withholds(at)) {
+        for (peer, message) in self.feed.poll(now, &self.lattice, |at| self.gossip.withholds(at)) {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
-        for (peer, message) in self.gossip.poll(&self.lattice, now, self.feed.upstream(now)) {
+        for (peer, message) in self.gossip.poll(now, &self.lattice, self.feed.upstream(now)) {
             if let gossip::Message::Want(wants) = &message
                 && let Some(keys) = merge::want_keys(&self.lattice, wants.iter().map(|(item, _)| item))
             {
@@ -301,8 +301,8 @@ impl<D: Disk> Device<D> {
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
             }
-            Message::Gossip(message) => self.gossip.receive(&mut self.lattice, peer, message, now)?,
-            Message::Feed(message) => self.feed.receive(&mut self.lattice, peer, message, now),
+            Message::Gossip(message) => self.gossip.receive(now, &mut self.lattice, peer, message)?,
+            Message::Feed(message) => self.feed.receive(now, &mut self.lattice, peer, message),
             Message::Merge(message) => {
                 let handled = self.merge.receive(self.now, &mut self.lattice, &mut self.gossip, peer, message);
                 handled.map_err(gossip::Offence::Run)?;

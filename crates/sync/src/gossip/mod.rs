@@ -111,13 +111,13 @@ impl Gossip {
     }
 
     /// A link has come up.
-    pub fn meet(&mut self, peer: Peer, theirs: Policy) {
+    pub fn link_up(&mut self, peer: Peer, theirs: Policy) {
         self.peers
             .insert(peer, Neighbour { seals: theirs.seals, relays: theirs.relays_blocks, ..Neighbour::default() });
     }
 
     /// A link has gone down.
-    pub fn part(&mut self, peer: Peer) {
+    pub fn link_down(&mut self, peer: Peer) {
         let Some(gone) = self.peers.remove(&peer) else { return };
         let begun = gone.offered.into_iter().filter(|offer| offer.from.is_some()).map(|offer| offer.item);
         for item in gone.asked.into_iter().chain(begun) {
@@ -204,10 +204,10 @@ impl Gossip {
     /// Handles a peer's message. Whatever is new and authentic in it is inserted.
     pub fn receive(
         &mut self,
+        now: Duration,
         lattice: &mut Lattice<impl Shelf>,
         peer: Peer,
         message: Message,
-        now: Duration,
     ) -> Result<(), Offence> {
         let mut checkpoints = 0;
         let mut heeds = |item: &Item| {
@@ -245,8 +245,8 @@ impl Gossip {
     /// The messages that are due. `upstream` is the neighbour that checkpoints are arriving from, if they are.
     pub fn poll(
         &mut self,
-        lattice: &Lattice<impl Shelf>,
         now: Duration,
+        lattice: &Lattice<impl Shelf>,
         upstream: Option<Peer>,
     ) -> Vec<(Peer, Message)> {
         let is_wide = self.extent.is_wide(lattice.len());

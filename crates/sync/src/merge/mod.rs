@@ -197,7 +197,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// A link has come up.
-    pub fn meet(&mut self, now: Duration, peer: Peer, address: Address) {
+    pub fn link_up(&mut self, now: Duration, peer: Peer, address: Address) {
         let watch = watch::Watch::between(self.policy, Policy::of(&self.packer.network, &address));
         self.neighbours.insert(peer, Neighbour::new(now, address, self.packer.key.public().address() < address, watch));
         self.swarm.link_up(now, peer, address);
@@ -209,7 +209,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// A link has gone down.
-    pub fn part(&mut self, now: Duration, peer: Peer) {
+    pub fn link_down(&mut self, now: Duration, peer: Peer) {
         self.forget(now, peer);
         self.close_tunnels_of(now, peer);
     }

@@ -120,7 +120,7 @@ impl<D: Depot> Swarm<D> {
     pub fn link_down(&mut self, now: Duration, link: Peer) {
         self.peers.remove(&link);
         for transfer in self.transfers.values_mut() {
-            transfer.part(now, link);
+            transfer.link_down(now, link);
             transfer.advance(now, &self.depot, &mut self.out);
         }
     }

@@ -167,7 +167,7 @@ impl Transfer {
     }
 
     /// Without a link that it was coming over, it has to show afresh that it is brisk.
-    pub fn part(&mut self, now: Duration, link: Peer) {
+    pub fn link_down(&mut self, now: Duration, link: Peer) {
         if self.neighbours.remove(&link).is_some_and(|them| !them.asked.is_empty()) {
             self.brisk_until = self.brisk_until.min(now + BRISK_PIECE);
         }
