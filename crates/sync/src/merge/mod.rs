@@ -6,10 +6,12 @@
 //!
 //! | File | Idea |
 //! |---|---|
+//! | `dispatch` | where messages and finished jobs go |
 //! | `neighbour` | when to begin a talk |
 //! | `watch` | when differing digests are a reason |
 //! | `desk` | the ledger's say in that |
 //! | `talk` | one round and its answers, in order |
+//! | `tending` | beginning a talk, and acting on its words |
 //! | `give`, `get` | the two halves of the trade |
 //! | `sequel` | what did not fit one bundle |
 //! | `forks` | the double spends, which go ahead of a large bundle |
@@ -22,6 +24,7 @@
 //! | `job` | what runs on other threads |
 
 mod desk;
+mod dispatch;
 mod forks;
 mod get;
 mod give;
@@ -35,6 +38,7 @@ mod sequel;
 mod snapshots;
 mod strays;
 mod talk;
+mod tending;
 mod tunnels;
 mod watch;
 
@@ -42,32 +46,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use job::{Finished, Job};
-use job::{Packer, Product, Promise};
+use job::{Packer, Promise};
 use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
 use keys::Searches;
 pub use keys::want_keys;
 pub use message::{Delivery, Message, Pulse, Wish, Word};
 use neighbour::{Neighbour, Us};
-use plead::{Case, Pleas};
+use plead::Pleas;
 pub use rulings::Appeal;
 use rulings::Rulings;
 pub use snapshots::Retention;
 use snapshots::Snapshots;
 use strays::Strays;
-use talk::{Getting, Giving, Offer, Stage, Talk};
+use talk::Stage;
 pub use tunnels::Passage;
 use tunnels::Tunnels;
 
-use crate::bundle::Checked;
-use crate::difference::{self, Asker, Round};
-use crate::gossip::{Gossip, Item};
+use crate::gossip::Gossip;
 use crate::swarm::{Depot, Name, Progress, Swarm};
-use crate::{BadRun, Budgets, Peer, Policy, Scale, bundle};
+use crate::{Budgets, Peer, Policy, Scale, bundle};
 
-/// The live gossip has fallen behind once this much that a peer offered is still to be fetched.
-const SWAMPED: usize = 1024;
-/// A round between a device that has merged and one that has not is dear, so the first waits this long for the second.
-const STRAGGLER: Duration = Duration::from_secs(120);
 const TICK: Duration = Duration::from_secs(1);
 
 /// What the device should know of.
@@ -222,110 +220,6 @@ impl<D: Depot> Merge<D> {
         self.swarm.link_down(now, peer);
     }
 
-    /// Handles a peer's message. An error is one that no honest peer causes.
-    pub fn receive<S: Shelf>(
-        &mut self,
-        now: Duration,
-        lattice: &mut Lattice<S>,
-        gossip: &mut Gossip,
-        peer: Peer,
-        message: Message,
-    ) -> Result<(), BadRun> {
-        match message {
-            Message::Tunnel(id, passage) if self.neighbours.contains_key(&peer) => {
-                if let Some((end, message)) = self.take_passage(now, lattice, peer, (id, passage))
-                    && self.handle(now, lattice, gossip, end, message).is_err()
-                {
-                    // The neighbour that passed it on is not to blame.
-                    self.close_tunnels_of(now, end);
-                }
-                Ok(())
-            }
-            message => self.handle(now, lattice, gossip, peer, message),
-        }
-    }
-
-    fn handle<S: Shelf>(
-        &mut self,
-        now: Duration,
-        lattice: &mut Lattice<S>,
-        gossip: &mut Gossip,
-        peer: Peer,
-        message: Message,
-    ) -> Result<(), BadRun> {
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return Ok(()) };
-        if let Message::Word { talk, .. } | Message::Pulse(Pulse { talk, .. }) = message
-            && talk > neighbour.talk.id
-        {
-            neighbour.is_owed |= !neighbour.talk.is_over();
-            neighbour.talk = Talk::new(now, talk);
-        }
-        let talk = &mut neighbour.talk;
-        match message {
-            Message::Pulse(pulse) => {
-                if pulse.talk == talk.id {
-                    self.out.extend(talk.compare(&pulse).into_iter().map(|again| (peer, again)));
-                }
-                neighbour.hear(now, pulse);
-            }
-            Message::Word { talk: id, number, word } if id == talk.id => {
-                talk.hear(now, number, word);
-                self.listen(now, lattice, peer);
-            }
-            Message::Again(id, number) if id == talk.id => {
-                self.out.extend(talk.repeat(number).map(|word| (peer, word)))
-            }
-            Message::Word { .. } | Message::Again(..) => {}
-            Message::Forks(bytes) if self.has_room => forks::take(lattice, gossip, peer, &bytes)?,
-            Message::Forks(_) => {}
-            Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
-            Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
-            Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
-            Message::WantStamp => self.tell_stamp(peer),
-            Message::Stamp(stamp) => neighbour.snapshots.hear(lattice, *stamp),
-            Message::WantSnapshot => self.give_snapshot(now, lattice, peer),
-            Message::Snapshot(name) => self.fetch_snapshot(now, lattice, peer, name),
-            Message::Strays(items) => self.want_strays(now, lattice, peer, &items),
-            Message::WantStrays(wants) => self.give_strays(lattice, peer, &wants),
-            Message::StrayRuns(runs) if self.has_room => self.take_strays(now, lattice, gossip, (peer, runs))?,
-            Message::Appeal(appeal) => self.take_appeal(now, lattice, peer, appeal),
-            Message::StrayRuns(_) | Message::Tunnel(..) => {}
-            Message::WantKeys(number, prefixes) => self.out.push((peer, keys::give(lattice, number, &prefixes))),
-            Message::Keys(number, keys) if self.has_room => self.take_keys(now, lattice, peer, (number, &keys)),
-            Message::Keys(..) => {}
-        }
-        Ok(())
-    }
-
-    /// Takes the result of a job. Call [`Merge::secure`] next.
-    pub fn finish<S: Shelf>(
-        &mut self,
-        now: Duration,
-        lattice: &mut Lattice<S>,
-        gossip: &mut Gossip,
-        finished: Finished,
-    ) {
-        match *finished.0 {
-            Product::Packed(errand, packed) => self.deliver(now, errand, packed),
-            Product::Decoded(origin, Ok(decoded)) => self.find_keys(now, lattice, origin, decoded),
-            Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
-                self.admit(now, lattice, gossip, origin, (blocks, verified))
-            }
-            Product::Checked(origin, blocks, Ok(Checked::Doubted(doubted))) => {
-                self.pleas.open(Case::new(now, origin, blocks, doubted))
-            }
-            Product::Decoded(origin, Err(error)) | Product::Checked(origin, _, Err(error)) => {
-                self.refuse(now, lattice, origin, error)
-            }
-            Product::Paused(name, blocks, admission) => self.admit_slice(now, lattice, name, blocks, admission),
-            Product::Copying(copying) => self.copy_slice(now, lattice, copying),
-            Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
-            Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
-            Product::Wrapped(peer, number, parcel) => self.offer_snapshot(now, peer, number, parcel),
-            Product::Read(name, snapshot) => self.keep_snapshot(now, lattice, name, snapshot),
-        }
-    }
-
     /// Does what is due, and returns the messages to send. Call it after each batch of events, and ten times a second.
     pub fn poll<S: Shelf>(
         &mut self,
@@ -394,7 +288,7 @@ impl<D: Depot> Merge<D> {
         self.swarm.synced();
     }
 
-    /// Whether a large bundle is being packed or unpacked, and so may be only partly in the lattice.
+    /// Whether a large bundle is being packed or unpacked. [`Merge::is_admitting`] is the last stage of that.
     pub fn is_labouring(&self) -> bool {
         self.is_labouring
     }
@@ -453,120 +347,6 @@ impl<D: Depot> Merge<D> {
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         self.swarm.progress(now).map(|progress| self.searches.add_to(now, progress))
-    }
-
-    /// Begins, joins or gives up a talk.
-    fn tend<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, gossip: &mut Gossip, us: Us, peer: Peer) {
-        let floor = self.common_floor(now, lattice, peer);
-        let must_wait = match self.desk {
-            Some(_) => self.is_kept_waiting(now, lattice, peer),
-            None => self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER),
-        };
-        let is_bringing = self.is_bringing(now, peer);
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
-        let most = SWAMPED * if self.is_fed { 4 } else { 1 };
-        neighbour.hush |= gossip.give_up_if_swamped(peer, most) || is_bringing;
-        gossip.hold(peer, neighbour.has_hushed_us());
-        if neighbour.talk.is_stuck(now) {
-            neighbour.talk.stage = Stage::Over;
-            neighbour.miss();
-        }
-        let blocked = is_bringing || must_wait || !self.has_room || self.swarm.is_unexplained(now, peer);
-        let is_changing = self.is_admitting || neighbour.is_unpacking;
-        neighbour.watch.look(now, lattice);
-        if lattice.schism().is_none() {
-            neighbour.skip_first_round(now, us);
-        }
-        let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none() || self.tunnels.serves(peer));
-        let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
-        let Some(floor) = floor.filter(|_| leads || follows && !is_changing) else { return };
-        if self.desk.as_mut().is_some_and(|desk| !desk.begins_round(now, lattice)) {
-            return;
-        }
-        // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
-        // for makes it pack the very same one. Even a fork point that has come since would change every byte.
-        let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);
-        // Pruning may have taken the proofs of that moment's heads.
-        let earlier = earlier.filter(|_| floor == 0);
-        let mark = earlier.unwrap_or(us.blocks);
-        if leads {
-            let mut key = difference::Key::default();
-            self.keys.fill(&mut key);
-            let asker = match (self.policy, Policy::of(lattice.network(), &neighbour.key)) {
-                (ours, _) if ours.answers_all => Asker::Follower,
-                (_, theirs) if theirs.answers_all => Asker::Leader,
-                _ => Asker::Both,
-            };
-            let (round, messages) = Round::lead_between(lattice, floor, mark, key, asker);
-            neighbour.talk = Talk::new(now, neighbour.next_talk());
-            neighbour.begin(now, us, mark, round, true);
-            self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
-        } else {
-            neighbour.begin(now, us, mark, Round::follow_below(mark), false);
-        }
-        if earlier.is_some() {
-            return;
-        }
-        // A round compares checkpoints only by number, so it would miss two that the ledger signed with the same.
-        let numbers = lattice.schism().into_iter().chain([lattice.last_checkpoint().0]);
-        let checkpoints = numbers.flat_map(|number| lattice.checkpoints_numbered(number));
-        gossip.cover(peer, checkpoints.map(|checkpoint| Item::checkpoint(lattice, &checkpoint)));
-    }
-
-    /// Acts on the words that have come, in order.
-    fn listen<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
-        while let Some(neighbour) = self.neighbours.get_mut(&peer)
-            && !matches!(neighbour.talk.stage, Stage::Invited)
-            && let Some(word) = neighbour.talk.next_word()
-        {
-            let talk = &mut neighbour.talk;
-            let made_sense = match (&mut talk.stage, word) {
-                (Stage::Over, _) => true,
-                (Stage::Comparing(round), Word::Round(message)) => {
-                    round.receive(lattice, message).is_ok_and(|replies| {
-                        self.out.extend(replies.into_iter().map(|reply| (peer, talk.say(Word::Round(reply)))));
-                        true
-                    })
-                }
-                (_, Word::Want(wish)) => talk.their_wish.replace(wish).is_none(),
-                (_, Word::Answer { caught_up, bundle }) => self.take_answer(now, lattice, peer, caught_up, bundle),
-                _ => false,
-            };
-            self.after_word(lattice, peer, made_sense);
-        }
-    }
-
-    fn after_word<S: Shelf>(&mut self, lattice: &Lattice<S>, peer: Peer, made_sense: bool) {
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        if !made_sense {
-            self.out.push((peer, neighbour.talk.say(Word::Stop)));
-            neighbour.talk.stage = Stage::Over;
-            return neighbour.miss();
-        }
-        if let (Stage::Comparing(round), Getting::Unknown) = (&neighbour.talk.stage, neighbour.talk.getting) {
-            neighbour.talk.getting = round.wanted().map_or(Getting::Unknown, Getting::Undecided);
-        }
-        if let Stage::Comparing(round) = &mut neighbour.talk.stage
-            && let Some(difference::Outcome { lack, wanted, fork_points }) = round.take_outcome()
-        {
-            self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
-            neighbour.talk.strays = lack.strays.len();
-            let offers = strays::offer(lattice, &lack.strays, neighbour.reach());
-            self.out.extend(offers.into_iter().map(|offer| (peer, offer)));
-            let is_heavy = give::is_heavy(lattice, &lack, self.packer.scale.heavy);
-            let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
-            let offer = Box::new(Offer { lack, fork_points, is_heavy, question });
-            neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
-        }
-        if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wish)) =
-            (&mut neighbour.talk.stage, neighbour.talk.their_wish)
-            && let Giving::Unasked(offer) = std::mem::replace(giving, Giving::Done)
-            && wish != Wish::Nothing
-        {
-            self.out.extend(forks::show(lattice, &offer, self.packer.scale.heavy).map(|forks| (peer, forks)));
-            *giving = Giving::Asked(offer);
-        }
     }
 
     fn collect_swarm(&mut self) {
