@@ -108,6 +108,12 @@ impl<S: Shelf> Lattice<S> {
         self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()
     }
 
+    /// Those of [`Lattice::accounts_in`] whose address starts with these bytes, of which the first eight count.
+    pub fn accounts_starting(&self, start: &[u8]) -> impl Iterator<Item = Acct> + use<'_, S> {
+        let padded = |fill| u64::from_be_bytes(std::array::from_fn(|i| start.get(i).copied().unwrap_or(fill)));
+        self.accounts_in(padded(0)..=padded(0xff)).map(|(_, account)| account)
+    }
+
     /// An account's address.
     pub fn address(&self, account: Acct) -> Address {
         self.shelf.address(account)

@@ -70,9 +70,8 @@ impl Ruling {
             return None;
         }
         let is_anchored = |token: &Token| {
-            let first = u64::from(u32::from_be_bytes(token.account)) << 32;
-            let accounts = lattice.accounts_in(first..=first | u64::from(u32::MAX)).map(|(_, account)| account);
-            let settled = accounts.filter(|account| token.seq < lattice.anchored(*account));
+            let settled =
+                lattice.accounts_starting(&token.account).filter(|account| token.seq < lattice.anchored(*account));
             let mut winners = settled.filter_map(|account| lattice.winner(account, token.seq));
             winners.any(|at| check(&question.salt, &lattice.record(at).hash) == token.check)
         };

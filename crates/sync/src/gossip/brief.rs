@@ -92,7 +92,6 @@ fn nickname(address: &Address) -> Nickname {
 
 /// The one known address that starts so.
 fn guess(lattice: &Lattice<impl Shelf>, start: &[u8]) -> Option<Address> {
-    let padded = |fill| u64::from_be_bytes(std::array::from_fn(|i| start.get(i).copied().unwrap_or(fill)));
-    let mut accounts = lattice.accounts_in(padded(0)..=padded(0xff));
-    accounts.next().filter(|_| accounts.next().is_none()).map(|(_, account)| lattice.address(account))
+    let mut accounts = lattice.accounts_starting(start);
+    accounts.next().filter(|_| accounts.next().is_none()).map(|account| lattice.address(account))
 }

@@ -42,8 +42,7 @@ impl Item {
     pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
         let is_pruned = || match *self {
             Self::Head { account, seq, .. } => {
-                let prefix = u64::from_be_bytes(account);
-                lattice.accounts_in(prefix..=prefix).any(|(_, account)| seq < lattice.root(account))
+                lattice.accounts_starting(&account).any(|account| seq < lattice.root(account))
             }
             Self::Checkpoint { number, .. } => number <= lattice.floor(),
         };
@@ -55,8 +54,7 @@ impl Item {
     /// The held block of this name.
     pub fn find_block(&self, lattice: &Lattice<impl Shelf>) -> Option<Ref> {
         let Self::Head { account, seq, hash } = *self else { return None };
-        let accounts = lattice.accounts_in(u64::from_be_bytes(account)..=u64::from_be_bytes(account));
-        accounts.flat_map(|(_, account)| lattice.starting_with(account, seq, &hash)).next()
+        lattice.accounts_starting(&account).flat_map(|account| lattice.starting_with(account, seq, &hash)).next()
     }
 
     pub(super) fn find_checkpoint(&self, lattice: &Lattice<impl Shelf>) -> Option<Checkpoint> {
@@ -75,8 +73,7 @@ impl Item {
     /// Where our copy of that account ends: the right place to start, unless it has forked.
     pub(super) fn first_missing(&self, lattice: &Lattice<impl Shelf>) -> u32 {
         let Self::Head { account, seq, .. } = *self else { return 0 };
-        let accounts = lattice.accounts_in(u64::from_be_bytes(account)..=u64::from_be_bytes(account));
-        accounts.map(|(_, account)| height(lattice, account)).max().unwrap_or(0).min(seq)
+        lattice.accounts_starting(&account).map(|account| height(lattice, account)).max().unwrap_or(0).min(seq)
     }
 }
 

@@ -138,7 +138,7 @@ impl Source {
 pub fn want_keys<'a, S: Shelf>(lattice: &Lattice<S>, items: impl Iterator<Item = &'a Item>) -> Option<Message> {
     let prefix = |item: &Item| if let Item::Head { account, .. } = item { Some(*account) } else { None };
     let is_lacked = |prefix: &[u8; 8]| {
-        lattice.floor() > 0 && accounts_of(lattice, *prefix).any(|account| lattice.lacks_key(account))
+        lattice.floor() > 0 && lattice.accounts_starting(prefix).any(|account| lattice.lacks_key(account))
     };
     let prefixes: BTreeSet<[u8; 8]> = items.filter_map(prefix).filter(is_lacked).take(KEYS_A_MESSAGE).collect();
     (!prefixes.is_empty()).then(|| Message::WantKeys(CASUAL, prefixes.into_iter().collect()))
@@ -146,7 +146,7 @@ pub fn want_keys<'a, S: Shelf>(lattice: &Lattice<S>, items: impl Iterator<Item =
 
 /// Answers with those that are held here.
 pub(super) fn give<S: Shelf>(lattice: &Lattice<S>, number: u32, prefixes: &[[u8; 8]]) -> Message {
-    let accounts = prefixes.iter().flat_map(|prefix| accounts_of(lattice, *prefix));
+    let accounts = prefixes.iter().flat_map(|prefix| lattice.accounts_starting(prefix));
     Message::Keys(number, accounts.filter_map(|account| lattice.key(account)).take(KEYS_A_MESSAGE).collect())
 }
 
@@ -240,9 +240,4 @@ impl<D: Depot> Merge<D> {
 
 fn question<S: Shelf>(lattice: &Lattice<S>, number: u32, accounts: &[Acct]) -> Message {
     Message::WantKeys(number, accounts.iter().map(|it| lattice.address(*it).prefix().to_be_bytes()).collect())
-}
-
-fn accounts_of<S: Shelf>(lattice: &Lattice<S>, prefix: [u8; 8]) -> impl Iterator<Item = Acct> {
-    let prefix = u64::from_be_bytes(prefix);
-    lattice.accounts_in(prefix..=prefix).map(|(_, account)| account)
 }

@@ -83,8 +83,7 @@ impl<D: Depot> Merge<D> {
         let Strays { carried, guessed, .. } = &mut self.strays;
         let want = |&(item, from): &(Item, u32)| {
             let Item::Head { account, seq, .. } = item else { return None };
-            let prefix = u64::from_be_bytes(account);
-            let (_, account) = lattice.accounts_in(prefix..=prefix).min_by_key(|(_, it)| lattice.root(*it))?;
+            let account = lattice.accounts_starting(&account).min_by_key(|it| lattice.root(*it))?;
             let is_wanted_whole = may_doubt && !carried.contains(&(item, from));
             let from = if is_wanted_whole { from } else { from.max(lattice.root(account)) };
             // A dead branch may still grow, so this is most likely the one that is held here, with more on top.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Acct, Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{Hash, Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
 const NEWS: usize = 32;
@@ -103,17 +103,12 @@ impl Token {
     }
 
     fn is_held<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        let mut blocks = self.accounts(lattice).flat_map(|account| lattice.at_seq(account, self.seq));
+        let mut blocks = lattice.accounts_starting(&self.account).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
     }
 
     fn is_pruned<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        self.accounts(lattice).any(|account| self.seq < lattice.root(account))
-    }
-
-    fn accounts<S: Shelf>(&self, lattice: &Lattice<S>) -> impl Iterator<Item = Acct> {
-        let first = u64::from(u32::from_be_bytes(self.account)) << 32;
-        lattice.accounts_in(first..=first | u64::from(u32::MAX)).map(|(_, account)| account)
+        lattice.accounts_starting(&self.account).any(|account| self.seq < lattice.root(account))
     }
 }
 
