@@ -16,6 +16,7 @@
 //! If either end has pruned, both look only at what is above a milestone: see `frame`.
 
 mod cut;
+mod dialogue;
 mod findings;
 mod frame;
 mod heights;
@@ -23,15 +24,14 @@ mod note;
 mod rateless;
 mod roster;
 mod rows;
-mod talk;
 mod view;
 
+use dialogue::{Awaited, Dialogue};
 use frame::Frame;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 pub use note::Message;
 use note::Post;
 use serde::{Deserialize, Serialize};
-use talk::{Awaited, Talk};
 
 use crate::Lack;
 
@@ -94,7 +94,7 @@ pub struct Round {
 enum Stage {
     /// The follower, before the first message.
     Idle,
-    Busy(Box<Talk>, Box<Awaited>),
+    Busy(Box<Dialogue>, Box<Awaited>),
     Done(Outcome),
     /// It failed, or its outcome was taken.
     Over,
@@ -137,11 +137,11 @@ impl Round {
     /// An error ends the round.
     pub fn receive<S: Shelf>(&mut self, lattice: &Lattice<S>, message: Message) -> Result<Vec<Message>, Error> {
         let stage = std::mem::replace(&mut self.stage, Stage::Over);
-        let (talk, awaited) = match (stage, self.post.receive(message)?) {
-            (Stage::Idle, Some(note)) => Talk::follow(lattice, self.mark, note)?,
-            (Stage::Busy(mut talk, awaited), Some(note)) => {
-                let awaited = talk.hear(lattice, *awaited, note)?;
-                (talk, awaited)
+        let (dialogue, awaited) = match (stage, self.post.receive(message)?) {
+            (Stage::Idle, Some(note)) => Dialogue::follow(lattice, self.mark, note)?,
+            (Stage::Busy(mut dialogue, awaited), Some(note)) => {
+                let awaited = dialogue.hear(lattice, *awaited, note)?;
+                (dialogue, awaited)
             }
             (stage @ (Stage::Idle | Stage::Busy(..)), None) => {
                 self.stage = stage;
@@ -149,7 +149,7 @@ impl Round {
             }
             _ => return Err(Error::OutOfTurn),
         };
-        Ok(self.go_on(talk, awaited))
+        Ok(self.go_on(dialogue, awaited))
     }
 
     /// The first block of each branch that the peer lacks, where it holds a rival: these show it the double spends.
@@ -161,8 +161,8 @@ impl Round {
     /// What [`Outcome::wanted`] will be, unless the round fails. It is known half a round trip before the outcome.
     pub fn wanted(&self) -> Option<u32> {
         match &self.stage {
-            Stage::Busy(talk, awaited) => match &**awaited {
-                Awaited::Confirm(_, ours) => Some(talk.wanted(ours)),
+            Stage::Busy(dialogue, awaited) => match &**awaited {
+                Awaited::Confirm(_, ours) => Some(dialogue.wanted(ours)),
                 _ => None,
             },
             Stage::Done(outcome) => Some(outcome.wanted),
@@ -189,13 +189,14 @@ impl Round {
         asker: Asker,
     ) -> (Self, Vec<Message>) {
         let frame = Frame::new(lattice, floor, mark).expect("a leader chooses a milestone that it knows");
-        let (mut round, (talk, awaited)) = (Self::follow_below(mark), Talk::lead(lattice, frame, key, cut, asker));
-        let messages = round.go_on(talk, awaited);
+        let (mut round, (dialogue, awaited)) =
+            (Self::follow_below(mark), Dialogue::lead(lattice, frame, key, cut, asker));
+        let messages = round.go_on(dialogue, awaited);
         (round, messages)
     }
 
-    fn go_on(&mut self, mut talk: Box<Talk>, awaited: Awaited) -> Vec<Message> {
-        let messages = talk.out.drain(..).flat_map(|note| self.post.send(&note)).collect();
+    fn go_on(&mut self, mut dialogue: Box<Dialogue>, awaited: Awaited) -> Vec<Message> {
+        let messages = dialogue.out.drain(..).flat_map(|note| self.post.send(&note)).collect();
         match &awaited {
             Awaited::Confirm(_, ours) => self.fork_points.clone_from(&ours.fork_points),
             Awaited::Nothing(outcome) => self.fork_points.clone_from(&outcome.fork_points),
@@ -203,7 +204,7 @@ impl Round {
         }
         self.stage = match awaited {
             Awaited::Nothing(outcome) => Stage::Done(outcome),
-            awaited => Stage::Busy(talk, Box::new(awaited)),
+            awaited => Stage::Busy(dialogue, Box::new(awaited)),
         };
         messages
     }

@@ -99,7 +99,7 @@ impl<D: Depot> Merge<D> {
         finished: Finished,
     ) {
         match *finished.0 {
-            Product::Packed(errand, packed) => self.deliver(now, errand, packed),
+            Product::Packed(ticket, packed) => self.deliver(now, ticket, packed),
             Product::Decoded(origin, Ok(decoded)) => self.find_keys(now, lattice, origin, decoded),
             Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
                 self.admit(now, lattice, gossip, origin, (blocks, verified))

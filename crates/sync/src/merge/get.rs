@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, Lattice, Proof, Ref, Shelf};
 
-use super::job::{Errand, Job, Origin, Promise, Work};
+use super::job::{Job, Origin, Promise, Ticket, Work};
 use super::message::{Delivery, Wish, Word};
 use super::talk::{Getting, Stage};
 use super::{Event, Merge};
@@ -73,9 +73,9 @@ impl<D: Depot> Merge<D> {
         let Getting::Asked(blocks) = std::mem::replace(&mut neighbour.talk.getting, Getting::Done) else {
             return false;
         };
-        let (promise, errand) = (
+        let (promise, ticket) = (
             Promise { blocks, caught_up },
-            Errand {
+            Ticket {
                 peer,
                 key: neighbour.key,
                 talk: Some(neighbour.talk.id),
@@ -86,16 +86,16 @@ impl<D: Depot> Merge<D> {
         );
         let strays = neighbour.talk.strays;
         match bundle {
-            Delivery::Empty => self.conclude(errand, promise, Some(0)),
+            Delivery::Empty => self.conclude(ticket, promise, Some(0)),
             Delivery::Inline(bytes)
-                if bytes.len() <= Scale::REAL.inline && self.budgets.bundles.take(now, errand.key) =>
+                if bytes.len() <= Scale::REAL.inline && self.budgets.bundles.take(now, ticket.key) =>
             {
                 neighbour.is_unpacking = true;
-                self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(errand, promise), bytes))));
+                self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(ticket, promise), bytes))));
             }
-            Delivery::Inline(_) | Delivery::Refused => self.conclude(errand, promise, None),
+            Delivery::Inline(_) | Delivery::Refused => self.conclude(ticket, promise, None),
             Delivery::Swarm(name) if blocks as usize <= strays && self.swarm.is_admitted(name) => {
-                self.conclude(errand, promise, Some(blocks as usize))
+                self.conclude(ticket, promise, Some(blocks as usize))
             }
             Delivery::Swarm(name) => {
                 // It counts as a miss until it is admitted, so that a bundle that always fails is not asked for always.
@@ -153,8 +153,8 @@ impl<D: Depot> Merge<D> {
             return self.refuse(now, lattice, origin, Error::OverBudget);
         }
         self.budgets.bundles.refund(origin.key());
-        let (errand, promise) = match origin {
-            Origin::Inline(errand, promise) => (errand, promise),
+        let (ticket, promise) = match origin {
+            Origin::Inline(ticket, promise) => (ticket, promise),
             Origin::Swarm(name, key) => {
                 self.to_charge = Some((key, lattice.len()));
                 let admission = verified.begin(lattice);
@@ -163,18 +163,18 @@ impl<D: Depot> Merge<D> {
         };
         let before = lattice.len();
         let admitted = verified.admit(lattice);
-        self.budgets.charge(now, lattice, errand.key, before);
+        self.budgets.charge(now, lattice, ticket.key, before);
         let new = (before..lattice.len()).map(Ref);
         // Live news of a sealed block would bring the whole seal with it, each time.
         let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
         if admitted.blocks + admitted.checkpoints <= self.packer.scale.few && !new.clone().any(is_sealed) {
             let heads = new.filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0);
-            heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(errand.peer)));
+            heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(ticket.peer)));
         } else {
-            self.owe_all_but(Some(errand.peer));
+            self.owe_all_but(Some(ticket.peer));
         }
         self.note_admitted(lattice, admitted);
-        self.conclude(errand, promise, Some(blocks));
+        self.conclude(ticket, promise, Some(blocks));
     }
 
     /// Call it after each [`Merge::finish`], before the log is committed. If a large bundle has just begun to go in,
@@ -240,12 +240,12 @@ impl<D: Depot> Merge<D> {
 
     pub(super) fn refuse<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, error: Error) {
         self.events.push(Event::Refused(error));
-        if let (Origin::Inline(errand, _), Error::PastMissing) = (origin, error) {
+        if let (Origin::Inline(ticket, _), Error::PastMissing) = (origin, error) {
             // That is an honest wrong guess as a rule, and is found before any real work.
-            self.budgets.bundles.refund(errand.key);
+            self.budgets.bundles.refund(ticket.key);
         }
         match origin {
-            Origin::Inline(errand, promise) => self.conclude(errand, promise, None),
+            Origin::Inline(ticket, promise) => self.conclude(ticket, promise, None),
             Origin::Swarm(name, _) => {
                 self.is_labouring = false;
                 match error {
@@ -257,11 +257,11 @@ impl<D: Depot> Merge<D> {
     }
 
     /// An inline answer has been dealt with. It had so many blocks, or it failed.
-    fn conclude(&mut self, errand: Errand, promise: Promise, blocks: Option<usize>) {
+    fn conclude(&mut self, ticket: Ticket, promise: Promise, blocks: Option<usize>) {
         let is_whole = blocks.is_some_and(|blocks| blocks >= promise.blocks as usize);
         self.events.extend((is_whole && promise.caught_up).then_some(Event::CaughtUp));
-        self.turns.remove(&errand.peer);
-        let Some(neighbour) = self.neighbours.get_mut(&errand.peer) else { return };
+        self.turns.remove(&ticket.peer);
+        let Some(neighbour) = self.neighbours.get_mut(&ticket.peer) else { return };
         if is_whole {
             (neighbour.hush, neighbour.misses) = (false, 0);
         } else {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use super::Merge;
-use super::job::{Errand, Job, Packed, Work};
+use super::job::{Job, Packed, Ticket, Work};
 use super::message::{Delivery, Wish, Word};
 use super::sequel::Sequel;
 use super::talk::{Giving, Offer, Stage, Talk};
@@ -33,7 +33,7 @@ pub(super) fn is_heavy<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, heavy: usize
 
 /// A bundle that is being copied out, and what its packing will need.
 pub(super) struct Copying {
-    errand: Errand,
+    ticket: Ticket,
     lack: Lack,
     extraction: Extraction,
     /// The lattice's era and floor. If either changes, blocks may be gone.
@@ -50,15 +50,15 @@ impl<D: Depot> Merge<D> {
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
         let is_heavy = matches!(giving, Giving::Asked(offer) if offer.is_heavy);
         let question = if let Giving::Asked(offer) = giving { offer.question } else { None };
-        let errand =
-            Errand { peer, key: neighbour.key, talk: Some(neighbour.talk.id), follows: None, is_heavy, question };
+        let ticket =
+            Ticket { peer, key: neighbour.key, talk: Some(neighbour.talk.id), follows: None, is_heavy, question };
         if let Some((desk, question)) = self.desk.as_ref().zip(question) {
             if desk.is_holding() {
-                return self.answer(errand, Delivery::Refused);
+                return self.answer(ticket, Delivery::Refused);
             }
             if let Some(name) = desk.recall(question).filter(|name| self.swarm.offer(peer, *name)) {
                 self.collect_swarm();
-                return self.answer(errand, Delivery::Swarm(name));
+                return self.answer(ticket, Delivery::Swarm(name));
             }
         }
         if is_heavy && self.is_labouring {
@@ -69,13 +69,13 @@ impl<D: Depot> Merge<D> {
         let mut widened = None;
         if is_heavy {
             if now < neighbour.packed.1 && 2 * lack.blocks.len() > neighbour.packed.0 {
-                return self.answer(errand, Delivery::Refused);
+                return self.answer(ticket, Delivery::Refused);
             }
             if let Some(all) = lack.widen(lattice) {
                 (widened, lack) = (Some(all.blocks.len()), all);
             }
         }
-        self.start_copying(now, lattice, errand, lack, (widened, None));
+        self.start_copying(now, lattice, ticket, lack, (widened, None));
     }
 
     /// Starts on as much of a lack as one bundle holds. A sequel comes `after` the last block of the bundle before.
@@ -83,86 +83,86 @@ impl<D: Depot> Merge<D> {
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,
-        errand: Errand,
+        ticket: Ticket,
         lack: Lack,
         (widened, after): (Option<usize>, Option<Ref>),
     ) {
-        self.is_labouring |= errand.is_heavy;
-        let most = if errand.is_heavy { self.packer.scale.bundle } else { usize::MAX };
+        self.is_labouring |= ticket.is_heavy;
+        let most = if ticket.is_heavy { self.packer.scale.bundle } else { usize::MAX };
         let (extraction, history) =
             (Extraction::new(lattice, lack.cut(lattice, most)), (lattice.era(), lattice.floor()));
-        self.copy_slice(now, lattice, Copying { errand, lack, extraction, history, widened, after });
+        self.copy_slice(now, lattice, Copying { ticket, lack, extraction, history, widened, after });
     }
 
     /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
     pub(super) fn copy_slice<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, mut copying: Copying) {
-        let errand = copying.errand;
+        let ticket = copying.ticket;
         if copying.history != (lattice.era(), lattice.floor()) {
-            self.is_labouring &= !errand.is_heavy;
-            return self.answer(errand, Delivery::Refused);
+            self.is_labouring &= !ticket.is_heavy;
+            return self.answer(ticket, Delivery::Refused);
         }
-        let slice = if errand.is_heavy { COPIES_AN_ADMISSION * self.packer.scale.slice } else { usize::MAX };
+        let slice = if ticket.is_heavy { COPIES_AN_ADMISSION * self.packer.scale.slice } else { usize::MAX };
         let Some(draft) = copying.extraction.advance(lattice, slice) else {
             return self.jobs.push(Job(Box::new(Work::Copy(copying))));
         };
-        let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| errand.is_heavy);
+        let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| ticket.is_heavy);
         let end = sequel.as_ref().map(Sequel::last_block);
-        if let Some(neighbour) = self.neighbours.get_mut(&errand.peer).filter(|_| errand.is_heavy) {
+        if let Some(neighbour) = self.neighbours.get_mut(&ticket.peer).filter(|_| ticket.is_heavy) {
             neighbour.sequel = sequel;
             let blocks = copying.extraction.blocks().len();
             neighbour.packed = (blocks, now + REPACK * blocks as u32);
         }
         // The peer counts blocks to see whether any were left out, and those that it holds would make up the number.
         let is_honest_count = copying.widened.is_none_or(|all| draft.blocks() == all);
-        self.talk_of(errand).into_iter().for_each(|talk| talk.caught_up &= is_honest_count);
-        let errand = Errand { question: errand.question.filter(|_| is_honest_count), ..errand };
+        self.talk_of(ticket).into_iter().for_each(|talk| talk.caught_up &= is_honest_count);
+        let ticket = Ticket { question: ticket.question.filter(|_| is_honest_count), ..ticket };
         if draft.is_empty() {
-            self.is_labouring &= !errand.is_heavy;
-            return self.answer(errand, Delivery::Empty);
+            self.is_labouring &= !ticket.is_heavy;
+            return self.answer(ticket, Delivery::Empty);
         }
         let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, end);
         let mut packer = Box::new(self.packer.clone());
         let is_of_series = copying.after.or(end).is_some();
         // Another neighbour of ours may be packed the same blocks, and only manifests show the peer that they are.
-        let wants_manifest = self.talk_of(errand).is_some_and(|talk| talk.their_wish == Some(Wish::Manifest));
-        if is_of_series || errand.is_heavy && (wants_manifest || self.neighbours.len() > 1) {
+        let wants_manifest = self.talk_of(ticket).is_some_and(|talk| talk.their_wish == Some(Wish::Manifest));
+        if is_of_series || ticket.is_heavy && (wants_manifest || self.neighbours.len() > 1) {
             packer.scale.inline = 0;
         }
-        self.jobs.push(Job(Box::new(Work::Pack(errand, draft, sample, packer))));
+        self.jobs.push(Job(Box::new(Work::Pack(ticket, draft, sample, packer))));
     }
 
-    pub(super) fn deliver(&mut self, now: Duration, errand: Errand, packed: Packed) {
-        self.is_labouring &= !errand.is_heavy;
+    pub(super) fn deliver(&mut self, now: Duration, ticket: Ticket, packed: Packed) {
+        self.is_labouring &= !ticket.is_heavy;
         let delivery = match packed {
             Packed::Small(bytes) => Delivery::Inline(bytes),
             // Kept even if the peer has gone: contacts are short, and it will be back.
-            Packed::Large(parcel) if self.swarm.add(now, errand.peer, &parcel) => Delivery::Swarm(parcel.name()),
+            Packed::Large(parcel) if self.swarm.add(now, ticket.peer, &parcel) => Delivery::Swarm(parcel.name()),
             Packed::Large(_) | Packed::TooLarge => Delivery::Refused,
         };
         let name = if let Delivery::Swarm(name) = delivery { Some(name) } else { None };
-        if let (Some(desk), Some(question), Some(name)) = (&mut self.desk, errand.question, name) {
+        if let (Some(desk), Some(question), Some(name)) = (&mut self.desk, ticket.question, name) {
             desk.remember(question, name);
         }
-        if errand.is_heavy {
-            self.note_packed(errand, name);
+        if ticket.is_heavy {
+            self.note_packed(ticket, name);
         }
         self.collect_swarm();
-        self.answer(errand, delivery);
+        self.answer(ticket, delivery);
     }
 
-    fn answer(&mut self, errand: Errand, bundle: Delivery) {
-        let Some(talk) = self.talk_of(errand) else { return };
+    fn answer(&mut self, ticket: Ticket, bundle: Delivery) {
+        let Some(talk) = self.talk_of(ticket) else { return };
         if let Stage::Trading(giving) = &mut talk.stage {
             *giving = Giving::Done;
             let answer = talk.say(Word::Answer { caught_up: talk.caught_up, bundle });
-            self.out.push((errand.peer, answer));
+            self.out.push((ticket.peer, answer));
         }
     }
 
-    fn talk_of(&mut self, errand: Errand) -> Option<&mut Talk> {
+    fn talk_of(&mut self, ticket: Ticket) -> Option<&mut Talk> {
         self.neighbours
-            .get_mut(&errand.peer)
+            .get_mut(&ticket.peer)
             .map(|neighbour| &mut neighbour.talk)
-            .filter(|talk| Some(talk.id) == errand.talk)
+            .filter(|talk| Some(talk.id) == ticket.talk)
     }
 }

@@ -32,7 +32,7 @@ impl Packer {
 
 /// The talk that a bundle answers.
 #[derive(Clone, Copy)]
-pub(super) struct Errand {
+pub(super) struct Ticket {
     pub peer: Peer,
     pub key: Address,
     /// None for a sequel.
@@ -46,7 +46,7 @@ pub(super) struct Errand {
 /// Where a bundle came from.
 #[derive(Clone, Copy)]
 pub(super) enum Origin {
-    Inline(Errand, Promise),
+    Inline(Ticket, Promise),
     /// With its packer.
     Swarm(Name, Address),
 }
@@ -54,7 +54,7 @@ pub(super) enum Origin {
 impl Origin {
     /// Whose budget pays for it.
     pub fn key(self) -> Address {
-        let (Self::Inline(Errand { key, .. }, _) | Self::Swarm(_, key)) = self;
+        let (Self::Inline(Ticket { key, .. }, _) | Self::Swarm(_, key)) = self;
         key
     }
 }
@@ -68,7 +68,7 @@ pub(super) struct Promise {
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Work {
-    Pack(Errand, Draft, Sample, Box<Packer>),
+    Pack(Ticket, Draft, Sample, Box<Packer>),
     Decode(Origin, Vec<u8>),
     Verify(Origin, usize, Resolved),
     Inquire(Peer, u32, Inquiry),
@@ -82,7 +82,7 @@ pub(super) enum Work {
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
 pub(super) enum Product {
-    Packed(Errand, Packed),
+    Packed(Ticket, Packed),
     Decoded(Origin, Result<Decoded, Error>),
     Checked(Origin, usize, Result<Checked, Error>),
     Concluded(Peer, u32, Mend),
@@ -115,14 +115,14 @@ impl Job {
     /// Does the work, which can take many seconds.
     pub fn run(self) -> Finished {
         Finished(Box::new(match *self.0 {
-            Work::Pack(errand, draft, sample, packer) => {
+            Work::Pack(ticket, draft, sample, packer) => {
                 let Packer { network, key, enrolment, scale } = *packer;
                 let packed = match draft.encode_at(scale) {
                     bytes if bytes.len() <= scale.inline => Packed::Small(bytes),
                     bytes => Parcel::wrap(&network, &key, enrolment, sample, bytes, scale.piece)
                         .map_or(Packed::TooLarge, |parcel| Packed::Large(parcel.into())),
                 };
-                Product::Packed(errand, packed)
+                Product::Packed(ticket, packed)
             }
             Work::Wrap(peer, snapshot, packer) => {
                 let (Packer { network, key, enrolment, scale }, number) = (*packer, snapshot.stamp().number);

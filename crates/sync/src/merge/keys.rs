@@ -206,7 +206,7 @@ impl<D: Depot> Merge<D> {
     pub(super) fn search<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
         for mut search in std::mem::take(&mut self.searches.open) {
             let peers: Vec<Peer> = match search.origin {
-                Origin::Inline(errand, _) if self.neighbours.contains_key(&errand.peer) => vec![errand.peer],
+                Origin::Inline(ticket, _) if self.neighbours.contains_key(&ticket.peer) => vec![ticket.peer],
                 Origin::Swarm(name, _) if self.swarm.is_needed(name) => self.swarm.servers(name).collect(),
                 Origin::Inline(..) | Origin::Swarm(..) => continue,
             };

@@ -72,8 +72,8 @@ impl<D: Depot> Merge<D> {
         let is_asked = |stage: &Stage| matches!(stage, Stage::Trading(Giving::Asked(offer)) if offer.is_heavy);
         let is_in_the_way = self.swarm.whole() > 1 || self.neighbours.values().any(|them| is_asked(&them.talk.stage));
         let is_hopeless = |_: &u32, case: &mut Case| match case.origin {
-            Origin::Inline(errand, _) => {
-                let is_there = self.neighbours.contains_key(&errand.peer) && case.liars.is_empty();
+            Origin::Inline(ticket, _) => {
+                let is_there = self.neighbours.contains_key(&ticket.peer) && case.liars.is_empty();
                 !is_there || now > case.since + SMALL_PATIENCE
             }
             // If all who have its blocks deny these heads, a name in it was read wrongly here, and waiting for
@@ -103,7 +103,7 @@ impl<D: Depot> Merge<D> {
                 continue;
             }
             case.asked = match case.origin {
-                Origin::Inline(errand, _) => Some(errand.peer),
+                Origin::Inline(ticket, _) => Some(ticket.peer),
                 Origin::Swarm(..) => {
                     self.neighbours.keys().copied().find(|peer| Some(*peer) > case.asked && !case.liars.contains(peer))
                 }
@@ -122,7 +122,7 @@ impl<D: Depot> Merge<D> {
     ) {
         let Some(mut case) = self.pleas.ours.remove(&number) else { return };
         let giver = match case.origin {
-            Origin::Inline(errand, _) => errand.peer == peer,
+            Origin::Inline(ticket, _) => ticket.peer == peer,
             Origin::Swarm(name, _) => self.promised.get(&peer).is_some_and(|(promised, _)| *promised == name),
         };
         let may_answer = !case.liars.contains(&peer) && (giver || matches!(case.origin, Origin::Swarm(..)));

@@ -49,7 +49,8 @@ pub(super) struct Rulings {
     questions: BTreeMap<Hash, (Question, BTreeSet<Peer>)>,
     known: BTreeMap<Hash, Ruling>,
     /// The names in those two, oldest first.
-    ages: (VecDeque<Hash>, VecDeque<Hash>),
+    question_order: VecDeque<Hash>,
+    ruling_order: VecDeque<Hash>,
     /// How many neighbours have been passed over, and since when the present one has brought nothing.
     detours: usize,
     waiting_since: Option<Duration>,
@@ -154,25 +155,30 @@ impl<D: Depot> Merge<D> {
     }
 
     fn hold_question(&mut self, name: Hash, question: Question, asker: Option<Peer>) {
-        let Rulings { questions, ages: (ages, _), .. } = &mut self.rulings;
+        let Rulings { questions, question_order, .. } = &mut self.rulings;
         if !questions.contains_key(&name) {
             // The first need not wait for a turn at all.
             let gap = if questions.is_empty() { Duration::ZERO } else { SHORTEST_GAP };
             self.neighbours.values_mut().for_each(|neighbour| neighbour.rulings.gap = gap);
-            ages.push_back(name);
+            question_order.push_back(name);
         }
         questions.entry(name).or_insert((question, BTreeSet::new())).1.extend(asker);
-        ages.drain(..ages.len().saturating_sub(MOST_QUESTIONS)).for_each(|oldest| _ = questions.remove(&oldest));
+        question_order
+            .drain(..question_order.len().saturating_sub(MOST_QUESTIONS))
+            .for_each(|oldest| _ = questions.remove(&oldest));
     }
 
     fn keep_ruling(&mut self, ruling: Ruling) {
-        let (name, Rulings { questions, known, ages, detours, waiting_since }) = (ruling.question(), &mut self.rulings);
+        let (name, Rulings { questions, known, question_order, ruling_order, detours, waiting_since }) =
+            (ruling.question(), &mut self.rulings);
         let askers = questions.remove(&name).into_iter().flat_map(|(_, askers)| askers);
         self.out.extend(askers.map(|asker| (asker, Message::Appeal(Appeal::Ruling(ruling.clone())))));
         (*detours, *waiting_since) = (if questions.is_empty() { 0 } else { *detours }, None);
         known.insert(name, ruling);
-        ages.0.retain(|other| *other != name);
-        ages.1.push_back(name);
-        ages.1.drain(..ages.1.len().saturating_sub(MOST_RULINGS)).for_each(|oldest| _ = known.remove(&oldest));
+        question_order.retain(|other| *other != name);
+        ruling_order.push_back(name);
+        ruling_order
+            .drain(..ruling_order.len().saturating_sub(MOST_RULINGS))
+            .for_each(|oldest| _ = known.remove(&oldest));
     }
 }

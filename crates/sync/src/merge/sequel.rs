@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 
 use super::Merge;
-use super::job::Errand;
+use super::job::Ticket;
 use crate::Lack;
 use crate::bundle::Draft;
 use crate::swarm::{Depot, Name};
@@ -41,11 +41,11 @@ impl Sequel {
 
 impl<D: Depot> Merge<D> {
     /// A heavy bundle has been packed, or has come to nothing.
-    pub(super) fn note_packed(&mut self, errand: Errand, name: Option<Name>) {
-        if let Some((first, sequel)) = errand.follows.zip(name) {
+    pub(super) fn note_packed(&mut self, ticket: Ticket, name: Option<Name>) {
+        if let Some((first, sequel)) = ticket.follows.zip(name) {
             self.swarm.chain(first, sequel);
         }
-        let Some(neighbour) = self.neighbours.get_mut(&errand.peer) else { return };
+        let Some(neighbour) = self.neighbours.get_mut(&ticket.peer) else { return };
         neighbour.sequel = neighbour.sequel.take().filter(|_| name.is_some()).map(|it| Sequel { follows: name, ..it });
     }
 
@@ -56,8 +56,8 @@ impl<D: Depot> Merge<D> {
         let Some((&peer, them)) = longest.filter(|_| !self.is_labouring) else { return };
         let Some(Sequel { lack, after, follows, history }) = them.sequel.take() else { return };
         if history == (lattice.era(), lattice.floor()) && follows.is_some_and(|name| self.swarm.is_admitted(name)) {
-            let errand = Errand { peer, key: them.key, talk: None, is_heavy: true, question: None, follows };
-            self.start_copying(now, lattice, errand, lack, (None, Some(after)));
+            let ticket = Ticket { peer, key: them.key, talk: None, is_heavy: true, question: None, follows };
+            self.start_copying(now, lattice, ticket, lack, (None, Some(after)));
         }
     }
 }

@@ -13,7 +13,7 @@ use super::view::View;
 use super::{Asker, Error, Key, Outcome, roster};
 
 /// What is kept from the first note to the last.
-pub(super) struct Talk {
+pub(super) struct Dialogue {
     view: View,
     /// What we ask about, unless the cut is brief.
     asks: Asks,
@@ -40,7 +40,7 @@ pub(super) enum Awaited {
     Nothing(Outcome),
 }
 
-impl Talk {
+impl Dialogue {
     pub fn lead<S: Shelf>(
         lattice: &Lattice<S>,
         frame: Frame,
@@ -49,29 +49,29 @@ impl Talk {
         asker: Asker,
     ) -> (Box<Self>, Awaited) {
         let cuts = first_cuts(frame.blocks);
-        let (floor, mut talk) = (frame.floor, Self::new(lattice, key, frame, Asks::of(asker, true)));
-        let (digest, log) = (talk.view.digest(lattice, |_| true), Log::new(lattice, &talk.view));
+        let (floor, mut dialogue) = (frame.floor, Self::new(lattice, key, frame, Asks::of(asker, true)));
+        let (digest, log) = (dialogue.view.digest(lattice, |_| true), Log::new(lattice, &dialogue.view));
         let ladder = cut.map_or_else(|| log.ladder_about(cuts), |cut| log.ladder(&[cut]));
-        talk.out.push(Note::Open { key, floor, asker, digest, hello: talk.hello(lattice), ladder });
-        (talk, Awaited::Hello(log, digest))
+        dialogue.out.push(Note::Open { key, floor, asker, digest, hello: dialogue.hello(lattice), ladder });
+        (dialogue, Awaited::Hello(log, digest))
     }
 
     pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
         let Note::Open { key, floor, asker, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
-        let mut talk = Self::new(
+        let mut dialogue = Self::new(
             lattice,
             key,
             Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?,
             Asks::of(asker, false),
         );
-        let ours = (hello.blocks == talk.view.frame.blocks).then(|| talk.view.digest(lattice, |_| true));
-        talk.peer = hello;
-        talk.out.push(Note::Hello(talk.hello(lattice), ours));
-        let awaited = match talk.without_a_cut(ours == Some(digest)) {
+        let ours = (hello.blocks == dialogue.view.frame.blocks).then(|| dialogue.view.digest(lattice, |_| true));
+        dialogue.peer = hello;
+        dialogue.out.push(Note::Hello(dialogue.hello(lattice), ours));
+        let awaited = match dialogue.without_a_cut(ours == Some(digest)) {
             Some(awaited) => awaited,
-            None => talk.climb(lattice, Log::new(lattice, &talk.view), &ladder)?,
+            None => dialogue.climb(lattice, Log::new(lattice, &dialogue.view), &ladder)?,
         };
-        Ok((talk, awaited))
+        Ok((dialogue, awaited))
     }
 
     /// Takes each note after the first.
