@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, Checkpoint, Hash, Lattice, Ref, Shelf};
 
 use crate::Lack;
 
@@ -38,22 +38,21 @@ impl Lack {
             let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
             checkpoints.sort_unstable();
             let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
-            // A checkpoint that came without its signature proves nothing until a signed one follows.
-            let (mut named_early, mut is_signed) = (BTreeSet::new(), true);
+            let (mut named_early, mut unsigned) = (BTreeSet::new(), Unsigned::default());
             for (count, &at) in self.blocks.iter().enumerate() {
                 if count > most && kept < self.blocks.len() {
                     break;
                 }
                 while let Some(index) = checkpoints.next_if(|index| shelf.blocks_before(*index) <= at.0) {
                     let checkpoint = shelf.checkpoint(index);
-                    is_signed = checkpoint.is_signed();
+                    unsigned.see(&checkpoint, checkpoint.hash(lattice.network()));
                     for head in checkpoint.heads.iter().filter_map(|head| lattice.find(head)) {
                         if !unproved.remove(&head) && head >= at {
                             named_early.insert(head);
                         }
                     }
                 }
-                if unproved.is_empty() && is_signed && count > 0 {
+                if unproved.is_empty() && unsigned.loose.is_empty() && count > 0 {
                     kept = count;
                 }
                 if let Some(prev) = lattice.record(at).prev {
@@ -96,5 +95,28 @@ impl Lack {
             floor: self.floor,
             strays: self.strays.clone(),
         }
+    }
+}
+
+/// A checkpoint that came without its signature proves nothing until the one that follows it is here too. Unlike a
+/// [`kestrel_lattice::Chain`], this sees them in order of arrival, so that one may have come first.
+#[derive(Default)]
+struct Unsigned {
+    /// Those that nothing follows yet.
+    loose: BTreeSet<Hash>,
+    /// Those that were followed before they came.
+    followed_early: BTreeSet<Hash>,
+    last: Hash,
+}
+
+impl Unsigned {
+    fn see(&mut self, checkpoint: &Checkpoint, hash: Hash) {
+        if !self.loose.remove(&checkpoint.prev) && checkpoint.prev != self.last {
+            self.followed_early.insert(checkpoint.prev);
+        }
+        if !self.followed_early.remove(&hash) && !checkpoint.is_signed() {
+            self.loose.insert(hash);
+        }
+        self.last = hash;
     }
 }
