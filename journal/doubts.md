@@ -78,8 +78,7 @@ only new blocks are listed at once, and after a round a phone first guesses that
 And a phone forgot that an account had forked while both rivals were in doubt, so a docket now says so.
 
 Later sweeps found that a tunnel had only one round, and that a cut bundle could be empty when its checkpoints stopped short
-of a signed one. The last sweep had 4,000 seeds, and **two never settled**: 1000000651, between a gateway and the ledger, and
-1000002914, through a tunnel. Nothing is dropped in them, but large bundles are offered for ever. The cause is not known.
+of a signed one. Two more seeds of 4,000 never settled. The cause was in [sequels](swarm.md#a-series-is-one-answer).
 
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it

@@ -103,3 +103,22 @@ Each is one run. "Near only" by itself changed nothing in these. Asking for a co
 **Still wrong.** Four links give only about 1.5 times one, since a relay is slower than a copy. The last few pieces can take
 10 s. At 44 payments/s one phone heard 2.5 bundles' worth, and I did not find why. A phone that holds more than the 32nd is
 still packed a bundle that can mislead an emptier one. I did not repeat the large run.
+
+## A series is one answer
+Two of 4,000 pruning seeds never settled. In both, a bundle and its sequels were treated as strangers to each other. Every
+round then packed the very same series, so whatever went wrong once went wrong for ever.
+
+**The giver dropped its own answer.** It knew 32 bundles already, and each sequel pushed out the oldest of the packer who
+had most. That was the first of the series, gone within one round trip. The trace looked like a bundle fetched again and again
+through a tunnel, but no piece ever came, and the tunnel only made the round trip long. The getter's side of this had been cured
+before. Now a bundle is *awaited* from when it is offered as an answer until the peer says that it has the blocks, for ten minutes
+at most. It is then among the last to go. That alone would only move the fault to a series of over 32, so no sequel
+is packed while half of the places are awaited.
+
+**The getter took the first bundle for all.** A round may list as lacked some dead blocks that the getter left out as strays.
+The first bundle had only those, and was already admitted, so the answer was taken as whole, and the getter even as caught up.
+The three new blocks were in the last sequel, with three old ones: too few to be fetched on hearsay. Now such an answer is whole
+only if the end of its series is held and none of that peer's bundles has news. Otherwise those are insisted on.
+
+**Still wrong.** That is judged by samples, and by the sequels that are known. It could still miss a few blocks, but only behind
+a whole bundle's worth of strays. A sequel that named the bundle before would make it exact. I did not build that.

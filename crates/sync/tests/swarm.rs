@@ -1,6 +1,7 @@
 //! Swarms on simulated links. The bundles are noise, with the samples of real blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
@@ -99,6 +100,15 @@ impl Mesh {
         assert!(self.phones[phone].swarm.add(self.now, link, &parcel));
         self.contents.extend((noise == 0).then_some((parcel.name(), payments)));
         parcel.name()
+    }
+
+    /// Packs a bundle of one piece. Phone 0 must hold its blocks.
+    fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<u32>, end: Option<u32>) -> Parcel {
+        let (fixture, lattice) = (&self.fixture, &self.phones[0].lattice);
+        let sample = Sample::of(lattice, &blocks.map(Ref).collect::<Vec<_>>());
+        let sample = sample.between(lattice, after.map(Ref), end.map(Ref));
+        let (key, enrolment) = (fixture.key(packer), Some(fixture.enrolment(packer)));
+        Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small")
     }
 
     fn restart(&mut self, index: usize, damage: impl Fn(&mut Vec<u8>)) {
@@ -349,15 +359,14 @@ fn a_piece_that_was_coming_to_a_relay_is_asked_of_it_as_soon_as_it_has_all() {
 fn the_answer_to_a_round_is_not_pushed_out_by_its_sequels_before_its_pieces_come() {
     let (mut mesh, link) = (Mesh::new(2), Peer(0));
     mesh.give(0, 50);
+    let parcels: Vec<Parcel> = (1..=50).map(|block| mesh.wrap(3, block..=block, None, None)).collect();
     let Mesh { fixture, phones, .. } = &mut mesh;
     let [giver, getter] = &mut phones[..] else { unreachable!() };
     giver.swarm.link_up(Duration::ZERO, link, fixture.address(4));
     getter.swarm.link_up(Duration::ZERO, link, fixture.address(3));
     let mut answer = None;
-    for block in 1..=50 {
-        let (now, sample) = (Duration::from_millis(block.into()), Sample::of(&giver.lattice, &[Ref(block)]));
-        let (key, enrolment) = (fixture.key(3), Some(fixture.enrolment(3)));
-        let parcel = Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small");
+    for (moment, parcel) in (1..).zip(parcels) {
+        let now = Duration::from_millis(moment);
         giver.swarm.add(now, link, &parcel);
         let offers = giver.swarm.take_messages().into_iter().filter(|(_, said)| matches!(said, Message::Offer(..)));
         offers.for_each(|(_, offer)| getter.swarm.receive(now, &getter.lattice, link, offer));
@@ -369,4 +378,53 @@ fn the_answer_to_a_round_is_not_pushed_out_by_its_sequels_before_its_pieces_come
     let gone: Vec<Name> =
         said.iter().filter_map(|(_, said)| if let Message::Gone(name) = said { Some(*name) } else { None }).collect();
     assert!(!gone.is_empty() && gone.iter().all(|name| Some(*name) != answer));
+}
+
+#[test]
+fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_they_are_taken() {
+    let mut mesh = Mesh::new(2);
+    let (link, absent) = (mesh.join(0, 1, FAST), Peer(9));
+    mesh.give(0, 100);
+    for block in 1..=32 {
+        let stale = mesh.wrap(20 + u64::from(block), 0..=0, Some(block), None);
+        mesh.phones[0].swarm.add(Duration::ZERO, absent, &stale);
+    }
+    let mut series = Vec::new();
+    while mesh.phones[0].swarm.has_room_for_sequel(mesh.now) {
+        let block = series.len() as u32 + 1;
+        let parcel = mesh.wrap(10, block..=block, Some(block - 1), Some(100));
+        mesh.now += Duration::from_millis(1);
+        mesh.phones[0].swarm.add(mesh.now, link, &parcel);
+        mesh.contents.insert(parcel.name(), block.into());
+        series.push(parcel.name());
+        assert!(series.iter().all(|name| mesh.phones[0].swarm.is_admitted(*name)), "at {block}");
+    }
+    mesh.run(30.0);
+    assert_eq!(mesh.phones[1].unpacked, series);
+    assert!(series.len() > 1 && mesh.phones[0].swarm.has_room_for_sequel(mesh.now));
+}
+
+#[test]
+fn an_answer_that_is_already_admitted_is_not_whole_while_a_sequel_has_any_news() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, FAST);
+    mesh.give(0, 20);
+    // The end of the series is held, and most of the sequel, which would therefore not be fetched on hearsay.
+    let series = [mesh.wrap(10, 1..=10, None, Some(10)), mesh.wrap(10, 1..=12, Some(10), None)];
+    let (first, is_whole) = (series[0].name(), |mesh: &Mesh, name| {
+        mesh.phones[1].swarm.is_admitted_with_sequels(&mesh.phones[1].lattice, link, name)
+    });
+    for (parcel, payments) in series.iter().zip([10, 12]) {
+        mesh.phones[0].swarm.add(mesh.now, link, parcel);
+        mesh.contents.insert(parcel.name(), payments);
+        mesh.run(5.0);
+    }
+    assert_eq!(mesh.phones[1].unpacked, [first]);
+    assert!(!is_whole(&mesh, first));
+
+    let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
+    swarm.insist(mesh.now, lattice, link, first, lattice.len());
+    mesh.run(5.0);
+    assert_eq!(mesh.phones[1].unpacked, [first, series[1].name()]);
+    assert!(is_whole(&mesh, first));
 }

@@ -94,7 +94,9 @@ impl<D: Depot> Merge<D> {
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(ticket, promise), bytes))));
             }
             Delivery::Inline(_) | Delivery::Refused => self.conclude(ticket, promise, None),
-            Delivery::Swarm(name) if blocks as usize <= strays && self.swarm.is_admitted(name) => {
+            Delivery::Swarm(name)
+                if blocks as usize <= strays && self.swarm.is_admitted_with_sequels(lattice, peer, name) =>
+            {
                 self.conclude(ticket, promise, Some(blocks as usize))
             }
             Delivery::Swarm(name) => {

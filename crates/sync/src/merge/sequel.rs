@@ -49,11 +49,13 @@ impl<D: Depot> Merge<D> {
         neighbour.sequel = neighbour.sequel.take().filter(|_| name.is_some()).map(|it| Sequel { follows: name, ..it });
     }
 
-    /// Starts on the sequel that has the most left, if no other heavy work is going on.
+    /// Starts on the sequel that has the most left, if no other heavy work is going on and peers keep up.
     pub(super) fn pack_sequel<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
         let waiting = self.neighbours.iter_mut().filter(|(_, them)| them.sequel.is_some());
         let longest = waiting.max_by_key(|(_, them)| them.sequel.as_ref().map(|sequel| sequel.lack.blocks.len()));
-        let Some((&peer, them)) = longest.filter(|_| !self.is_labouring) else { return };
+        let Some((&peer, them)) = longest.filter(|_| !self.is_labouring && self.swarm.has_room_for_sequel(now)) else {
+            return;
+        };
         let Some(Sequel { lack, after, follows, history }) = them.sequel.take() else { return };
         if history == (lattice.era(), lattice.floor()) && follows.is_some_and(|name| self.swarm.is_admitted(name)) {
             let ticket = Ticket { peer, key: them.key, talk: None, is_heavy: true, question: None, follows };

@@ -75,7 +75,7 @@ impl<D: Depot> Swarm<D> {
             let is_wanted = one.role.needs() || one.neighbours.values().any(|them| them.is_fellow());
             let is_moving =
                 is_wanted && (one.insisted || one.stock.held.count() > 1) && now < one.moved_at + REMEMBERED;
-            (is_moving, Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
+            (is_moving || one.is_awaited(now), Reverse(shares[&one.stock.manifest.packer()]), one.moved_at)
         });
         if let Some(name) = victim.map(|one| one.stock.name) {
             self.forget(name);

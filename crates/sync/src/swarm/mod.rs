@@ -198,7 +198,7 @@ impl<D: Depot> Swarm<D> {
         }
         (transfer.role, transfer.admitted, transfer.moved_at) = (Role::Serve, true, now);
         if self.peers.contains_key(&link) {
-            transfer.offer(link, &mut self.out);
+            transfer.pledge(link, &mut self.out);
         }
         transfer.advance(now, &self.depot, &mut self.out);
         true
@@ -210,7 +210,7 @@ impl<D: Depot> Swarm<D> {
         let series = std::iter::successors(whole(name), |one| whole(one.sequel?)).take(self.transfers.len());
         let names: Vec<Name> = series.map(|one| one.stock.name).collect();
         for name in &names {
-            self.transfers.entry(*name).and_modify(|transfer| transfer.offer(link, &mut self.out));
+            self.transfers.entry(*name).and_modify(|transfer| transfer.pledge(link, &mut self.out));
         }
         !names.is_empty()
     }
@@ -232,10 +232,7 @@ impl<D: Depot> Swarm<D> {
         match self.transfers.get_mut(&name) {
             // Then the news is in its sequels. However little of one is lacking, no round will bring a smaller bundle.
             Some(transfer) if transfer.admitted => {
-                for one in self.transfers.values_mut().filter(|one| one.stance_of(link).is_some()) {
-                    let sample = &one.stock.manifest.sample;
-                    one.insisted |= sample.lacking(lattice) > 0 && sample.is_usable(lattice);
-                }
+                self.transfers.values_mut().for_each(|one| one.insisted |= one.has_news_at(lattice, link));
             }
             Some(transfer) => {
                 transfer.insisted = true;

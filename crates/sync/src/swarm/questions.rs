@@ -53,6 +53,19 @@ impl<D: Depot> Swarm<D> {
         self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
     }
 
+    /// Whether that seems so of its sequels too, which come from this peer.
+    pub fn is_admitted_with_sequels<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer, name: Name) -> bool {
+        let has_news = || self.transfers.values().any(|one| one.has_news_at(lattice, link));
+        self.transfers.get(&name).is_some_and(|first| {
+            first.admitted && first.is_spent(lattice) && !(first.stock.manifest.sample.has_sequel() && has_news())
+        })
+    }
+
+    /// Whether a sequel can be added without pushing out a bundle that is to be fetched before it.
+    pub fn has_room_for_sequel(&self, now: Duration) -> bool {
+        self.transfers.values().filter(|one| one.is_awaited(now)).count() < self.policy.most_bundles / 2
+    }
+
     /// Whether this bundle is known, and has blocks that are lacked here.
     pub fn is_needed(&self, name: Name) -> bool {
         self.transfers.get(&name).is_some_and(|transfer| transfer.role.needs())

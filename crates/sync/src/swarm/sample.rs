@@ -53,6 +53,10 @@ impl Sample {
         Self { rest: end.map(|at| Token::of(lattice, at)), ..self }
     }
 
+    pub(super) fn has_sequel(&self) -> bool {
+        self.rest.is_some()
+    }
+
     /// Whether the bundle is of a series whose end is not held.
     pub(super) fn has_rest<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
         self.rest.is_some_and(|token| !token.is_held(lattice))

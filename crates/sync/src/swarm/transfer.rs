@@ -8,7 +8,7 @@ use kestrel_lattice::{Lattice, Shelf};
 use super::message::{Message, Role, Stance};
 use super::pieces::Pieces;
 use super::stock::{Depot, Stock, Unkept};
-use super::{Name, Outbox};
+use super::{Name, Outbox, REMEMBERED};
 use crate::{Peer, Policy};
 
 /// A link is asked for as many pieces as it delivered in this long, and two more. That covers a round trip and the
@@ -68,6 +68,8 @@ pub(super) struct Neighbour {
     /// The least time that a full piece has taken.
     quickest: Option<Duration>,
     forges: bool,
+    /// The bundle was offered in answer to it, and it has not yet said that it has the blocks.
+    awaits: bool,
     /// Pieces that it asked for, and that we have to get first.
     owed: BTreeSet<u32>,
     served: u32,
@@ -147,6 +149,16 @@ impl Transfer {
         self.is_held(lattice) && !self.stock.manifest.sample.has_rest(lattice)
     }
 
+    /// Whether this neighbour has spoken of it, and it would add to the lattice, however little.
+    pub fn has_news_at(&self, lattice: &Lattice<impl Shelf>, link: Peer) -> bool {
+        self.stance_of(link).is_some() && !self.is_held(lattice) && self.stock.manifest.sample.is_usable(lattice)
+    }
+
+    /// Whether a neighbour was lately answered with it, and may yet come for it.
+    pub fn is_awaited(&self, now: Duration) -> bool {
+        now < self.moved_at + REMEMBERED && self.neighbours.values().any(|them| them.awaits)
+    }
+
     pub fn is_whole_at(&self, link: Peer) -> bool {
         self.stance_of(link).is_some_and(|stance| stance.distance == Some(0))
     }
@@ -182,6 +194,7 @@ impl Transfer {
         }
         them.held = if stance.distance == Some(0) { all } else { held.and(&all) };
         them.stance = Some(stance);
+        them.awaits &= stance.role != Role::Serve;
         if stance.distance.is_none() {
             them.asked.retain(|piece, _| them.held.contains(*piece));
         }
@@ -295,6 +308,13 @@ impl Transfer {
         let stance = self.stance_towards(link);
         self.neighbours.entry(link).or_default().told = Some(stance);
         out.push((link, Message::Offer(Box::new(self.stock.manifest.clone()), stance, self.listed())));
+    }
+
+    /// Offers it as an answer, or part of one.
+    pub fn pledge(&mut self, link: Peer, out: &mut Outbox) {
+        self.offer(link, out);
+        let them = self.neighbours.entry(link).or_default();
+        them.awaits = them.stance.is_none_or(|stance| stance.role != Role::Serve);
     }
 
     pub fn withdraw(&self, out: &mut Outbox) {
