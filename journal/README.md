@@ -31,7 +31,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [spam](spam.md) | Budgets at the door, never on relays. |
 | | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |
-| **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak. |
+| **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak: fewer wake-ups, and far news only towards the ledger. |
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |
 | | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
 | **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |

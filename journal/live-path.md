@@ -41,6 +41,8 @@ hold a payment after 4.6 s and 6.7 s at the median. p99 to saved is 0.11 s and 0
   all, so it always chose all. Letting the sender leave out what it had offered a second earlier took 1.79 copies to 1.38.
 - **That checkpoints belong in the urgent lane.** One delivery can be seconds of a radio link, and would hold up a receipt.
 
+Later, far news was kept from all but the way to the ledger: see [thousand-phones.md](thousand-phones.md).
+
 ## What remains
 With one gateway for 15 payments a second, the way *up* is the bottleneck: each live block still carries a 64-byte
 signature, and the busiest village's uplink fills. Settlement falls up to 50 s behind, and catches up by bundles.
