@@ -4,7 +4,7 @@ Written by someone who read the documents and `crates/sim`, and no other source.
 
 ## The problem
 Two things cannot be shown on one machine. SIGKILL leaves the page cache, so no run could see a missing fsync. And
-10,000 phones need about 600 cores at peak.
+10,000 phones need hundreds of cores at peak.
 
 ## The design
 Each host runs a share of the nodes. One more machine is every client, and alone keeps the record
@@ -60,8 +60,42 @@ needed over 130 s, and the last about 380 s. So the mesh settled after 359 s, of
   100 s to fetch. The slowest phone heard over 6.6 MB for a bundle of 2.1 MB.
 - One phone with four neighbours was fetching 6.1 MB, and had heard 1.9 MB in 220 s: less than half of one link's rate.
 
-The run was made once, so I do not know how often it would miss the 420 s. Two causes were later found and fixed on
-virtual time ([swarm.md](swarm.md)), but this run was not repeated.
+Two causes were later found and fixed on virtual time ([swarm.md](swarm.md)).
+
+## Again, on half the machines
+Since then, far news goes only towards the ledger ([thousand-phones.md](thousand-phones.md)). So the scenario was run again,
+unchanged, at `20b6ae9`, with 252 nodes on each of 40 machines. We could pay for one run of about that size.
+
+A trial came first: 505 processes with all the accounts, at that density. Every promise held, and it settled in 22 s. But its
+machines were 96 to 98% busy at peak, and its p99 to saved was 5.9 s in the worst minute. We hoped that a large mesh would
+be cheaper, because more of its news is far. That was true only until the heal.
+
+A machine with 250 phones and 2 gateways was destroyed at 102 s, and an empty one took its place at 146 s. Every promise held.
+[The results](../docs/promises.md#on-many-machines) set both runs side by side. This table is of the other 39 machines and
+their payers, in spans of 10 s. Busy includes the links and the machines' own tunnels.
+
+| Seconds into the load | What happens | Median machine busy | Busiest | p99 to saved |
+|---|---|---|---|---|
+| 0 to 30 | 23 a second; the cut begins | 26-39% | 67% | 0.12-0.13 s |
+| 30 to 70 | Peak, with a third cut off | 50-60% | 82% | 0.14-0.16 s |
+| 70 to 90 | The heal | 70-79% | 93% | 0.19-0.27 s |
+| 90 to 150 | Peak, and a machine is lost | 93-97% | 100% | **1.8-4.1 s** |
+| 150 to 180 | 23 a second | 72-95% | 99% | 0.5-1.3 s |
+
+**The bottleneck is now the processor after a heal.** Saving slowed as the machines filled, before the one was destroyed. Of
+544 payments that took over 1 s, 172 were on one machine. The seven that stayed under 94% at peak had none. All were saved
+within 10 s. So we put the slow payments down to 31 phones sharing a core, but no run with more machines has confirmed it.
+We also do not know why the load stayed high for 90 s: we took no profile. One guess is that the healed valleys' backlog
+makes finality take over 10 s, after which withheld news is told to all.
+
+**The slowest empty node needed 153 s, not 380 s,** so the mesh settled after 121 s. None heard over 4.5 MB, for a bundle of
+2.1 MB. But the median node needed 116 s, where it had needed under 62 s. Their machine was 99% busy for 100 s, with all of
+them merging at once, and we asked each for its status meanwhile. The 30 misses in range were payments on those phones, which
+refused to sign until they had caught up.
+
+Bundles are still dropped with "builds on blocks that are not held here": 171 in the whole mesh, 11 of them on the empty
+nodes. A host used at most 4.4 GB. The ledger used at most 57% of two cores. Each size was run once, on machines whose speeds
+differ by up to two times.
 
 ## What else went wrong
 - I assumed that `forge` makes the same keys each time. It does not, so its folder is copied.
