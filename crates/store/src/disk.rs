@@ -44,6 +44,9 @@ pub trait File {
     /// Cuts it short, durably.
     fn truncate(&mut self, len: usize) -> io::Result<()>;
 
+    /// It will only be read from now on, and need not count against the system's limit on open files.
+    fn close(&mut self) {}
+
     /// Makes all of it durable. After an error nothing is known about what is, so the caller must stop.
     fn sync(&mut self) -> io::Result<()>;
 }

@@ -50,7 +50,10 @@ impl<F: File> Log<F> {
         if is_corrupt && disk.names()?.iter().any(|name| leftovers.contains(name)) {
             return Err(io::Error::other("a spoiled part of the log cannot be deleted").into());
         }
-        closed.last_mut().map_or(Ok(()), Segment::cut_rubbish)?;
+        if let Some(last) = closed.last_mut().filter(|last| !last.rubbish().is_empty()) {
+            last.file = disk.open(&recovery::name(last.head.id))?;
+            last.cut_rubbish()?;
+        }
         if open.written == 0 {
             open = Segment::start(open.file, network, closed.last().map(next_head).unwrap_or_default(), rest.is_some());
         }
@@ -133,7 +136,7 @@ impl<F: File> Log<F> {
         head.stretches.extend(stretch);
         let mut next = Segment::start(disk.open(OPEN)?, &self.network, head, self.is_in_parts);
         next.set_caught_up(self.open.caught_up);
-        self.open.shrink();
+        self.open.close();
         self.closed.push(std::mem::replace(&mut self.open, next));
         // On a full disk it waits for the next commit.
         self.commit().map_or(Ok(()), |()| self.sync())

@@ -108,6 +108,6 @@ fn read_closed<D: Disk>(disk: &mut D, id: u32, may_mend: bool) -> io::Result<Seg
             break;
         }
     }
-    segment.shrink();
+    segment.close();
     Ok(segment)
 }

@@ -218,7 +218,8 @@ impl<F: File> Segment<F> {
     }
 
     /// It will not be written again.
-    pub fn shrink(&mut self) {
+    pub fn close(&mut self) {
+        self.file.close();
         self.tail.shrink_to_fit();
         self.lists.iter_mut().for_each(Index::shrink);
     }

@@ -136,7 +136,7 @@ impl<F: File> Sweep<F> {
         // What made the rest needless may not be durable yet.
         log.sync()?;
         disk.rename(DRAFT, &recovery::name(self.draft.head.id))?;
-        self.draft.shrink();
+        self.draft.close();
         log.closed
             .splice(self.plan.places, [self.draft])
             .skip(1)

@@ -3,7 +3,7 @@
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Acct, Block, BlockId, Body, Checkpoint, Hash, Lattice, Proof, Pruning, Shelf, Stamp};
-use kestrel_store::{Disk, Error, Guesses, Log, MemoryDisk, MemoryFile, Plan, Sweep};
+use kestrel_store::{Disk, Error, Folder, Guesses, Log, MemoryDisk, MemoryFile, Plan, Sweep};
 
 const PEOPLE: u32 = 4;
 const OWNER: Option<Acct> = Some(Acct(1));
@@ -161,4 +161,26 @@ fn worse_damage_leaves_a_sound_log_that_knows_it_is_behind() {
             assert_eq!([state(&open(&mut disk, &fixture).unwrap())], *states);
         }
     }
+}
+
+#[test]
+fn closed_segments_take_no_descriptors_and_can_still_be_cut() {
+    let (fixture, folder) = (Fixture::new(1), tempfile::tempdir().unwrap());
+    let mut disk = Folder::lock(folder.path()).unwrap();
+    let mut log = Log::open(&mut disk, &fixture.network).unwrap();
+    for person in 0..5 {
+        log.push_address(&fixture.address(person));
+        log.commit().unwrap();
+        log.roll(&mut disk, 0).unwrap();
+    }
+    let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+    let paths = descriptors.filter_map(|descriptor| std::fs::read_link(descriptor.path()).ok());
+    assert!(paths.filter(|path| path.parent() == Some(folder.path())).count() <= 1);
+    assert_eq!(log.address(Acct(2)), fixture.address(2));
+
+    drop(log);
+    let third = std::fs::File::options().write(true).open(folder.path().join("blocks.2")).unwrap();
+    third.set_len(third.metadata().unwrap().len() - 20).unwrap();
+    assert_eq!(Log::open(&mut disk, &fixture.network).unwrap().addresses(), 2);
+    assert_eq!(Log::open(&mut disk, &fixture.network).unwrap().dropped(), 0);
 }

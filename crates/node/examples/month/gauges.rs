@@ -78,6 +78,10 @@ impl File for Counted {
         self.0.truncate(len).map(|()| self.recount())
     }
 
+    fn close(&mut self) {
+        self.0.close();
+    }
+
     fn sync(&mut self) -> io::Result<()> {
         self.0.sync()
     }

@@ -11,7 +11,7 @@ use kestrel_sync::merge::Retention;
 
 use super::{Action, Device, Message};
 
-/// A segment is one part in so many of the budget. The disk needs that much room beside the log.
+/// A segment is one part in so many of the budget, unless the log is far over that. The disk needs that much room beside the log.
 const SEGMENTS: u64 = 64;
 const SMALLEST_SEGMENT: u64 = 1024;
 /// The most bytes of records looked at in one flush: some tens of milliseconds.
@@ -56,7 +56,7 @@ impl<D: Disk> Device<D> {
     /// Takes a step, if there is one to take. The diary is synced. After an error the device must not be used again.
     pub(super) fn prune(&mut self) -> io::Result<()> {
         let Some(budget) = self.merge.retention().budget else { return Ok(()) };
-        let segment = (budget / SEGMENTS).max(SMALLEST_SEGMENT);
+        let segment = (budget.max(self.lattice.shelf().size() / 2) / SEGMENTS).max(SMALLEST_SEGMENT);
         self.lattice.shelf_mut().roll(&mut self.disk, segment)?;
         // A peer's snapshot goes before any pruning of our own.
         if let Some(fetched) = self.merge.take_snapshot() {
