@@ -10,7 +10,8 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
-| | [pruning](pruning.md) | A new log from a snapshot that the ledger has stamped. |
+| | [pruning](pruning.md) | A snapshot that the ledger has stamped stands for settled history. |
+| | [segments](segments.md) | Forget in place, and give up the log 20 MB at a time. The whole month, measured. |
 | | [doubts](doubts.md) | A phone drops nothing that it cannot judge, until the ledger has ruled on it. |
 | | [new-phone](new-phone.md) | A snapshot has addresses, and keys come when a proof needs them. |
 | **Agreeing** | [baseline](baseline.md) | The first version, and its figures. |

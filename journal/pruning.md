@@ -5,7 +5,8 @@ adds 68, since at one checkpoint a second nearly every block is a head. That is 
 The unsettled three days alone are 2.3 GB, so dropping settled history is not enough.
 
 ## What was chosen, and what was not
-Only the chosen design was built. The others were dropped on paper, for the reasons given.
+Only the chosen design was built. The others were dropped on paper, for the reasons given. Its second log has since been
+replaced by [segments](segments.md), in `fe555e1`. What is said here of that log, its stretches and its figures is history.
 
 **A new log, not holes in the old.** Rounds, bundles, the wallet and the page all keep block numbers. Copying into a new
 log and starting over, as at a restart, leaves all that code alone, and a rename makes it crash-safe. The price is disk
@@ -35,7 +36,7 @@ blocks) would have no moment to end at where every head has its proof, and a new
 pruned to the latest, a neighbour that was away for a minute would need a whole snapshot.
 
 ## Figures
-`crates/node/examples/month/` runs one real device on a real folder, in one process, with filler for keys and
+These are of the second log. `crates/node/examples/month/` ran one real device on a real folder, in one process, with filler for keys and
 signatures. Every block arrives live, and there is a checkpoint each second. These runs had their folder in memory, on a
 machine loaded to four times its cores, with a build from shortly before the feature landed.
 
@@ -98,4 +99,3 @@ default. [Doubts](doubts.md) tells how that was found and cured.
 - A phone that is behind a neighbour's floor passes on its older unsettled payments only after it has the snapshot.
 - Between pruned phones, a stranger does not pack the very same bundle again after a cut, as full nodes do.
 - Unclaimed sends, rejected blocks and the owner's history are kept for good, so those do grow.
-- A pruned log is one commit group. One flipped bit in it loses all of it, and the phone starts from a snapshot.
