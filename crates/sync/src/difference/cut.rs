@@ -122,7 +122,8 @@ impl Log {
 
     /// A ladder of these cuts, and of one where the final blocks end if that is far from the end of the log.
     pub fn ladder_about(&self, mut cuts: Vec<u32>) -> Ladder {
-        if self.blocks.len() as u32 - self.settled > 4 * CLOSE_ENOUGH {
+        // A second rung at the same cut would leave no room above the first for a finer ladder.
+        if self.blocks.len() as u32 - self.settled > 4 * CLOSE_ENOUGH && !cuts.contains(&self.settled) {
             cuts.insert(cuts.partition_point(|cut| *cut < self.settled), self.settled);
         }
         self.ladder(&cuts)

@@ -188,6 +188,15 @@ fn an_end_that_asks_about_all_accounts_sends_fewer_bytes_than_it_gets() {
 }
 
 #[test]
+fn a_leader_that_is_far_ahead_and_has_nothing_final_still_finds_the_cut() {
+    let (mut world, past) = town(6000, 14_000);
+    let news = world.trade(0..6000, 200_000, 0.0);
+    let ends = [world.device(past.iter().chain(&news).copied()), world.device(past)];
+    let wire = finish(Wire::asked_by(&ends, [1; 16], Asker::Leader), &ends, &mut world.rng);
+    assert!(wire.bytes[0] < 4000, "{:?}", wire.bytes);
+}
+
+#[test]
 fn when_nothing_differs_there_is_one_small_exchange() {
     let (mut world, past) = town(2000, 10_000);
     let (north, south) = (world.trade(0..1000, 500, 0.1), world.trade(1000..2000, 500, 0.1));
