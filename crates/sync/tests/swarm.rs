@@ -106,7 +106,7 @@ impl Mesh {
     fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<u32>, end: Option<u32>) -> Parcel {
         let (fixture, lattice) = (&self.fixture, &self.phones[0].lattice);
         let sample = Sample::of(lattice, &blocks.map(Ref).collect::<Vec<_>>());
-        let sample = sample.between(lattice, after.map(Ref), end.map(Ref));
+        let sample = sample.between(lattice, after.map(Ref), end.map(Ref).as_slice());
         let (key, enrolment) = (fixture.key(packer), Some(fixture.enrolment(packer)));
         Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small")
     }

@@ -1,6 +1,7 @@
 //! Gateways that bring the ledger a backlog.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use kestrel_lattice::Checkpoint;
@@ -170,6 +171,31 @@ fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
     (1..5).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
     mesh.until(|mesh| mesh.agrees());
     assert_eq!(packed.get(), 4);
+}
+
+#[test]
+fn gateways_whose_lacks_begin_and_end_alike_are_not_sent_each_others_sequels() {
+    let valley = |history: &History, i: u64| history.trade(100 * i..100 * (i + 1), 2500);
+    let all = (0..4).fold(SHARED.clone(), |history, i| valley(&history, i));
+    let bundles_fetched = |gateways: usize| {
+        let mut mesh = Mesh::new(&[Some(&all), Some(&valley(&SHARED, 1)), Some(&valley(&SHARED, 2))][..=gateways]);
+        mesh.make_ledger(LEDGER);
+        mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+        mesh.phones[LEDGER].set_scale(Scale { heavy: 400, piece: 2000, bundle: 5000, ..Scale::REAL });
+        let asked = Rc::new(RefCell::new(BTreeSet::new()));
+        let names = asked.clone();
+        mesh.meddler = Box::new(move |_, message| {
+            if let Message::Merge(merge::Message::Swarm(swarm::Message::Ask(name, _))) = &message {
+                names.borrow_mut().insert(*name);
+            }
+            vec![message]
+        });
+        (1..=gateways).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
+        mesh.until(|mesh| mesh.agrees());
+        asked.take().len()
+    };
+    // Whoever lacks a bundle is offered its sequel, so the two first bundles must have different names.
+    assert_eq!([1, 2].map(bundles_fetched), [3, 6]);
 }
 
 #[test]

@@ -106,7 +106,9 @@ impl<D: Depot> Merge<D> {
             return self.jobs.push(Job(Box::new(Work::Copy(copying))));
         };
         let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| ticket.is_heavy);
-        let end = sequel.as_ref().map(Sequel::last_block);
+        let rest = sequel.as_ref().map_or(&[][..], Sequel::blocks);
+        let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, rest);
+        let is_of_series = copying.after.is_some() || sequel.is_some();
         if let Some(neighbour) = self.neighbours.get_mut(&ticket.peer).filter(|_| ticket.is_heavy) {
             neighbour.sequel = sequel;
             let blocks = copying.extraction.blocks().len();
@@ -120,9 +122,7 @@ impl<D: Depot> Merge<D> {
             self.is_labouring &= !ticket.is_heavy;
             return self.answer(ticket, Delivery::Empty);
         }
-        let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, end);
         let mut packer = Box::new(self.packer.clone());
-        let is_of_series = copying.after.or(end).is_some();
         // Another neighbour of ours may be packed the same blocks, and only manifests show the peer that they are.
         let wants_manifest = self.talk_of(ticket).is_some_and(|talk| talk.their_wish == Some(Wish::Manifest));
         if is_of_series || ticket.is_heavy && (wants_manifest || self.neighbours.len() > 1) {

@@ -34,8 +34,8 @@ impl Sequel {
         (!lack.blocks.is_empty()).then_some(Self { lack, after, follows: None, history })
     }
 
-    pub fn last_block(&self) -> Ref {
-        *self.lack.blocks.last().expect("a sequel is not empty")
+    pub fn blocks(&self) -> &[Ref] {
+        &self.lack.blocks
     }
 }
 

@@ -16,8 +16,9 @@ const PAST: usize = 16;
 pub struct Sample {
     news: Vec<Token>,
     past: Vec<Token>,
-    /// The last block of what its packer had to leave for other bundles.
-    rest: Option<Token>,
+    /// The last block of what its packer had to leave for other bundles, and the sum of all their tags. Two series may
+    /// begin and end alike and yet differ in between, and then their bundles must not share a name.
+    rest: Option<(Token, u64)>,
     /// If the bytes are no bundle but a snapshot, its milestone; or 0.
     pub(super) milestone: u64,
 }
@@ -47,10 +48,11 @@ impl Sample {
         Self { news: news.tokens(lattice), past: past.tokens(lattice), ..Self::default() }
     }
 
-    /// Says that the bundle is one of a series: which block must be held first, and with which the series ends.
-    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<Ref>, end: Option<Ref>) -> Self {
+    /// Says that the bundle is one of a series: which block must be held first, and which blocks are still to come.
+    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<Ref>, rest: &[Ref]) -> Self {
         self.past.extend(after.map(|at| Token::of(lattice, at)));
-        Self { rest: end.map(|at| Token::of(lattice, at)), ..self }
+        let sum = rest.iter().fold(0, |sum: u64, at| sum.wrapping_add(tag(&lattice.record(*at).hash)));
+        Self { rest: rest.last().map(|at| (Token::of(lattice, *at), sum)), ..self }
     }
 
     pub(super) fn has_sequel(&self) -> bool {
@@ -59,7 +61,7 @@ impl Sample {
 
     /// Whether the bundle is of a series whose end is not held.
     pub(super) fn has_rest<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        self.rest.is_some_and(|token| !token.is_held(lattice))
+        self.rest.is_some_and(|(token, _)| !token.is_held(lattice))
     }
 
     /// Describes the snapshot at a milestone. It is fetched only by a device that insists.
