@@ -113,12 +113,13 @@ had most. That was the first of the series, gone within one round trip. The trac
 through a tunnel, but no piece ever came, and the tunnel only made the round trip long. The getter's side of this had been cured
 before. Now a bundle is *awaited* from when it is offered as an answer until the peer says that it has the blocks, for ten minutes
 at most. It is then among the last to go. That alone would only move the fault to a series of over 32, so no sequel
-is packed while half of the places are awaited.
+is packed while half of the places are awaited. As first written, that was a stall of its own (1 of 4,000 fresh seeds): sequels
+that nobody took held back all others. So a new answer releases the last, and a peer that keeps up never waits for the rest.
 
 **The getter took the first bundle for all.** A round may list as lacked some dead blocks that the getter left out as strays.
 The first bundle had only those, and was already admitted, so the answer was taken as whole, and the getter even as caught up.
 The three new blocks were in the last sequel, with three old ones: too few to be fetched on hearsay. Now such an answer is whole
-only if the end of its series is held and none of that peer's bundles has news. Otherwise those are insisted on.
+only if the end of its series is held and none of that peer's bundles has news. Those are insisted on, as are any offered later.
 
 **Still wrong.** That is judged by samples, and by the sequels that are known. It could still miss a few blocks, but only behind
 a whole bundle's worth of strays. A sequel that named the bundle before would make it exact. I did not build that.

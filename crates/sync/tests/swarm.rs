@@ -390,7 +390,7 @@ fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_
         mesh.phones[0].swarm.add(Duration::ZERO, absent, &stale);
     }
     let mut series = Vec::new();
-    while mesh.phones[0].swarm.has_room_for_sequel(mesh.now) {
+    while mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link) {
         let block = series.len() as u32 + 1;
         let parcel = mesh.wrap(10, block..=block, Some(block - 1), Some(100));
         mesh.now += Duration::from_millis(1);
@@ -401,7 +401,7 @@ fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_
     }
     mesh.run(30.0);
     assert_eq!(mesh.phones[1].unpacked, series);
-    assert!(series.len() > 1 && mesh.phones[0].swarm.has_room_for_sequel(mesh.now));
+    assert!(series.len() > 1 && mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link));
 }
 
 #[test]
@@ -427,4 +427,35 @@ fn an_answer_that_is_already_admitted_is_not_whole_while_a_sequel_has_any_news()
     mesh.run(5.0);
     assert_eq!(mesh.phones[1].unpacked, [first, series[1].name()]);
     assert!(is_whole(&mesh, first));
+}
+
+#[test]
+fn sequels_that_are_never_taken_hold_back_neither_another_peer_nor_the_next_answer() {
+    let mut mesh = Mesh::new(3);
+    let (idle, keen) = (mesh.join(0, 1, FAST), mesh.join(0, 2, FAST));
+    mesh.give(0, 20);
+    for block in 1..=20 {
+        let parcel = mesh.wrap(10, block..=block, None, None);
+        mesh.phones[0].swarm.add(mesh.now, if block < 20 { idle } else { keen }, &parcel);
+    }
+    let giver = &mut mesh.phones[0].swarm;
+    assert!(giver.has_room_for_sequel(mesh.now, keen) && !giver.has_room_for_sequel(mesh.now, idle));
+    giver.release(idle);
+    assert!(giver.has_room_for_sequel(mesh.now, idle));
+}
+
+#[test]
+fn a_sequel_that_is_offered_after_an_admitted_answer_is_fetched_for_however_little() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, FAST);
+    mesh.give(0, 20);
+    let series = [mesh.wrap(10, 1..=10, None, Some(12)), mesh.wrap(10, 1..=12, Some(10), None)];
+    for (parcel, payments) in series.iter().zip([10, 12]) {
+        mesh.phones[0].swarm.add(mesh.now, link, parcel);
+        mesh.contents.insert(parcel.name(), payments);
+        mesh.run(5.0);
+        let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
+        swarm.insist(mesh.now, lattice, link, series[0].name(), lattice.len());
+    }
+    assert_eq!(mesh.phones[1].unpacked, series.map(|parcel| parcel.name()));
 }

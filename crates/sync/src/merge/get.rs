@@ -97,6 +97,10 @@ impl<D: Depot> Merge<D> {
             Delivery::Swarm(name)
                 if blocks as usize <= strays && self.swarm.is_admitted_with_sequels(lattice, peer, name) =>
             {
+                // A sequel that is not known here may yet show otherwise.
+                if self.swarm.has_sequel(name) {
+                    self.swarm.insist(now, lattice, peer, name, neighbour.talk.round_mark);
+                }
                 self.conclude(ticket, promise, Some(blocks as usize))
             }
             Delivery::Swarm(name) => {

@@ -48,6 +48,7 @@ impl<D: Depot> Merge<D> {
     pub(super) fn give<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
+        self.swarm.release(peer);
         let is_heavy = matches!(giving, Giving::Asked(offer) if offer.is_heavy);
         let question = if let Giving::Asked(offer) = giving { offer.question } else { None };
         let ticket =

@@ -75,6 +75,8 @@ struct Contact {
     unexplained_until: Duration,
     /// The bundle that it has answered a round with, if that came before the manifest.
     answer: Option<Name>,
+    /// Its answer was already admitted, so the news is in sequels, which may not even be packed yet.
+    owes_sequels: bool,
 }
 
 impl<D: Depot> Swarm<D> {
@@ -106,10 +108,8 @@ impl<D: Depot> Swarm<D> {
     /// A link has come up.
     pub fn link_up(&mut self, now: Duration, link: Peer, address: Address) {
         let is_fetching = self.transfers.values().any(|one| one.role == Role::Fetch && one.stock.held.count() > 1);
-        self.peers.insert(
-            link,
-            Contact { address, unexplained_until: now + EXPLANATION * u32::from(is_fetching), answer: None },
-        );
+        let unexplained_until = now + EXPLANATION * u32::from(is_fetching);
+        self.peers.insert(link, Contact { address, unexplained_until, answer: None, owes_sequels: false });
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.entry(link).or_default();
             transfer.advance(now, &self.depot, &mut self.out);
@@ -143,6 +143,7 @@ impl<D: Depot> Swarm<D> {
         match message {
             Message::Stance(_, stance, held) | Message::Offer(_, stance, held) => {
                 transfer.hear(link, stance, &held);
+                transfer.insisted |= self.peers[&link].owes_sequels && transfer.has_news_at(lattice, link);
                 return self.review(now, lattice);
             }
             Message::Which(_) => transfer.offer(link, &mut self.out),
@@ -215,6 +216,12 @@ impl<D: Depot> Swarm<D> {
         !names.is_empty()
     }
 
+    /// This peer is to get a new answer, so it awaits nothing of the last.
+    pub fn release(&mut self, link: Peer) {
+        let dealings = self.transfers.values_mut().filter_map(|transfer| transfer.neighbours.get_mut(&link));
+        dealings.for_each(|them| them.awaits = false);
+    }
+
     /// One bundle was packed to follow another, so it is offered to all who lack that one.
     pub fn chain(&mut self, first: Name, sequel: Name) {
         let Some(transfer) = self.transfers.get_mut(&first) else { return };
@@ -232,6 +239,8 @@ impl<D: Depot> Swarm<D> {
         match self.transfers.get_mut(&name) {
             // Then the news is in its sequels. However little of one is lacking, no round will bring a smaller bundle.
             Some(transfer) if transfer.admitted => {
+                let has_sequel = transfer.stock.manifest.sample.has_sequel();
+                self.peers.entry(link).and_modify(|peer| peer.owes_sequels = has_sequel);
                 self.transfers.values_mut().for_each(|one| one.insisted |= one.has_news_at(lattice, link));
             }
             Some(transfer) => {
@@ -273,6 +282,7 @@ impl<D: Depot> Swarm<D> {
     /// A bundle's blocks are now in the lattice. It is kept for others.
     pub fn admitted<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         self.transfers.values_mut().for_each(|transfer| transfer.insisted = false);
+        self.peers.values_mut().for_each(|peer| peer.owes_sequels = false);
         if let Some(transfer) = self.transfers.get_mut(&name) {
             transfer.admitted = true;
             if transfer.stock.manifest.sample.lacking(lattice) > 0 {

@@ -53,17 +53,25 @@ impl<D: Depot> Swarm<D> {
         self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
     }
 
-    /// Whether that seems so of its sequels too, which come from this peer.
-    pub fn is_admitted_with_sequels<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer, name: Name) -> bool {
-        let has_news = || self.transfers.values().any(|one| one.has_news_at(lattice, link));
-        self.transfers.get(&name).is_some_and(|first| {
-            first.admitted && first.is_spent(lattice) && !(first.stock.manifest.sample.has_sequel() && has_news())
-        })
+    /// Whether this bundle is known, and says that another follows it.
+    pub fn has_sequel(&self, name: Name) -> bool {
+        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.has_sequel())
     }
 
-    /// Whether a sequel can be added without pushing out a bundle that is to be fetched before it.
-    pub fn has_room_for_sequel(&self, now: Duration) -> bool {
-        self.transfers.values().filter(|one| one.is_awaited(now)).count() < self.policy.most_bundles / 2
+    /// Whether it is admitted, and that seems so of its sequels too, which come from this peer.
+    pub fn is_admitted_with_sequels<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer, name: Name) -> bool {
+        let has_news = || self.transfers.values().any(|one| one.has_news_at(lattice, link));
+        self.transfers
+            .get(&name)
+            .is_some_and(|first| first.admitted && first.is_spent(lattice) && !(self.has_sequel(name) && has_news()))
+    }
+
+    /// Whether a sequel can be added without pushing out a bundle that is to be fetched before it. A peer that keeps up
+    /// is not held back by others.
+    pub fn has_room_for_sequel(&self, now: Duration, link: Peer) -> bool {
+        let awaited = || self.transfers.values().filter(|one| one.is_awaited(now));
+        let theirs = awaited().filter(|one| one.neighbours.get(&link).is_some_and(|them| them.awaits));
+        theirs.count() <= 1 || awaited().count() < self.policy.most_bundles / 2
     }
 
     /// Whether this bundle is known, and has blocks that are lacked here.

@@ -69,7 +69,7 @@ pub(super) struct Neighbour {
     quickest: Option<Duration>,
     forges: bool,
     /// The bundle was offered in answer to it, and it has not yet said that it has the blocks.
-    awaits: bool,
+    pub awaits: bool,
     /// Pieces that it asked for, and that we have to get first.
     owed: BTreeSet<u32>,
     served: u32,
