@@ -80,13 +80,23 @@ And a phone forgot that an account had forked while both rivals were in doubt, s
 Later sweeps found that a tunnel had only one round, and that a cut bundle could be empty when its checkpoints stopped short
 of a signed one. Two more seeds of 4,000 never settled. The cause was in [sequels](swarm.md#a-series-is-one-answer).
 
+## The owner's history
+Her payments could leave her history at an adoption. After an old backup, her own chain does not lead to its root, so what
+she paid and claimed is in doubt, or is not known to be hers to keep. On any phone, the same befell a payment to her that was
+anchored as unfunded. Doubts were in no list, and an anchored block was dropped for good.
+
+Now such a payment is listed as `waiting`, and once it is known to be anchored it is written to a small file, as a
+*counterfoil*. The snapshot lists the places that moved no money, so the verdict is exact. Putting the block back among the
+relics would need a new floor and a new era for each ruling, so I did not. One file of all her payments, written at the adoption,
+would be simpler, but then a spoilt docket would turn a loser into *final*. Their numbers in the list are negative, because
+the till takes any high number for the payment that it waits for.
+
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it
   writes them. With no room for them, or with a budget's worth of older doubts, it does not adopt, and stays behind.
 - Each phone asks for itself about each old loser that it is offered, so a new phone asks about all there have ever been.
 - Where only walkers come, a loser needs up to five crossings to reach the ledger: two questions, two rulings, and itself.
-- A phone's own payments are in doubt only if its owner has signed blocks that it lacks, as after an old backup. Each is
-  then `waiting` when asked for, but is missing from the history's list until the ruling, and afterwards too if it was anchored.
+- A counterfoil of a payment to the owner has no place in her chain, so it is listed last. The agency's mints get none.
 - A tunnel needs an unbroken way to a full node. No walker can bring such a device up to date.
 - A dead branch travels as runs, so a stretch of over 4,096 blocks with no signature cannot pass through a pruned phone.
 - A payment that has lost below its root gets no receipt from a pruned phone, so it may never be called saved. It is

@@ -54,8 +54,7 @@ impl Dockets {
         if self.open.contains_key(&name) {
             return Ok(());
         }
-        let mut bytes = postcard::to_stdvec(&(&question, docket)).map_err(io::Error::other)?;
-        bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        let bytes = mend::frame(postcard::to_stdvec(&(&question, docket)).map_err(io::Error::other)?);
         let written = disk.open(&file_name(name)).and_then(|mut file| file.append(&bytes).and_then(|()| file.sync()));
         written.inspect_err(|_| disk.remove(&file_name(name)))?;
         self.note(name, &question, docket, bytes.len());
@@ -81,6 +80,11 @@ impl Dockets {
     /// A payment by or to the owner, if it is in one of them.
     pub fn payment(&self, id: &BlockId) -> Option<&Block> {
         self.open.values().find_map(|entry| entry.payments.get(id))
+    }
+
+    /// All such payments.
+    pub fn payments(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
+        self.open.values().flat_map(|entry| &entry.payments)
     }
 
     /// The accounts in them that were known to have forked.
@@ -114,19 +118,9 @@ impl Dockets {
     }
 
     fn decode(&self, name: Hash, bytes: &[u8]) -> Option<(Question, Docket)> {
-        let (body, crc) = bytes.split_last_chunk()?;
-        let difference = crc32fast::hash(body) ^ u32::from_le_bytes(*crc);
-        if difference == 0 {
-            return postcard::from_bytes(body).ok();
-        }
-        let mut mended = body.to_vec();
-        if !difference.is_power_of_two() {
-            let bit = mend::locate(body.len(), difference)?;
-            mended[bit / 8] ^= 1 << (bit % 8);
-        }
-        // Worse damage may point at one bit by chance.
-        let (question, docket): (Question, Docket) = postcard::from_bytes(&mended).ok()?;
-        (question.name(&self.network) == name && docket.question(&self.network) == question)
+        let (body, is_intact) = mend::unframe(bytes)?;
+        let (question, docket): (Question, Docket) = postcard::from_bytes(&body).ok()?;
+        (is_intact || question.name(&self.network) == name && docket.question(&self.network) == question)
             .then_some((question, docket))
     }
 }

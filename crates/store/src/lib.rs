@@ -2,9 +2,11 @@
 //!
 //! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
 //! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. [`Dockets`] hold what a
-//! pruned phone cannot judge. Large bundles that are on their way lie in a [`BundleFolder`] beside them.
+//! pruned phone cannot judge, and [`Counterfoils`] the owner's payments that a snapshot has replaced. Large bundles
+//! that are on their way lie in a [`BundleFolder`] beside them.
 
 mod brief;
+mod counterfoils;
 mod depot;
 mod diary;
 mod disk;
@@ -20,6 +22,7 @@ mod rest;
 mod segment;
 mod sweep;
 
+pub use counterfoils::Counterfoils;
 pub use depot::BundleFolder;
 pub use diary::Diary;
 pub use disk::{Disk, File};

@@ -1,4 +1,4 @@
-//! Finding one flipped bit in a closed segment.
+//! Finding one flipped bit in a closed segment, or in a file that is written once.
 //!
 //! A pruned log is of no use without all its segments, and holds history that no other phone keeps. But a CRC can do
 //! more than notice one flipped bit: how it differs says where that is.
@@ -30,8 +30,25 @@ pub fn flipped_bit<F: File>(segment: &Segment<F>) -> Option<usize> {
     found.map(|bit| 8 * segment.written + bit)
 }
 
+/// The contents of a file that is written once: these bytes and their CRC.
+pub fn frame(mut body: Vec<u8>) -> Vec<u8> {
+    body.extend(crc32fast::hash(&body).to_le_bytes());
+    body
+}
+
+/// Those bytes, and whether they were intact. If not, one bit is mended, but worse damage may look like that by chance.
+pub fn unframe(file: &[u8]) -> Option<(Vec<u8>, bool)> {
+    let (body, crc) = file.split_last_chunk()?;
+    let (difference, mut body) = (crc32fast::hash(body) ^ u32::from_le_bytes(*crc), body.to_vec());
+    if difference.count_ones() > 1 {
+        let bit = locate(body.len(), difference)?;
+        body[bit / 8] ^= 1 << (bit % 8);
+    }
+    Some((body, difference == 0))
+}
+
 /// The bit, among so many bytes, that makes their CRC differ so.
-pub fn locate(len: usize, difference: u32) -> Option<usize> {
+fn locate(len: usize, difference: u32) -> Option<usize> {
     let shifted = |sum: &u32| Some(sum >> 1 ^ if sum & 1 == 1 { POLYNOMIAL } else { 0 });
     let from_end = std::iter::successors(Some(POLYNOMIAL), shifted).take(8 * len).position(|it| it == difference)?;
     Some(8 * len - 1 - from_end)

@@ -9,6 +9,7 @@ use super::*;
 fn forge() -> Valley {
     let mut trace = String::from(TRACE_HEADER);
     trace.extend((1..=6).map(|account| format!("0,all,0,{account},10000,1\n")));
+    trace.push_str("0,all,2,3,55,1\n0,all,3,1,66,1\n");
     let traders = [1, 2, 3, 5, 6];
     trace.extend(
         (0..200).map(|n| format!("{n},town,{},{},{},1\n", traders[n % 5], traders[(n + 1 + n / 70) % 5], 1 + n)),
@@ -123,4 +124,44 @@ fn an_owner_s_losing_payment_waits_for_its_ruling_and_is_in_the_dump_meanwhile()
 
     let (payer, _towers) = (phone(6, "net/away", 9002), uplink());
     PATIENCE.until(|| payer.get(&format!("/v1/payments/{id}"))["verdict"] == "lost");
+}
+
+#[test]
+fn an_old_backup_keeps_its_owner_s_payments_through_a_snapshot_and_the_ruling() {
+    let valley = forge();
+    let phone = |key: u16, data: &str, peer: u16| {
+        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
+        valley.start(&line, &key.to_string(), data, 9000 + key)
+    };
+    let uplink = || {
+        let gateway = valley.start(&format!("node --ledger {}:9000", valley.host), "1", "net/town", 9001);
+        (valley.ledger("--stamp-every 1"), gateway)
+    };
+    valley.copy("net/town", "first");
+    let before = phone(3, "net/all", 9002).history();
+    let verdicts = |node: &Node| -> Vec<Value> {
+        let now = node.history();
+        before.iter().map(|old| now.iter().find(|it| it[0] == old[0]).expect("it is listed")[2].clone()).collect()
+    };
+    let (first, towers) = (phone(2, "first", 9001), uplink());
+    first.once(|status| status["pruned"] != 0 && status["provisional"] == 0);
+    drop(towers);
+
+    let owner = phone(3, "net/all", 9002);
+    owner.once(|status| status["pruned"] != 0 && status["doubtful"] != 0);
+    assert_eq!(verdicts(&owner), ["waiting", "waiting", "applied"], "only the agency has signed nothing since");
+    let _towers = uplink();
+    owner.once(|status| status["doubtful"] == 0);
+    drop(owner);
+    let owner = phone(3, "net/all", 9002);
+    assert_eq!(verdicts(&owner), ["applied"; 3]);
+
+    let (mut paged, mut page) = (Vec::new(), owner.get("/v1/history?limit=1"));
+    while let Some(next) = page["next"].as_str().map(str::to_owned) {
+        page = owner.get(&format!("/v1/history?limit=1&before={next}"));
+        paged.push(page["payments"][0].clone());
+    }
+    let grant = paged.iter().find(|payment| payment["id"] == before[2][0]).expect("the pages reach it");
+    assert!(grant["number"].as_i64().unwrap() < 0, "a till must not take it for a new payment");
+    assert_eq!(owner.get(&format!("/v1/history/{}", grant["id"].as_str().unwrap()))["stage"], "final");
 }

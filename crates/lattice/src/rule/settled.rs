@@ -71,6 +71,11 @@ impl<S: Shelf> Lattice<S> {
         self.settled.unclaimed.iter().copied().chain(self.whole_relics())
     }
 
+    /// Whether the block that is anchored at this place moved no money. It need not be held.
+    pub fn is_rejected(&self, account: Acct, seq: u32) -> bool {
+        self.settled.rejected.contains_key(&(account, seq))
+    }
+
     /// A block has just been anchored.
     pub(super) fn note_settled(&mut self, at: Ref, record: &Record) {
         self.settled.blocks += 1;

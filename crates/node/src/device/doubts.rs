@@ -1,6 +1,7 @@
 //! Blocks below the roots that this phone cannot judge stay on its disk until the ledger has ruled on them.
 //! Those that have lost then go into the lattice, and travel on as strays.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -26,6 +27,10 @@ pub(super) struct Doubts {
 impl Doubts {
     pub fn new(dockets: Dockets) -> Self {
         Self { dockets, setback: None }
+    }
+
+    pub fn payments(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
+        self.dockets.payments()
     }
 }
 
@@ -108,13 +113,21 @@ impl<D: Disk> Device<D> {
     /// False if the docket must stay open, because what takes its place cannot be made durable.
     fn follow_ruling(&mut self, name: Hash, docket: &Docket, ruling: &Ruling) -> bool {
         let has_losers = docket.insert_losers(&mut self.lattice, ruling);
-        let is_kept =
-            docket.suspects(ruling).all(|suspects| self.doubts.dockets.add(&mut self.disk, &suspects).is_ok())
-                && (!has_losers || self.keep_all());
+        let hers = self.anchored_payments(docket, ruling);
+        let is_kept = self.keep_counterfoils(hers).is_ok()
+            && docket.suspects(ruling).all(|suspects| self.doubts.dockets.add(&mut self.disk, &suspects).is_ok())
+            && (!has_losers || self.keep_all());
         if is_kept {
             self.doubts.dockets.close(&mut self.disk, name);
         }
         is_kept
+    }
+
+    fn anchored_payments(&self, docket: &Docket, ruling: &Ruling) -> BTreeMap<BlockId, Block> {
+        let (network, owner) = (self.lattice.network(), self.identity.address());
+        let hers: BTreeMap<_, _> = docket.payments(network, owner).collect();
+        let anchored = (!hers.is_empty()).then(|| docket.anchored(network, ruling));
+        anchored.into_iter().flatten().filter(|(id, _)| hers.contains_key(id)).collect()
     }
 
     fn read_docket(&mut self, name: Hash) -> io::Result<Option<(Question, Docket)>> {

@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
+mod counterfoils;
 mod door;
 mod doubts;
 mod issuing;
@@ -19,7 +20,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Census, Lattice, Network, PublicKey};
-use kestrel_store::{Diary, Disk, Dockets, Log};
+use kestrel_store::{Counterfoils, Diary, Disk, Dockets, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::merge::{self, Job, Merge};
@@ -56,6 +57,7 @@ pub struct Device<D: Disk> {
     jobs_out: usize,
     pruner: pruning::Pruner<D::File>,
     doubts: doubts::Doubts,
+    counterfoils: Counterfoils,
     /// That of the floor, once a wallet has needed it.
     census: Option<Census>,
     /// The latest time that it was told.
@@ -124,6 +126,7 @@ impl<D: Disk> Device<D> {
         let policy = Policy::of(network, &identity.address());
         let mut device = Self {
             doubts: doubts::Doubts::new(Dockets::open(&mut disk, network, Some(identity.address()))?),
+            counterfoils: Counterfoils::open(&mut disk, network, identity.address())?,
             pruner: pruning::Pruner::default(),
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),

@@ -168,8 +168,13 @@ impl<D: Disk> Device<D> {
             self.merge.decline_snapshot();
             return Ok(self.give_up(&error));
         }
-        let owner = self.owners_account();
+        let (owner, mut payments) = (self.owners_account(), self.payments_held());
         Pruning::adopt(&mut self.lattice, *snapshot, owner);
+        // What has left the lattice and is in no docket is anchored.
+        self.doubts.payments().for_each(|(id, _)| _ = payments.remove(id));
+        if let Err(error) = self.keep_counterfoils(payments) {
+            tracing::error!("some settled payments will be missing from the owner's history: {error}");
+        }
         self.recall_forks();
         self.actions.retain(|action| !matches!(action, Action::Send(..)));
         for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
@@ -188,7 +193,7 @@ impl<D: Disk> Device<D> {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    fn owners_account(&self) -> Option<Acct> {
+    pub(super) fn owners_account(&self) -> Option<Acct> {
         self.owner.as_ref().map(|owner| owner.wallet.account())
     }
 }

@@ -111,6 +111,15 @@ impl Docket {
         Self::pack(self.settled_by, suspects.map(|branch| (branch.clone(), self.warrant(branch))), FEW_BLOCKS)
     }
 
+    /// The blocks that the ruling shows to be anchored.
+    pub fn anchored(&self, network: &Network, ruling: &Ruling) -> Vec<(BlockId, Block)> {
+        let mut answers = ruling.answers();
+        if self.is_by_block() {
+            return self.contents(network).filter(|_| answers.next() == Some(true)).collect();
+        }
+        self.branches.iter().filter(|_| answers.next() == Some(true)).flat_map(|it| it.blocks(network)).collect()
+    }
+
     /// Its blocks.
     pub fn contents(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
         self.branches.iter().flat_map(|branch| branch.blocks(network))

@@ -46,15 +46,16 @@ function balanceOf({ money: has, limit }) {
 
 function history(watch) {
   const [list, more] = [h("ul.history"), h("button", { hidden: true }, t("older"))];
-  // By their number in the history. `older` is where the next page ends, or null if there is none.
+  // By their id. `older` is where the next page ends, or null if there is none.
   let [payments, older, isStale] = [new Map(), null, true];
   // Those that the stream told of while a page was on its way, and so may be newer than that page's.
   let overtaken = new Map();
 
   const draw = () => {
-    const [turn, number] = (older ?? "0-0").split("-").map(Number);
-    const shown = [...payments.values()].filter((payment) => latestFirst(payment, { turn, number }) <= 0).sort(latestFirst);
-    const isEmpty = state.wallet.money && state.wallet.payments === 0;
+    const [, turn, number] = older?.match(/^(\d+)-(.+)$/).map(Number) ?? [];
+    const isLoaded = (payment) => older === null || latestFirst(payment, { turn, number }) <= 0;
+    const shown = [...payments.values()].filter(isLoaded).sort(latestFirst);
+    const isEmpty = state.wallet.money && state.wallet.payments === 0 && shown.length === 0;
     show(list, shown.map(row), isEmpty && h("li.soft.empty", {}, t("history-empty")));
     more.hidden = older === null;
   };
@@ -64,7 +65,7 @@ function history(watch) {
     [isStale, overtaken] = [false, new Map()];
     const page = await call(`history?limit=${PAGE}${isFirst ? "" : `&before=${older}`}`).catch(() => null);
     if (!page) return void (isStale ||= isFirst);
-    payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.number, payment]), ...overtaken]);
+    payments = new Map([...(isFirst ? [] : payments), ...page.payments.map((payment) => [payment.id, payment]), ...overtaken]);
     older = page.next;
     draw();
   });
@@ -72,7 +73,7 @@ function history(watch) {
   more.addEventListener("click", load);
   watch((event, payment) => {
     if (event === "payment" || event === "flip") {
-      for (const known of [payments, overtaken]) known.set(payment.number, payment);
+      for (const known of [payments, overtaken]) known.set(payment.id, payment);
     }
     draw();
     isStale ||= event === "reset";

@@ -1,9 +1,9 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::{BlockId, Body, Deed, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, Deed, Standing, Verdict};
 use kestrel_node::Device;
 use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, Stage};
+use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, State};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -58,20 +58,20 @@ struct Money {
 #[schema(as = HistoryEntry)]
 pub struct Payment {
     /// The id of its send.
-    id: String,
-    /// Counts payments as they reach this device, from 0.
-    number: usize,
+    pub id: String,
+    /// Counts payments as they reach this device, from 0. Those whose places a snapshot has taken count down from -1.
+    pub number: i64,
     /// Where it falls in the owner's own chain. The history is in the order of this, and then of `number`.
-    turn: u32,
+    pub turn: u32,
     /// `in`, `out` or `mint`.
-    direction: &'static str,
+    pub direction: &'static str,
     /// The address at its other end.
-    with: String,
+    pub with: String,
     amount: u64,
     /// The payer's clock, in seconds since 1970. A mint has none.
     time: Option<u64>,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
-    stage: &'static str,
+    pub stage: &'static str,
     /// `waiting`, `applied`, or the reason for a rejection: `lost` or `unfunded`.
     verdict: &'static str,
     /// Whether the verdict can still change, in either direction.
@@ -117,7 +117,7 @@ impl View<'_> {
         let is_applied = state.standing.verdict == Verdict::Applied;
         Payment {
             id: lattice.id(at).to_string(),
-            number,
+            number: number as i64,
             turn,
             direction: DIRECTIONS[direction as usize],
             with: lattice.address(other).to_string(),
@@ -133,34 +133,51 @@ impl View<'_> {
             // The history stops following a payment once it is final, and these two can change later.
             claimed: state.claimed || is_applied && !lattice.is_claimable(at),
             payer_forked: lattice.is_forked(payer),
-            advice: (direction == Direction::In).then(|| match self.outlook().advise(&state) {
-                Advice::Accept => "accept",
-                Advice::Wait => "wait",
-                Advice::Risky => "risky",
-                Advice::Refuse => "refuse",
-            }),
+            advice: self.advice(direction, &state),
         }
     }
 
-    /// One that waits for the ledger's ruling. It has no place in the history meanwhile, so it is numbered as the next.
-    pub fn doubtful_payment(&self, id: &BlockId) -> Option<Payment> {
-        let Body::Send { to, amount, minute } = self.device.doubtful_payment(id)?.body else { return None };
+    /// Those that are outside the lattice. Their numbers are below all others, so none can pass for a new payment.
+    pub fn payments_aside(&self) -> impl Iterator<Item = Payment> {
+        let aside = (1..).zip(self.device.payments_aside());
+        aside.filter_map(|(count, (id, (block, standing)))| self.payment_aside(-count, id, block, standing))
+    }
+
+    fn payment_aside(&self, number: i64, id: BlockId, block: &Block, standing: Standing) -> Option<Payment> {
+        let Body::Send { to, amount, minute } = block.body else { return None };
         let (lattice, is_hers) = (self.device.lattice(), id.account == self.device.identity().address());
+        let direction = if is_hers { Direction::Out } else { Direction::In };
+        let state = State {
+            standing,
+            saved: None,
+            // The snapshot has every send that is unclaimed.
+            claimed: standing.verdict == Verdict::Applied,
+            payer_forked: lattice.account(&id.account).is_some_and(|payer| lattice.is_forked(payer)),
+        };
         Some(Payment {
             id: id.to_string(),
-            number: self.history.entries().len(),
-            turn: 0,
-            direction: DIRECTIONS[if is_hers { Direction::Out } else { Direction::In } as usize],
+            number,
+            turn: if is_hers { id.seq } else { 0 },
+            direction: DIRECTIONS[direction as usize],
             with: if is_hers { to } else { id.account }.to_string(),
             amount: amount.cents(),
             time: Some(u64::from(minute) * 60),
-            stage: STAGES[Stage::Provisional as usize],
-            verdict: Verdict::Waiting.name(),
-            can_flip: true,
-            saved: self.device.is_saved(id),
-            claimed: false,
-            payer_forked: lattice.account(&id.account).is_some_and(|payer| lattice.is_forked(payer)),
-            advice: (!is_hers).then_some("wait"),
+            stage: STAGES[state.stage() as usize],
+            verdict: standing.verdict.name(),
+            can_flip: !standing.is_final,
+            saved: standing.is_final.then_some(true).or(self.device.is_saved(&id)),
+            claimed: state.claimed,
+            payer_forked: state.payer_forked,
+            advice: if standing.is_final { self.advice(direction, &state) } else { (!is_hers).then_some("wait") },
+        })
+    }
+
+    fn advice(&self, direction: Direction, state: &State) -> Option<&'static str> {
+        (direction == Direction::In).then(|| match self.outlook().advise(state) {
+            Advice::Accept => "accept",
+            Advice::Wait => "wait",
+            Advice::Risky => "risky",
+            Advice::Refuse => "refuse",
         })
     }
 
