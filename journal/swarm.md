@@ -118,8 +118,9 @@ that nobody took held back all others. So a new answer releases the last, and a 
 
 **The getter took the first bundle for all.** A round may list as lacked some dead blocks that the getter left out as strays.
 The first bundle had only those, and was already admitted, so the answer was taken as whole, and the getter even as caught up.
-The three new blocks were in the last sequel, with three old ones: too few to be fetched on hearsay. Now such an answer is whole
-only if the end of its series is held and none of that peer's bundles has news. Those are insisted on, as are any offered later.
+The three new blocks were in the last sequel, with three old ones: too few to be fetched on hearsay.
 
-**Still wrong.** That is judged by samples, and by the sequels that are known. It could still miss a few blocks, but only behind
-a whole bundle's worth of strays. A sequel that named the bundle before would make it exact. I did not build that.
+My first cure insisted on any of that peer's bundles whose sample showed news. One of 6,000 fresh seeds defeated it: the
+sequels had no new block at all, only checkpoints. A sample is a hint, and cannot be what progress depends on. Now each sequel
+names the bundle before, for 17 bytes. Behind an answer that is already admitted, the getter fetches every one in turn, and
+calls the answer whole only when it has admitted the last. The price is that it may fetch a bundle of nothing but strays.

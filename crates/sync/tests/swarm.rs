@@ -103,10 +103,10 @@ impl Mesh {
     }
 
     /// Packs a bundle of one piece. Phone 0 must hold its blocks.
-    fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<u32>, end: Option<u32>) -> Parcel {
+    fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<(Name, u32)>, end: Option<u32>) -> Parcel {
         let (fixture, lattice) = (&self.fixture, &self.phones[0].lattice);
         let sample = Sample::of(lattice, &blocks.map(Ref).collect::<Vec<_>>());
-        let sample = sample.between(lattice, after.map(Ref), end.map(Ref).as_slice());
+        let sample = sample.between(lattice, after.map(|(name, last)| (name, Ref(last))), end.map(Ref).as_slice());
         let (key, enrolment) = (fixture.key(packer), Some(fixture.enrolment(packer)));
         Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small")
     }
@@ -386,13 +386,13 @@ fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_
     let (link, absent) = (mesh.join(0, 1, FAST), Peer(9));
     mesh.give(0, 100);
     for block in 1..=32 {
-        let stale = mesh.wrap(20 + u64::from(block), 0..=0, Some(block), None);
+        let stale = mesh.wrap(20 + u64::from(block), 0..=0, Some((Name([0; 16]), block)), None);
         mesh.phones[0].swarm.add(Duration::ZERO, absent, &stale);
     }
     let mut series = Vec::new();
     while mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link) {
         let block = series.len() as u32 + 1;
-        let parcel = mesh.wrap(10, block..=block, Some(block - 1), Some(100));
+        let parcel = mesh.wrap(10, block..=block, series.last().map(|before| (*before, block - 1)), Some(100));
         mesh.now += Duration::from_millis(1);
         mesh.phones[0].swarm.add(mesh.now, link, &parcel);
         mesh.contents.insert(parcel.name(), block.into());
@@ -405,28 +405,28 @@ fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_
 }
 
 #[test]
-fn an_answer_that_is_already_admitted_is_not_whole_while_a_sequel_has_any_news() {
+fn the_sequels_of_an_admitted_answer_are_all_fetched_whatever_their_samples_show() {
     let mut mesh = Mesh::new(2);
     let link = mesh.join(0, 1, FAST);
     mesh.give(0, 20);
-    // The end of the series is held, and most of the sequel, which would therefore not be fetched on hearsay.
-    let series = [mesh.wrap(10, 1..=10, None, Some(10)), mesh.wrap(10, 1..=12, Some(10), None)];
-    let (first, is_whole) = (series[0].name(), |mesh: &Mesh, name| {
-        mesh.phones[1].swarm.is_admitted_with_sequels(&mesh.phones[1].lattice, link, name)
-    });
-    for (parcel, payments) in series.iter().zip([10, 12]) {
-        mesh.phones[0].swarm.add(mesh.now, link, parcel);
-        mesh.contents.insert(parcel.name(), payments);
-        mesh.run(5.0);
-    }
-    assert_eq!(mesh.phones[1].unpacked, [first]);
-    assert!(!is_whole(&mesh, first));
+    // Of the second little is lacked. The third is offered late, and has no new block, but it might have checkpoints.
+    let first = mesh.wrap(10, 1..=10, None, Some(10));
+    let second = mesh.wrap(10, 1..=12, Some((first.name(), 10)), Some(10));
+    let third = mesh.wrap(10, 1..=5, Some((second.name(), 10)), None);
+    let names = [&first, &second, &third].map(Parcel::name);
+    mesh.contents.extend(names.into_iter().zip([10, 12, 5]));
+    let is_whole = |mesh: &Mesh| mesh.phones[1].swarm.is_admitted_with_sequels(link, names[0]);
+    [first, second].iter().for_each(|parcel| assert!(mesh.phones[0].swarm.add(mesh.now, link, parcel)));
+    mesh.run(5.0);
+    assert!(mesh.phones[1].unpacked == names[..1] && !is_whole(&mesh));
 
     let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
-    swarm.insist(mesh.now, lattice, link, first, lattice.len());
+    swarm.insist(mesh.now, lattice, link, names[0], lattice.len());
     mesh.run(5.0);
-    assert_eq!(mesh.phones[1].unpacked, [first, series[1].name()]);
-    assert!(is_whole(&mesh, first));
+    assert!(mesh.phones[1].unpacked == names[..2] && !is_whole(&mesh));
+    mesh.phones[0].swarm.add(mesh.now, link, &third);
+    mesh.run(5.0);
+    assert!(mesh.phones[1].unpacked == names && is_whole(&mesh));
 }
 
 #[test]
@@ -442,20 +442,4 @@ fn sequels_that_are_never_taken_hold_back_neither_another_peer_nor_the_next_answ
     assert!(giver.has_room_for_sequel(mesh.now, keen) && !giver.has_room_for_sequel(mesh.now, idle));
     giver.release(idle);
     assert!(giver.has_room_for_sequel(mesh.now, idle));
-}
-
-#[test]
-fn a_sequel_that_is_offered_after_an_admitted_answer_is_fetched_for_however_little() {
-    let mut mesh = Mesh::new(2);
-    let link = mesh.join(0, 1, FAST);
-    mesh.give(0, 20);
-    let series = [mesh.wrap(10, 1..=10, None, Some(12)), mesh.wrap(10, 1..=12, Some(10), None)];
-    for (parcel, payments) in series.iter().zip([10, 12]) {
-        mesh.phones[0].swarm.add(mesh.now, link, parcel);
-        mesh.contents.insert(parcel.name(), payments);
-        mesh.run(5.0);
-        let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
-        swarm.insist(mesh.now, lattice, link, series[0].name(), lattice.len());
-    }
-    assert_eq!(mesh.phones[1].unpacked, series.map(|parcel| parcel.name()));
 }

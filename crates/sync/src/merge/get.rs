@@ -94,13 +94,7 @@ impl<D: Depot> Merge<D> {
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(ticket, promise), bytes))));
             }
             Delivery::Inline(_) | Delivery::Refused => self.conclude(ticket, promise, None),
-            Delivery::Swarm(name)
-                if blocks as usize <= strays && self.swarm.is_admitted_with_sequels(lattice, peer, name) =>
-            {
-                // A sequel that is not known here may yet show otherwise.
-                if self.swarm.has_sequel(name) {
-                    self.swarm.insist(now, lattice, peer, name, neighbour.talk.round_mark);
-                }
+            Delivery::Swarm(name) if blocks as usize <= strays && self.swarm.is_admitted_with_sequels(peer, name) => {
                 self.conclude(ticket, promise, Some(blocks as usize))
             }
             Delivery::Swarm(name) => {

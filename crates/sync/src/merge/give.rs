@@ -108,7 +108,8 @@ impl<D: Depot> Merge<D> {
         };
         let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| ticket.is_heavy);
         let rest = sequel.as_ref().map_or(&[][..], Sequel::blocks);
-        let sample = Sample::of(lattice, copying.extraction.blocks()).between(lattice, copying.after, rest);
+        let sample =
+            Sample::of(lattice, copying.extraction.blocks()).between(lattice, ticket.follows.zip(copying.after), rest);
         let is_of_series = copying.after.is_some() || sequel.is_some();
         if let Some(neighbour) = self.neighbours.get_mut(&ticket.peer).filter(|_| ticket.is_heavy) {
             neighbour.sequel = sequel;

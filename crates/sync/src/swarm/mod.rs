@@ -8,6 +8,7 @@
 //! | `mod`, `questions` | what happens to the swarm, and what is asked of it |
 //! | `known` | which bundles are kept in mind |
 //! | `roles` | which of them are worth fetching |
+//! | `series` | the sequels of an answer that has no news |
 //! | `transfer` | which piece to ask of whom |
 //! | `manifest`, `sample` | naming a bundle, and judging it unseen |
 //! | `stock` | pieces on disk |
@@ -19,6 +20,7 @@ mod pieces;
 mod questions;
 mod roles;
 mod sample;
+mod series;
 mod stock;
 mod transfer;
 
@@ -32,6 +34,7 @@ pub use message::{Message, Stance};
 pub use pieces::Pieces;
 pub use questions::Progress;
 pub use sample::Sample;
+use series::Series;
 pub use stock::Depot;
 use stock::{Memo, Stock};
 use transfer::Transfer;
@@ -75,8 +78,7 @@ struct Contact {
     unexplained_until: Duration,
     /// The bundle that it has answered a round with, if that came before the manifest.
     answer: Option<Name>,
-    /// Its answer was already admitted, so the news is in sequels, which may not even be packed yet.
-    owes_sequels: bool,
+    series: Series,
 }
 
 impl<D: Depot> Swarm<D> {
@@ -109,7 +111,7 @@ impl<D: Depot> Swarm<D> {
     pub fn link_up(&mut self, now: Duration, link: Peer, address: Address) {
         let is_fetching = self.transfers.values().any(|one| one.role == Role::Fetch && one.stock.held.count() > 1);
         let unexplained_until = now + EXPLANATION * u32::from(is_fetching);
-        self.peers.insert(link, Contact { address, unexplained_until, answer: None, owes_sequels: false });
+        self.peers.insert(link, Contact { address, unexplained_until, answer: None, series: Series::default() });
         for transfer in self.transfers.values_mut() {
             transfer.neighbours.entry(link).or_default();
             transfer.advance(now, &self.depot, &mut self.out);
@@ -130,7 +132,8 @@ impl<D: Depot> Swarm<D> {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         let name = match &message {
             Message::Offer(manifest, ..) => {
-                let (sender, insisted) = (peer.address, peer.answer.take_if(|name| *name == manifest.name()).is_some());
+                let is_answer = peer.answer.take_if(|name| *name == manifest.name()).is_some();
+                let (sender, insisted) = (peer.address, is_answer || peer.series.goes_on_with(manifest));
                 self.learn(now, lattice, sender, manifest, insisted)
             }
             Message::Stance(name, ..) | Message::Which(name) | Message::Gone(name) => *name,
@@ -143,7 +146,6 @@ impl<D: Depot> Swarm<D> {
         match message {
             Message::Stance(_, stance, held) | Message::Offer(_, stance, held) => {
                 transfer.hear(link, stance, &held);
-                transfer.insisted |= self.peers[&link].owes_sequels && transfer.has_news_at(lattice, link);
                 return self.review(now, lattice);
             }
             Message::Which(_) => transfer.offer(link, &mut self.out),
@@ -236,13 +238,9 @@ impl<D: Depot> Swarm<D> {
     pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
         self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
+        self.peers.entry(link).and_modify(|peer| peer.series.begin(name, self.transfers.get(&name)));
         match self.transfers.get_mut(&name) {
-            // Then the news is in its sequels. However little of one is lacking, no round will bring a smaller bundle.
-            Some(transfer) if transfer.admitted => {
-                let has_sequel = transfer.stock.manifest.sample.has_sequel();
-                self.peers.entry(link).and_modify(|peer| peer.owes_sequels = has_sequel);
-                self.transfers.values_mut().for_each(|one| one.insisted |= one.has_news_at(lattice, link));
-            }
+            Some(transfer) if transfer.admitted => {}
             Some(transfer) => {
                 transfer.insisted = true;
                 transfer.stock.remember(&mut self.depot, Memo { asked_at: Some(mark), ..transfer.stock.memo });
@@ -282,7 +280,6 @@ impl<D: Depot> Swarm<D> {
     /// A bundle's blocks are now in the lattice. It is kept for others.
     pub fn admitted<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         self.transfers.values_mut().for_each(|transfer| transfer.insisted = false);
-        self.peers.values_mut().for_each(|peer| peer.owes_sequels = false);
         if let Some(transfer) = self.transfers.get_mut(&name) {
             transfer.admitted = true;
             if transfer.stock.manifest.sample.lacking(lattice) > 0 {

@@ -53,19 +53,6 @@ impl<D: Depot> Swarm<D> {
         self.transfers.get(&name).is_some_and(|transfer| transfer.admitted)
     }
 
-    /// Whether this bundle is known, and says that another follows it.
-    pub fn has_sequel(&self, name: Name) -> bool {
-        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.has_sequel())
-    }
-
-    /// Whether it is admitted, and that seems so of its sequels too, which come from this peer.
-    pub fn is_admitted_with_sequels<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer, name: Name) -> bool {
-        let has_news = || self.transfers.values().any(|one| one.has_news_at(lattice, link));
-        self.transfers
-            .get(&name)
-            .is_some_and(|first| first.admitted && first.is_spent(lattice) && !(self.has_sequel(name) && has_news()))
-    }
-
     /// Whether a sequel can be added without pushing out a bundle that is to be fetched before it. A peer that keeps up
     /// is not held back by others.
     pub fn has_room_for_sequel(&self, now: Duration, link: Peer) -> bool {

@@ -13,6 +13,7 @@ use super::{Depot, Name, Swarm};
 impl<D: Depot> Swarm<D> {
     /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
     pub(super) fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+        self.follow_series();
         let mut ranked: Vec<_> = self.transfers.iter().map(|(name, one)| (Reverse(one.lead()), *name)).collect();
         ranked.sort();
         let mut fetched: Vec<Name> = Vec::new();

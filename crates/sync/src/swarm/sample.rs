@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use kestrel_lattice::{Hash, Lattice, Ref, Shelf};
 use serde::{Deserialize, Serialize};
 
+use super::Name;
+
 const NEWS: usize = 32;
 const PAST: usize = 16;
 
@@ -19,6 +21,8 @@ pub struct Sample {
     /// The last block of what its packer had to leave for other bundles, and the sum of all their tags. Two series may
     /// begin and end alike and yet differ in between, and then their bundles must not share a name.
     rest: Option<(Token, u64)>,
+    /// The bundle that it is a sequel to.
+    pub(super) follows: Option<Name>,
     /// If the bytes are no bundle but a snapshot, its milestone; or 0.
     pub(super) milestone: u64,
 }
@@ -48,9 +52,11 @@ impl Sample {
         Self { news: news.tokens(lattice), past: past.tokens(lattice), ..Self::default() }
     }
 
-    /// Says that the bundle is one of a series: which block must be held first, and which blocks are still to come.
-    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<Ref>, rest: &[Ref]) -> Self {
-        self.past.extend(after.map(|at| Token::of(lattice, at)));
+    /// Says that the bundle is one of a series: which bundle comes before it, with its last block, and which blocks are
+    /// still to come.
+    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<(Name, Ref)>, rest: &[Ref]) -> Self {
+        self.past.extend(after.map(|(_, at)| Token::of(lattice, at)));
+        self.follows = after.map(|(name, _)| name);
         let sum = rest.iter().fold(0, |sum: u64, at| sum.wrapping_add(tag(&lattice.record(*at).hash)));
         Self { rest: rest.last().map(|at| (Token::of(lattice, *at), sum)), ..self }
     }

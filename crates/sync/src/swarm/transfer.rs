@@ -149,11 +149,6 @@ impl Transfer {
         self.is_held(lattice) && !self.stock.manifest.sample.has_rest(lattice)
     }
 
-    /// Whether this neighbour has spoken of it, and it would add to the lattice, however little.
-    pub fn has_news_at(&self, lattice: &Lattice<impl Shelf>, link: Peer) -> bool {
-        self.stance_of(link).is_some() && !self.is_held(lattice) && self.stock.manifest.sample.is_usable(lattice)
-    }
-
     /// Whether a neighbour was lately answered with it, and may yet come for it.
     pub fn is_awaited(&self, now: Duration) -> bool {
         now < self.moved_at + REMEMBERED && self.neighbours.values().any(|them| them.awaits)
