@@ -81,6 +81,8 @@ kept as planted patches or as small tests instead.
 | 17 | A crash left [part of a bundle](half-admitted.md) that nobody could pass on. The check had excused it. | 10 of 100,000 |
 | 18 | A cut lack named blocks as if the peer held none from after the cut. The peer misread that bundle, at every round. | 3 of 12,000 |
 | 19 | A phone that knew 32 bundles let sequels push out the answer to its round before its pieces came, at every round. | 1 of 12,000 |
+| 20 | A giver's sequels pushed out its own answer, and a getter left sequels alone whose samples showed too little. [A series is one answer](swarm.md#a-series-is-one-answer). | 2 of 4,000, and 1 of 6,000 |
+| 21 | Half way through a bundle, the ledger anchored a claim on a loser whose proof was in a later slice. Its books held that loser unproved for good. Such an entry now waits for the proof. | 1 of 6,000 |
 
 One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so

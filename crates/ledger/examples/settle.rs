@@ -106,7 +106,7 @@ fn main() -> Result<()> {
         let (blocks, mut spent, mut longest) = (valley.lattice.provisional(), [Duration::ZERO; 3], Duration::ZERO);
         while valley.lattice.provisional() > 0 {
             let start = Instant::now();
-            let Some(errand) = settlement.prepare(&valley.lattice, Duration::ZERO) else { continue };
+            let Some(errand) = settlement.prepare(&valley.lattice, Duration::ZERO, false) else { continue };
             let prepared = Instant::now();
             let outcome = errand.run(&mut *books);
             let committed = Instant::now();

@@ -66,10 +66,19 @@ fn past_of<S: Shelf>(
 /// What leads from each head of `past` to a signature, so that a device restored from the books can pass it on.
 fn proofs_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<Ref> {
     let prev = |at: &Ref| lattice.prev(*at, &lattice.record(*at));
-    let followed: BTreeSet<Ref> = past.iter().filter_map(prev).collect();
     let proof =
         |head: Ref| std::iter::successors(signed_descendant(lattice, head), prev).take_while(move |at| *at != head);
-    past.difference(&followed).copied().flat_map(proof).collect()
+    heads_of(lattice, past).flat_map(proof).collect()
+}
+
+/// Whether there is such a signature for each.
+pub fn is_proved<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> bool {
+    heads_of(lattice, past).all(|head| signed_descendant(lattice, head).is_some())
+}
+
+fn heads_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> impl Iterator<Item = Ref> {
+    let followed: BTreeSet<Ref> = past.iter().filter_map(|at| lattice.prev(*at, &lattice.record(*at))).collect();
+    past.iter().copied().filter(move |at| !followed.contains(at))
 }
 
 fn signed_descendant<S: Shelf>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {

@@ -71,7 +71,7 @@ impl Keeper {
     fn step(&mut self, mut settlement: Settlement) -> Result<(Settlement, bool), Stopped> {
         let now = self.started.elapsed();
         let (mut settlement, errand) = self.handle.blocking_with(move |device| {
-            let errand = settlement.prepare(device.lattice(), now);
+            let errand = settlement.prepare(device.lattice(), now, device.is_admitting());
             device.set_settlement(settlement.state());
             (settlement, errand)
         })?;

@@ -8,7 +8,7 @@ use kestrel_node::SettlementState as State;
 
 use crate::entry::Content;
 use crate::errand::{Done, Task, restore};
-use crate::gather::{Heights, gather};
+use crate::gather::{Heights, gather, is_proved};
 use crate::{BooksError, Errand, Outcome, Tip};
 
 /// How often and how much the ledger settles.
@@ -85,7 +85,10 @@ impl Settlement {
     }
 
     /// The next errand, if one is due and none is away. The lattice must be settled.
-    pub fn prepare<S: Shelf>(&mut self, lattice: &Lattice<S>, now: Duration) -> Option<Errand> {
+    ///
+    /// While the device `is_admitting` a bundle, a loser's proof may be in a slice to come. An entry is never written
+    /// twice, so one that needs such a loser waits.
+    pub fn prepare<S: Shelf>(&mut self, lattice: &Lattice<S>, now: Duration, is_admitting: bool) -> Option<Errand> {
         if self.away.is_some() || now < self.due {
             return None;
         }
@@ -94,8 +97,8 @@ impl Settlement {
         self.state = self.judge(lattice, tip, now);
         match self.state {
             State::Schism(_) => None,
-            State::Signing => self.sign(lattice, tip).or_else(|| Some(self.read(lattice))),
-            State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip),
+            State::Signing => self.sign(lattice, tip, is_admitting).or_else(|| Some(self.read(lattice))),
+            State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip, is_admitting),
             _ => Some(self.read(lattice)),
         }
     }
@@ -159,7 +162,7 @@ impl Settlement {
         Errand(Task::Read { after: self.counted_at_read, most: self.pace.most })
     }
 
-    fn sign<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip) -> Option<Errand> {
+    fn sign<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
         let proposal = lattice.propose(self.pace.most);
         if proposal.blocks.is_empty() {
@@ -168,18 +171,18 @@ impl Settlement {
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
         let anchored: Vec<_> = proposal.blocks.into_iter().zip(proposal.changes).collect();
         let gathered = gather(lattice, checkpoint, &anchored, |account| lattice.anchored(account), &self.kept);
-        Some(self.commit(lattice, gathered, proposal.is_partial))
+        self.commit(lattice, gathered, proposal.is_partial, is_admitting)
     }
 
     /// Writes down a checkpoint that counts here and that the books have lost.
-    fn adopt<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip) -> Option<Errand> {
+    fn adopt<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
         if !self.heights.seek(lattice, tip.number, self.pace.most) {
             self.due = Duration::ZERO;
             return None;
         }
         let (checkpoint, anchored) = self.heights.next(lattice);
         let gathered = gather(lattice, checkpoint, &anchored, |account| self.heights.of(account), &self.kept);
-        Some(self.commit(lattice, gathered, true))
+        self.commit(lattice, gathered, true, is_admitting)
     }
 
     fn commit<S: Shelf>(
@@ -187,8 +190,12 @@ impl Settlement {
         lattice: &Lattice<S>,
         (content, keeps): (Content, BTreeSet<Ref>),
         has_backlog: bool,
-    ) -> Errand {
+        is_admitting: bool,
+    ) -> Option<Errand> {
+        if is_admitting && !is_proved(lattice, &keeps) {
+            return None;
+        }
         self.away = Some(Away { keeps, has_backlog });
-        Errand(Task::Commit(Box::new(content.sign(lattice.network(), &self.key))))
+        Some(Errand(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
 }

@@ -228,3 +228,30 @@ fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
         audit(&mut books, &process.lattice);
     }
 }
+
+#[test]
+fn an_entry_waits_for_the_slice_that_proves_its_loser() {
+    let Economy { fixture, blocks, .. } = Economy::new(0);
+    let (mut books, mut ledger) = (in_memory(&fixture.network), Process::new(&fixture));
+    let insert = |ledger: &mut Process, block: Block, is_signed: bool| {
+        let id = fixture.network.id(&block);
+        ledger.lattice.insert(&id, &block, is_signed.then(Proof::default).as_ref());
+        ledger.lattice.update();
+        id
+    };
+    let [cheat, payee] = [1, 2].map(|who| insert(&mut ledger, blocks[who].1.clone(), true));
+    insert(&mut ledger, Block::after(&cheat, send(payee.account, 1)), true);
+    ledger.finish(&mut books);
+
+    ledger.is_admitting = true;
+    let loser = insert(&mut ledger, Block::after(&cheat, send(payee.account, 2)), false);
+    let claim = insert(&mut ledger, Block::after(&payee, Body::Receive { source: loser }), true);
+    ledger.finish(&mut books);
+    insert(&mut ledger, Block::after(&loser, send(payee.account, 3)), true);
+    ledger.finish(&mut books);
+
+    let mut restored = Process::new(&fixture);
+    restored.finish(&mut books);
+    let [loser, claim] = [loser, claim].map(|id| restored.lattice.find(&id).expect("the books have it"));
+    assert!(restored.lattice.standing(claim).is_final && restored.lattice.is_provable(loser));
+}

@@ -86,6 +86,7 @@ pub struct Process {
     pub lattice: Lattice<MemoryShelf>,
     pub settlement: Settlement,
     pub now: Duration,
+    pub is_admitting: bool,
 }
 
 impl Process {
@@ -94,12 +95,13 @@ impl Process {
             lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()),
             settlement: Settlement::new(fixture.ledger.clone(), PACE, Duration::ZERO),
             now: Duration::ZERO,
+            is_admitting: false,
         }
     }
 
     pub fn prepare(&mut self) -> Option<Errand> {
         self.now += PACE.interval;
-        self.settlement.prepare(&self.lattice, self.now)
+        self.settlement.prepare(&self.lattice, self.now, self.is_admitting)
     }
 
     pub fn step(&mut self, books: &mut dyn Books) -> Result<(), BooksError> {
