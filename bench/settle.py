@@ -13,7 +13,8 @@ Enrolments and grants are settled beforehand. "One copy" is what a lone gateway 
 quick link that loses nothing. Bytes are counted on the wire, headers and acknowledgements included, until every
 gateway holds everything as final. Prints one line of JSON a case; exits 1 on a wrong answer.
 
-At scale 1 a gateway's folder takes up to 2.5 GB, so use --shares. The check then takes about 20 GB of memory.
+At scale 1 a gateway's folder takes up to 2.5 GB, and its machine needs as much memory, so use --shares.
+The check then takes about 10 GB of memory and half an hour.
 """
 import argparse
 import csv

@@ -4,59 +4,91 @@ Satellite bytes cost money. There are three goals. Sixty overlapping, crashing g
 a backlog. Settled history costs at most 8 bytes a payment. At the peak, a payment that has reached a gateway is final
 there within 10 s, at p99.
 
-**The first is missed:** narrowly when the gateways hold the same blocks, and by far when they hold different valleys.
-The full backlog of 12 million blocks was never run. The other two are met, with little to spare.
+**The first is met until the ledger has anchored the backlog:** 1.33 copies of 12 million blocks from different valleys.
+If the gateways' download afterwards is counted too, it is not shown. No full-size run got to its end, and at a tenth
+of the size different valleys take 2.9 copies. The other two goals are met.
 
 ## How it was measured
-`bench/settle.py`, with real processes on one 8-core virtual machine. Uplinks carry 10 KB/s, with a round trip of 1.4 s
-and 2% loss. Gateways are linked only to the ledger. Bytes are those on the wire. Each row is one run, and ended with
-`rule.py`'s check of the dump and the postings.
+`bench/settle.py`, with real processes. Uplinks carry 10 KB/s, with a round trip of 1.4 s and 2% loss. Gateways are
+linked only to the ledger. Bytes are those on the wire. One gateway is killed every 2 s until the ledger has anchored
+everything ("drained"). Each row is one run. Runs at scale 0.1 shared a busy 32-core machine, and each ended with
+`rule.py`'s check of the dump and the postings. At scale 1 the gateways were on 8 or 12 other machines.
+
+In `same` every gateway holds everything. In `valleys` each holds its own valley and three quarters of the next, so every
+block is at five or ten gateways. `relayed` is `same` with folders that were filled by bundles, which are half the size.
+No gateway starts with any checkpoint, not even those of the enrolments.
 
 ## The backlog
-There are 61 processes. One gateway is killed every 2 s until the ledger has anchored everything ("drained"). The run
-ends when all is final at every gateway. Scale 0.1 is 40,061 accounts and 1.2 million blocks, and one copy is 1.92 MB.
+**At full size:** 400,061 accounts, 6 million payments, 61 processes.
 
-| Case | Scale | Code | Drained | Copies up by then | All final | Copies up | Up a payment | Down a payment, a gateway |
-|---|---|---|---|---|---|---|---|---|
-| `same` | 0.02 | before | 39 s | 5.04 | 52 s | 5.53 | 16.7 B | 0.46 B |
-| `same` | 0.02 | now | 27 s | 4.51 | 44 s | 4.93 | 14.9 B | 0.44 B |
-| `same` | 0.1 | before | 86 s | 1.99 | 123 s | 2.34 | 7.5 B | 0.47 B |
-| `same` | 0.1 | first try | 45 s | 1.75 | 88 s | 2.02 | 6.5 B | 0.47 B |
-| `same` | 0.1, seed 2 | now | 47 s | 1.76 | 85 s | **2.03** | 6.5 B | 0.46 B |
-| `valleys` | 0.02, crowded machine | now | 44 s | 8.81 | 124 s | 14.06 | 42.9 B | 5.8 B |
-| `valleys` | 0.05, crowded machine | now | 61 s | 5.47 | 270 s | 9.25 | 29.3 B | 6.1 B |
-| `valleys` | 0.1 | before | 270 s | 5.98 | 403 s | 7.27 | 23.4 B | 4.8 B |
-| `valleys` | 0.1 | first try | 85 s | 4.69 | 541 s | 8.34 | 26.8 B | 5.6 B |
-| `valleys` | 0.1 | now | 74 s | 4.09 | 497 s | **7.69** | 24.7 B | 5.9 B |
+| Case | Commit | One copy | Drained | Up by then | Copies | Up a payment | Then |
+|---|---|---|---|---|---|---|---|
+| `valleys` | about `8ff20da` | 25.9 MB | 467 s | 34.5 MB | **1.33** | 5.7 B | stopped at 2,951 s, with 47.2 MB up (1.83 copies, 7.9 B) and 3.6 B down a payment a gateway |
+| `relayed` | about `b972297` | over 24.4 MB | 423 s | 36.2 MB | **under 1.49** | 6.0 B | stopped at 708 s, with the ledger stalled |
+| `same` | the same | | | | | | abandoned: 17 GB of logs on each 8 GB machine, and no round ended |
 
-Crashes stop at the drain, so a quicker run also suffers fewer: 41 before and 19 now, on `same` at 0.1. That is part of
-the saving. The ledger's heap was about 320 MB at 0.1.
+The ledger of `relayed` was then killed and restarted, and its dump and postings passed the check against the rule and the trace.
+Each of the two found a fault in the way down (below). Both are fixed, but there was no machine time to run them again.
 
-On `valleys` the changes are a trade. The ledger has everything in 74 s instead of 270 s. But the gateways finish
-later, upload 6% more in all, and download 22% more. Settling early was judged to matter most.
+One copy is 4.3 B a payment here, and 3.2 B at scale 0.1. A phone's memory limits a bundle, so the backlog takes five,
+and each names most accounts again. Against 3.2 B, `valleys` was 1.8 copies when drained and 2.5 when stopped.
 
-**What was wrong.**
-- *The feed blocked the rounds.* At scale 0.01 nothing drained at all in 170 s. Each gateway followed the ledger, and was
-  pushed a checkpoint with all its enrolments, which it held already. That filled the lane that rounds use: 100 MB went
-  down, and no round ended. A delivery of over 32 KB is now left to a merge.
-- *The ledger asked gateways in turn,* so most links idled. Now it asks all. Gateways with the same blocks pack the same
-  bundle, and its pieces come over all their links. A piece is asked of a second link only after 15 s.
-- *Overlapping bundles were both fetched.* Now one waits, and a later round finds what is left of it.
-- *Acknowledgements were 3.3% of a download.* Sixty gateways that each download a copy thus upload two more. Links to
-  the ledger now acknowledge and report less often.
+**At scale 0.1:** 40,061 accounts, 1.2 million blocks, and one copy is 1.9 MB. The run ends when all is final everywhere.
 
-**Wrong guesses.** The first try never asked a second link for a piece. The seeded simulation then stalled in 7 seeds
-of 1,000, with the ledger waiting for a piece that it did not ask for. With the 15 s limit, none does. The first try
-also let small remainders come inline, where the ledger cannot compare them, so it took them one at a time.
+| Case | Code | Drained | Copies by then | All final | Copies up | Up a payment | Down a payment, a gateway |
+|---|---|---|---|---|---|---|---|
+| `same` | the ledger asks gateways in turn | 86 s | 1.99 | 123 s | 2.34 | 7.5 B | 0.47 B |
+| `same` | it asks all | 47 s | 1.76 | 85 s | 2.03 | 6.5 B | 0.46 B |
+| `same` | all that follows, with a doubled rung | 51 s | 2.34 | 96 s | 2.56 | 8.2 B | 0.41 B |
+| `same` | **now** | 47 s | 1.52 | 93 s | **1.74** | 5.5 B | 0.40 B |
+| `valleys` | the ledger asks gateways in turn | 270 s | 5.98 | 403 s | 7.27 | 23.4 B | 4.8 B |
+| `valleys` | it asks all | 74 s | 4.09 | 497 s | 7.69 | 24.7 B | 5.9 B |
+| `valleys` | the desk and the lull | 71 s | 2.59 | 341 s | 3.96 | 12.7 B | 3.25 B |
+| `valleys` | all that follows, with a doubled rung | 76 s | 2.08 | 321 s | **2.92** | 9.3 B | 3.15 B |
+| `valleys` | now, with bundles cut as short as at full size | 52 s | 1.65 | 321 s | 2.57 | 9.4 B | 3.28 B |
 
-**What is left.** On `same` the bundle crosses once: the ledger heard 1.92 MB of swarm messages. The rest is about 18 KB
-a gateway for its handshake and first round, the same again after each crash, and acknowledgements. Rounds were 0.62 MB
-at both scales. So the ratio should fall with size, but that is not measured above 0.1.
+In the last row one copy is 2.2 MB. Connections and rounds cost much the same at either size, so the ratio falls with size.
 
-On `valleys`, of 14.8 MB up, rounds are 4.0, swarm messages 5.1, and the links' own traffic the rest.
-Every gateway has to download
-all the other valleys. It does so in many bundles with seals, and runs a round between them. It would be
-better to send a gateway nothing until the backlog is anchored, and then one settled bundle. That was not built.
+### Where the bytes went, and what avoids them
+Of 14.8 MB up on `valleys`, rounds were 4.0, swarm messages 5.1, and the links' own traffic 5.7. Most of it was caused by
+the way *down*: every gateway compared with the ledger after each bundle, and fetched each valley as it arrived.
+
+- **The desk** (`merge/desk.rs`). While a backlog comes in, the ledger says "later" and gives nothing large. Then it calls
+  twelve gateways at a time, and each gets settled blocks with no seals. That alone took 45% off the download.
+  A fixed limit on the wait would let one gateway that trickles hold up all the rest for that long. So the wait is
+  earned, at 150 µs for each block admitted, which is less than those blocks take to download.
+- **The lull** (`link/src/lull.rs`). Acknowledgements, reports and requests each took a datagram. QUIC will not delay an
+  acknowledgement past the round trip, so the link holds everything for 3 s. A download now costs 47 to 52 B/s up, 0.5%.
+  That is still 7 MB for sixty gateways at full size, and is the largest cost left.
+- **The gateway asks, the ledger answers.** A round splits the heights between the two directions, to save time. On an
+  uplink the ledger now gives them all, and a reply is coded from the floor if that is nearer. A gateway's last round
+  fell from 23 KB to about 9 KB at scale 0.1, and a later one took up to 15 KB.
+- **Sequels** (`merge/sequel.rs`). So a round between two bundles was still too dear, and the giver knew the answer anyway.
+  It now packs the rest and offers it. On `relayed` the last four bundles came with 0.1 MB of rounds once the second had begun.
+- **Two gateways are asked for the rest of an overlapped bundle,** and not all who offered it.
+
+**Not built.** One settled bundle for everybody would need no round at all, but on `valleys` it has a sixth more blocks,
+and down is over twenty times up. Skipping the round for gateways with equal digests would suit this benchmark, where five
+gateways are identical, and not a live valley, where none are.
+
+### What only the full size showed
+- *A crashed gateway began a new round* before the ledger had answered its word on its bundle. `valleys` had 142 rounds in
+  its first five minutes. It is now told "later" from the first pulse. The `valleys` figure is from before that.
+- *Checkpoints were never heavy.* On `relayed` a gateway lacks no block, only checkpoints with millions of heads. The
+  ledger packed those on its own thread, for each gateway afresh, and answered nothing for 220 s. They now wait their turn,
+  and are packed once.
+- *Sequels went to the wrong gateways,* which downloaded 5 MB and dropped it. We inferred why: two valleys' lacks began
+  with the same bundle, so it had one name and two sequels. A name now covers all that follows. A test shows the shared
+  name, and the last row above dropped no bundle.
+- *A wrong guess:* that one more rung in a round's ladder, where the final blocks end, could only help. With nothing final
+  it doubled the rung at 0, which ended the search for a cut. First rounds on `same` took 1.4 MB instead of under 0.2.
+
+### What is left
+- The ledger packs one bundle at a time, in 10 to 45 s, and a gateway needs three or four. Sixty gateways that all lack
+  something different would keep it busy for over an hour. Here there were twelve different lacks.
+- Copying out checkpoints is not sliced, so one such bundle still stops the ledger's thread for seconds.
+- Nobody pays during these runs. The gossip and the feed are never held, but a checkpoint counts only after those before it.
+  So once a backlog is anchored, no payment is final at a gateway until it has downloaded that backlog: 40 minutes or more.
 
 ## Settled history
 `kestrel forge --settled` signs a checkpoint for each second of a trace at 23 payments a second. A ledger process takes
@@ -73,13 +105,24 @@ The ledger's signatures took 2.8 bytes in the first two rows, and now take an ei
 The day was not run again. This history is a little kind: each receive is anchored together with its send.
 
 ## The peak
-There are 400,025 accounts and 49 processes: the ledger, 24 gateways, and one paying phone behind each. That was all
-that the disk held. They pay 230 times a second for 120 s, open-loop. One payment in 20 is followed, about 1,400.
+One phone behind each gateway pays, 230 times a second in all for 120 s, open-loop. One payment in 20 is followed, about
+1,400. With 60 gateways there are 400,061 accounts and 121 processes, on one shared 32-core machine.
 
-| Code | Gateway to final there: p50 | p99 | Worst | Pay to final on the phone: p50 | p99 | Up a payment | Down, a gateway |
-|---|---|---|---|---|---|---|---|
-| before | 4.3 s | 9.6 s | 11.3 s | 4.4 s | 9.9 s | 124 B | 6.9 B |
-| now, seed 2 | 4.1 s | **9.5 s** | 16.4 s | 4.3 s | 9.6 s | 118 B | 6.9 B |
+| Gateways | Code | Load | Gateway to final there: p50 | p99 | Worst | Pay to final on the phone: p50 | p99 | Up a payment | Down, a gateway |
+|---|---|---|---|---|---|---|---|---|---|
+| 24 | at first, on 8 cores | | 4.1 s | 9.5 s | 16.4 s | 4.3 s | 9.6 s | 118 B | 6.9 B |
+| 60 | a round every 50 s on each uplink | 85-135 | 14.6 s | 45.4 s | 52.0 s | 15.0 s | 45.7 s | 250 B | 7.3 B |
+| 60 | rounds only when due, one at a time | 85-110 | 4.5 s | 27.9 s | 36.2 s | 4.8 s | 28.4 s | 211 B | 7.6 B |
+| 60 | and no first round if level | 50-100 | 4.0 s | **6.8 s** | 8.9 s | 4.3 s | 7.1 s | 215 B | 7.4 B |
+| 60 | now, seed 2 | 10-70 | 3.9 s | **6.9 s** | 8.8 s | 4.1 s | 7.2 s | 218 B | 7.4 B |
 
-Only 24 accounts pay, so checkpoints have few heads, and each phone is one hop from its gateway. A real mesh is harder
+With 40,000 accounts the second row's code gave 6.8 s, so the fault was in something that reads every account: a round.
+Sixty began together, the ledger stopped signing, and the feed fell behind, which began more. On an uplink there is a better
+reason for a round than the clock: a block that has not become final (`merge/watch.rs`). In the third row the first rounds
+were still going on when the payments began. A ledger that restarts at the peak is not level with anybody, so expect that row
+for a minute or so then. The last two rows also begin rounds twice as often.
+
+The driver was at fault too. From one Python process it fell up to 113 s behind, so it paid at half the rate.
+
+Only 60 accounts pay, so checkpoints have few heads, and each phone is one hop from its gateway. A real mesh is harder
 in both ways.
