@@ -47,9 +47,21 @@ This is `2b719e1` with seed 8, on the machine's real disk, while other work kept
 | 7 | 29.2 M | 1,448 | 330 | 3,164 | 0.66 s |
 | 10 | 41.2 M | 1,449 | 339 | 3,140 | 0.43 s |
 | 15 | 61.2 M | 1,452 | 354 | 3,291 | 0.55 s |
-| 18 | 73.2 M | 1,452 | 359 | 3,337 | 0.48 s |
+| 20 | 81.2 M | 1,453 | 362 | 3,251 | 0.47 s |
+| 25 | 101.2 M | 1,451 | 370 | 3,248 | 0.62 s |
+| 30 | 121.2 M | 1,452 | 377 | 3,303 | 0.66 s |
 
-The run had not ended when this was written.
+Every check passed, with 32,992 blocks of the owner's and 1,134 rejected ones, and the link never dropped. It took 45
+minutes, and a restart at the end 14 s. The allocator's setting was given as `MALLOC_MMAP_THRESHOLD_`; the benchmark now makes it itself.
+A second month, with seed 9 and its folder in memory, also passed: 1,455 MB of disk, 376 of heap, and one flush of 2.5 s.
+
+- **The disk** peaked at 1,453 MB, and is level from day 12.
+- **The heap** peaked at 377 MB, but **it had not stopped rising:** 1.2 MB a day in the last ten, down from about 3.5 in days 5 to 15.
+  At a twentieth of the size, over 66 days, the allocator's free space levelled off after about 30, and what was in use
+  grew about as the owner's history does. That is all the evidence that it ends.
+- **The longest flush** of a day was 0.42 to 0.72 s, but for two days with 1.2 and 1.3 s. Laying a floor, five times a day,
+  is 0.25 to 0.57 s of that.
+- **Flash** takes 3.0 to 3.4 GB a day, of which one is the blocks as they arrive.
 
 ## What was tried
 Days 4 and later, at full size, with the folder in memory. Sizes are in MB.
