@@ -56,7 +56,7 @@ minutes, and a restart at the end 14 s. The allocator's setting was given as `MA
 A second month, with seed 9 and its folder in memory, also passed: 1,455 MB of disk, 376 of heap, and one flush of 2.5 s.
 
 - **The disk** peaked at 1,453 MB, and is level from day 12.
-- **The heap** peaked at 377 MB, but **it had not stopped rising:** 1.2 MB a day in the last ten, down from about 3.5 in days 5 to 15.
+- **The heap** peaked at 377 MB, but **it had not stopped rising:** 1.5 MB a day in the last ten, down from 3.7 in days 5 to 15.
   At a twentieth of the size, over 66 days, the allocator's free space levelled off after about 30, and what was in use
   grew about as the owner's history does. That is all the evidence that it ends.
 - **The longest flush** of a day was 0.42 to 0.72 s, but for two days with 1.2 and 1.3 s. Laying a floor, five times a day,
