@@ -91,16 +91,16 @@ relics would need a new floor and a new era for each ruling, so I did not. One f
 would be simpler, but then a spoilt docket would turn a loser into *final*. Their numbers in the list are negative, because
 the till takes any high number for the payment that it waits for.
 
+One of the next 20,000 pruning seeds failed: 1000105260, at 98076c4. A block that waited for its source went into a docket, though
+the one before it was known to have lost. It was that loser's only link to a signature, so the phone could not pass the loser on
+until the ruling. Whatever follows a known loser now stays in the lattice.
+
 ## Known limits
 - **The worst case misses the target for disk,** by its 690 MB, until the rulings come. The phone does nothing else while it
   writes them. With no room for them, or with a budget's worth of older doubts, it does not adopt, and stays behind.
 - Each phone asks for itself about each old loser that it is offered, so a new phone asks about all there have ever been.
 - Where only walkers come, a loser needs up to five crossings to reach the ledger: two questions, two rulings, and itself.
 - A counterfoil of a payment to the owner has no place in her chain, so it is listed last. The agency's mints get none.
-- **One of the last 20,000 pruning seeds fails:** 1000105260, at 98076c4. A block that waited for its source went into a docket,
-  though the one before it was known to have lost. It was that loser's only link to a signature, so the phone could not pass the
-  loser on until the ruling. Nothing is dropped, and with that one check switched off the run settles. The cure would be to keep
-  whatever follows a known loser in the lattice. It is not built.
 - A tunnel needs an unbroken way to a full node. No walker can bring such a device up to date.
 - A dead branch travels as runs, so a stretch of over 4,096 blocks with no signature cannot pass through a pruned phone.
 - A payment that has lost below its root gets no receipt from a pruned phone, so it may never be called saved. It is

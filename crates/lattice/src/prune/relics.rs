@@ -80,13 +80,7 @@ impl Relics {
                 && self.root(account).is_some_and(|(root, _)| seq <= root)
         };
         self.keepsakes.extend(old.loose_ends().filter(pays_owner).collect::<Vec<_>>());
-        let stays = |at: &Ref| {
-            let Record { account, seq, .. } = old.record(*at);
-            self.root(account)
-                .is_some_and(|root| root.1 != *at && (seq == root.0 || seq < root.0 && self.has_lost(old, *at)))
-        };
-        let mut losers: Vec<Ref> =
-            old.unanchored_below(|account| self.root(account).map(|root| root.0)).filter(stays).collect();
+        let mut losers = self.losers(old);
 
         let mut floor = self.floor;
         floor.relics.extend(self.keepsakes);
@@ -103,6 +97,21 @@ impl Relics {
     /// The sequence number of an account's root and where that is, if the snapshot has the account.
     fn root(&self, account: Acct) -> Option<(u32, Ref)> {
         self.roots.get(account.0 as usize).copied().flatten()
+    }
+
+    /// The rivals of the roots, and the blocks below them that are known to be on a dead branch.
+    fn losers<S: Shelf>(&self, old: &Lattice<S>) -> Vec<Ref> {
+        let mut losers = BTreeSet::new();
+        for at in old.unanchored_below(|account| self.root(account).map(|root| root.0)) {
+            let record = old.record(at);
+            let Some((height, _)) = self.root(record.account).filter(|(_, root)| *root != at) else { continue };
+            // Even one that still waits for its source: it may be that loser's only link to a signature.
+            let follows_loser = old.prev(at, &record).is_some_and(|prev| losers.contains(&prev));
+            if record.seq == height || follows_loser || self.has_lost(old, at) {
+                losers.insert(at);
+            }
+        }
+        losers.into_iter().collect()
     }
 
     /// Whether an old block below its account's root is known to be on a dead branch.

@@ -148,3 +148,32 @@ fn keys_outlive_a_pruning_whenever_they_came() {
     let key = |who| phone.key(phone.account(&fixture.address(who)).unwrap());
     assert!((0..people).all(|who| key(who) == (who < 3).then(|| fixture.key(who).public())));
 }
+
+#[test]
+fn an_adoption_keeps_a_waiting_block_that_follows_a_loser() {
+    let fixture = Fixture::new(1);
+    let (network, open) = (&fixture.network, fixture.open(1));
+    let pay = |prev: &Block, cents| Block::after(&network.id(prev), send(open.account, cents));
+    let (first, loser) = (pay(&open, 1), pay(&open, 2));
+    let second = pay(&first, 1);
+    let third = pay(&second, 1);
+    let invented = fixture.network.id(&pay(&fixture.open(2), 1));
+    let waiting = Block::after(&network.id(&loser), Body::Receive { source: invented });
+    let ids = [network.id(&loser), network.id(&waiting)];
+    let early = Checkpoint::sign(network, &fixture.ledger, 1, Hash::default(), vec![network.id(&first)]);
+    let late = Checkpoint::sign(network, &fixture.ledger, 2, early.hash(network), vec![network.id(&third)]);
+
+    let (mut stale, mut full) = (empty(&fixture), empty(&fixture));
+    for shared in [Item::Block(open), Item::Block(first), Item::Checkpoint(early)] {
+        [&mut stale, &mut full].into_iter().for_each(|lattice| insert(lattice, &shared));
+    }
+    [loser, waiting].into_iter().for_each(|block| insert(&mut stale, &Item::Block(block)));
+    [Item::Block(second), Item::Block(third), Item::Checkpoint(late)].iter().for_each(|item| insert(&mut full, item));
+    [&mut stale, &mut full].into_iter().for_each(Lattice::update);
+    let verdicts = |lattice: &Small| ids.map(|id| lattice.find(&id).map(|at| lattice.standing(at).verdict));
+    assert_eq!(verdicts(&stale), [Some(Verdict::Lost), Some(Verdict::Waiting)]);
+
+    let stamp = Stamp::sign(&full, &fixture.ledger, 2).unwrap();
+    Pruning::adopt(&mut stale, Snapshot::take(&full, &stamp).unwrap(), None);
+    assert_eq!(verdicts(&stale), [Some(Verdict::Lost); 2]);
+}
