@@ -27,7 +27,8 @@ No gateway starts with any checkpoint, not even those of the enrolments.
 | `relayed` | about `b972297` | over 24.4 MB | 423 s | 36.2 MB | **under 1.49** | 6.0 B | stopped at 708 s, with the ledger stalled |
 | `same` | the same | | | | | | abandoned: 17 GB of logs on each 8 GB machine, and no round ended |
 
-The ledger of `relayed` was then killed and restarted, and its dump and postings passed the check against the rule and the trace.
+Both ledgers were then stopped and restarted. Their dumps and postings passed the check against the rule and the trace.
+The gateways' dumps were not compared.
 Each of the two found a fault in the way down (below). Both are fixed, but there was no machine time to run them again.
 
 One copy is 4.3 B a payment here, and 3.2 B at scale 0.1. A phone's memory limits a bundle, so the backlog takes five,
