@@ -98,7 +98,9 @@ class Storm:
             shutil.copytree(self.forged / side, data)
         node = self.nodes[name] = rig.Node(self.args.kestrel, self.forged, data, key, role)
         node.flags += flags
-        node.flags += ["--keep-all"] * (role == "node" and "--storage-budget" not in flags)
+        # Only a phone that may meet a stamp is told to keep all. A gateway must need no telling, and the rest run as shipped.
+        if role == "node" and name != "gateway" and "--stamp-every" in self.ledger.flags and "--storage-budget" not in flags:
+            node.flags += ["--keep-all"]
         node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
         node.side, node.backups = side, [self.forged / side] if side else []
         return node
@@ -287,7 +289,7 @@ class Storm:
             time.sleep(0.2)
         node.recalled = node.disk == disk
 
-    def settle(self):
+    def settle(self, patience_s=PATIENCE_S):
         """Stop the load, heal, wait until all is final everywhere, and ask the last questions."""
         self.calm.set()
         for thread in self.threads:
@@ -307,7 +309,7 @@ class Storm:
             first = views()
             return first and not time.sleep(4) and (last := views()) and last[0]["digest"] == first[0]["digest"] and last
 
-        self.views = dict(zip(self.nodes, rig.wait_for(settled, PATIENCE_S, "agreement on a settled state")))
+        self.views = dict(zip(self.nodes, rig.wait_for(settled, patience_s, "agreement on a settled state")))
         self.note("settled", self.ledger)
         for node in self.nodes.values():
             for who in range(min(60, len(self.addresses))):

@@ -103,10 +103,11 @@ def cross_the_ridge(storm, ridge):
     storm.start(nodes["new-b"])
     storm.aim(nodes["new-b"], [(downloading if is_bulky else pruning, "kill"), (pruned, "kill")])
     time.sleep(30)
+    deadline = time.monotonic() + PATIENCE_S
     if is_bulky:
         whole = len(storm.before["a"] | storm.before["b"])
         rig.wait_for(lambda: (storm.ledger.status() or {}).get("blocks", 0) >= whole, PATIENCE_S, "backlog at the ledger")
-    storm.settle()
+    storm.settle(deadline - time.monotonic())
     return storm, ["kill pruning"] + ["kill slicing"] * is_bulky
 
 
