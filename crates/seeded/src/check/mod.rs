@@ -6,9 +6,10 @@ mod pruned;
 mod signing;
 mod verdicts;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Block, BlockId, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, Checkpoint, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
 
@@ -111,7 +112,7 @@ impl Truth {
     /// that is in a docket on this disk too may have its proof there.
     pub fn unproved(&self, lattice: &Lattice<impl Shelf>, disk: &MemoryDisk) -> Option<BlockId> {
         let doubted = durable::doubts_on(disk.copy(), lattice.network());
-        let heads = lattice.shelf().stored_checkpoints().flat_map(|index| lattice.shelf().checkpoint(index).heads);
+        let heads = signed_or_covered(lattice).into_iter().flat_map(|checkpoint| checkpoint.heads);
         let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
         let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
         let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
@@ -126,6 +127,20 @@ impl Truth {
     pub fn released(&self) -> u64 {
         self.checkpoints.last_key_value().map_or(0, |(number, _)| *number)
     }
+}
+
+/// The stored checkpoints that prove anything: an unsigned one must lead up to a signature.
+fn signed_or_covered(lattice: &Lattice<impl Shelf>) -> Vec<Checkpoint> {
+    let shelf = lattice.shelf();
+    let mut checkpoints: Vec<Checkpoint> = shelf.stored_checkpoints().map(|index| shelf.checkpoint(index)).collect();
+    checkpoints.sort_by_key(|checkpoint| Reverse(checkpoint.number));
+    let mut covered = BTreeSet::new();
+    checkpoints.retain(|checkpoint| {
+        let is_proof = checkpoint.is_signed() || covered.contains(&checkpoint.hash(lattice.network()));
+        covered.extend(is_proof.then_some(checkpoint.prev));
+        is_proof
+    });
+    checkpoints
 }
 
 impl World {
