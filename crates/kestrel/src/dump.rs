@@ -1,13 +1,13 @@
 //! `kestrel dump`: every block of a stopped node, as CSV.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, BlockId, Body, Deed, Lattice, MemoryShelf, Ref, Shelf, Standing, Verdict};
+use kestrel_lattice::{Acct, Block, BlockId, Body, Deed, Lattice, MemoryShelf, Ref, Shelf, Standing, Verdict};
 use kestrel_ledger::{BooksError, Pace};
-use kestrel_store::{Dockets, Folder, Log};
+use kestrel_store::{Counterfoils, Dockets, Folder, Log};
 use kestrel_sync::doubt::Docket;
 
 pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
@@ -21,22 +21,23 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     let mut books = match crate::ledger::read(Some(data), database) {
         Err(BooksError::Missing(_)) if database.is_none() => {
             let lattice = logged.with_context(|| data.display().to_string())?;
+            let counterfoils = Counterfoils::inspect(&mut folder, lattice.network())?;
             let dockets = Dockets::open(&mut folder, lattice.network(), None)?;
             let read = dockets.names().filter_map(|(name, _)| dockets.read(&mut folder, name).transpose());
-            return print(&lattice, &read.map(|read| Ok(read?.1)).collect::<Result<Vec<_>>>()?);
+            return print(&lattice, counterfoils, &read.map(|read| Ok(read?.1)).collect::<Result<Vec<_>>>()?);
         }
         books => books?,
     };
     // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
     let mut whole = Lattice::new(books.network().clone(), MemoryShelf::default());
     match logged {
-        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged, &[]),
+        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged, BTreeMap::new(), &[]),
         Ok(logged) => copy(&logged, &mut whole),
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
     while kestrel_ledger::catch_up(&mut *books, &mut whole, Pace::ALONE.most)? {}
-    print(&whole, &[])
+    print(&whole, BTreeMap::new(), &[])
 }
 
 fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
@@ -45,8 +46,8 @@ fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
     to.update();
 }
 
-/// Doubtful blocks come last, as `waiting`.
-fn print(lattice: &Lattice<impl Shelf>, dockets: &[Docket]) -> Result<()> {
+/// Counterfoils come after the lattice. Doubtful blocks come last, as `waiting`.
+fn print(lattice: &Lattice<impl Shelf>, mut counterfoils: BTreeMap<BlockId, Block>, dockets: &[Docket]) -> Result<()> {
     let anchors = anchors(lattice);
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.shelf().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
@@ -64,11 +65,15 @@ fn print(lattice: &Lattice<impl Shelf>, dockets: &[Docket]) -> Result<()> {
     }
     let held = lattice.refs(0..lattice.len()).filter(|at| lattice.record(*at).deed != Deed::Pruned);
     let held = held.map(|at| (lattice.id(at), lattice.block(at), lattice.standing(at), anchors[lattice.rank(at)]));
-    let mut seen = BTreeSet::new();
+    counterfoils.retain(|id, _| lattice.find(id).map_or_else(|| lattice.is_pruned(id), |at| !lattice.is_whole(at)));
+    let mut seen: BTreeSet<_> = counterfoils.keys().map(|id| id.hash).collect();
+    let replaced =
+        counterfoils.into_iter().map(|(id, block)| (id, block, Counterfoils::standing(lattice, &id), lattice.floor()));
     let doubtful = dockets.iter().flat_map(|docket| docket.contents(lattice.network()));
     let doubtful = doubtful.filter(|(id, _)| lattice.find(id).is_none() && seen.insert(id.hash));
     let waiting = Standing { verdict: Verdict::Waiting, is_final: false };
-    for (id, block, standing, anchor) in held.chain(doubtful.map(|(id, block)| (id, block, waiting, 0))) {
+    for (id, block, standing, anchor) in held.chain(replaced).chain(doubtful.map(|(id, block)| (id, block, waiting, 0)))
+    {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),

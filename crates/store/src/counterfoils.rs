@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use kestrel_lattice::{Address, Block, BlockId, Network};
+use kestrel_lattice::{Address, Block, BlockId, Lattice, Network, Shelf, Standing, Verdict};
 
 use crate::{Disk, File, mend};
+
+const PREFIX: &str = "counterfoils-";
 
 /// One owner's counterfoils on one disk. All are durable.
 pub struct Counterfoils {
@@ -18,9 +20,19 @@ pub struct Counterfoils {
 impl Counterfoils {
     /// Finds them. A file that a crash has left unfinished, or that is past mending, is passed over.
     pub fn open(disk: &mut impl Disk, network: &Network, owner: Address) -> io::Result<Self> {
-        let (prefix, mut payments) = (format!("counterfoils-{owner}-"), BTreeMap::new());
+        let prefix = format!("{PREFIX}{owner}-");
+        Ok(Self { payments: Self::read(disk, network, &prefix)?, prefix })
+    }
+
+    /// Those of all who have owned this disk.
+    pub fn inspect(disk: &mut impl Disk, network: &Network) -> io::Result<BTreeMap<BlockId, Block>> {
+        Self::read(disk, network, PREFIX)
+    }
+
+    fn read(disk: &mut impl Disk, network: &Network, prefix: &str) -> io::Result<BTreeMap<BlockId, Block>> {
+        let mut payments = BTreeMap::new();
         for file_name in disk.names()? {
-            let Some(name) = file_name.strip_prefix(&prefix) else { continue };
+            let Some(name) = file_name.strip_prefix(prefix).and_then(|rest| rest.rsplit('-').next()) else { continue };
             let mut file = disk.open(&file_name)?;
             // What a killed process wrote may still be only in the page cache.
             file.sync()?;
@@ -28,7 +40,7 @@ impl Counterfoils {
             let blocks: Vec<Block> = body.and_then(|body| postcard::from_bytes(&body).ok()).unwrap_or_default();
             payments.extend(blocks.into_iter().map(|block| (network.id(&block), block)));
         }
-        Ok(Self { prefix, payments })
+        Ok(payments)
     }
 
     /// Keeps those that are new. After an error none was added.
@@ -46,6 +58,12 @@ impl Counterfoils {
         written.inspect_err(|_| disk.remove(&file_name))?;
         self.payments.append(&mut payments);
         Ok(())
+    }
+
+    /// How one stands: it is anchored, and the snapshot lists the anchored blocks that were rejected.
+    pub fn standing(lattice: &Lattice<impl Shelf>, id: &BlockId) -> Standing {
+        let is_rejected = lattice.account(&id.account).is_some_and(|account| lattice.is_rejected(account, id.seq));
+        Standing { verdict: if is_rejected { Verdict::Unfunded } else { Verdict::Applied }, is_final: true }
     }
 
     /// All of them.

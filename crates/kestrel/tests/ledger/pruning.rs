@@ -164,4 +164,16 @@ fn an_old_backup_keeps_its_owner_s_payments_through_a_snapshot_and_the_ruling() 
     let grant = paged.iter().find(|payment| payment["id"] == before[2][0]).expect("the pages reach it");
     assert!(grant["number"].as_i64().unwrap() < 0, "a till must not take it for a new payment");
     assert_eq!(owner.get(&format!("/v1/history/{}", grant["id"].as_str().unwrap()))["stage"], "final");
+
+    let ids: Vec<&str> = before.iter().map(|payment| payment[0].as_str().unwrap()).collect();
+    for id in &ids {
+        let told = owner.get(&format!("/v1/payments/{id}"));
+        assert_eq!((&told["verdict"], &told["final"]), (&json!("applied"), &json!(true)), "{id}");
+    }
+    drop(owner);
+    let dump = valley.output("dump --data net/all").unwrap();
+    for id in ids {
+        let rows: Vec<&str> = dump.lines().filter(|row| row.starts_with(id)).collect();
+        assert!(rows.len() == 1 && rows[0].ends_with(",applied,1"), "{id}: {rows:?}");
+    }
 }

@@ -118,12 +118,13 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     let is_only_named = |at| device.lattice().record(at).deed == Deed::Pruned;
-    let is_pruned = device.lattice().is_pruned(id) && device.doubtful_payment(id).is_none();
-    if is_pruned || device.lattice().find(id).is_some_and(is_only_named) {
+    let aside = device.standing_aside(id);
+    if aside.is_none() && (device.lattice().is_pruned(id) || device.lattice().find(id).is_some_and(is_only_named)) {
         return Payment { id: id.to_string(), saved: device.is_saved(id), verdict: "pruned", is_final: false };
     }
-    // A payment of ours is not in the lattice while a damaged log is being repaired, or while it is in doubt.
+    // A payment of ours is not in the lattice while a damaged log is being repaired.
     let unplaced = Standing { verdict: Verdict::Waiting, is_final: false };
-    let Standing { verdict, is_final } = device.lattice().find(id).map_or(unplaced, |at| device.lattice().standing(at));
+    let held = || device.lattice().find(id).map(|at| device.lattice().standing(at));
+    let Standing { verdict, is_final } = aside.or_else(held).unwrap_or(unplaced);
     Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final }
 }

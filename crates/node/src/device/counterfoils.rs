@@ -4,22 +4,26 @@ use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::{Block, BlockId, Deed, Ref, Standing, Verdict};
-use kestrel_store::Disk;
+use kestrel_store::{Counterfoils, Disk};
 
 use super::Device;
 
 impl<D: Disk> Device<D> {
     /// The owner's payments that are outside the lattice. Each either waits for the ledger's ruling, or is anchored.
     pub fn payments_aside(&self) -> BTreeMap<BlockId, (&Block, Standing)> {
-        let waiting = self.doubts.payments().map(|(id, block)| (id, block, Verdict::Waiting));
-        let anchored = self.counterfoils.payments().iter().map(|(id, block)| {
-            let is_rejected = self.lattice.account(&id.account).is_some_and(|it| self.lattice.is_rejected(it, id.seq));
-            (id, block, if is_rejected { Verdict::Unfunded } else { Verdict::Applied })
-        });
-        let aside = waiting.chain(anchored).filter(|(id, ..)| self.is_below_roots(id));
-        aside
-            .map(|(id, block, verdict)| (*id, (block, Standing { verdict, is_final: verdict != Verdict::Waiting })))
-            .collect()
+        let aside = self.doubts.payments().chain(self.counterfoils.payments());
+        aside.filter_map(|(id, block)| Some((*id, (block, self.standing_aside(id)?)))).collect()
+    }
+
+    /// How a payment stands, if it is one of those.
+    pub fn standing_aside(&self, id: &BlockId) -> Option<Standing> {
+        if !self.is_below_roots(id) {
+            return None;
+        }
+        if self.counterfoils.payments().contains_key(id) {
+            return Some(Counterfoils::standing(&self.lattice, id));
+        }
+        self.doubts.has_payment(id).then_some(Standing { verdict: Verdict::Waiting, is_final: false })
     }
 
     /// The owner's payments that are in the lattice.

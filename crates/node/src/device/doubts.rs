@@ -32,17 +32,16 @@ impl Doubts {
     pub fn payments(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
         self.dockets.payments()
     }
+
+    pub fn has_payment(&self, id: &BlockId) -> bool {
+        self.dockets.payment(id).is_some()
+    }
 }
 
 impl<D: Disk> Device<D> {
     /// How many blocks wait for a ruling. They are outside the lattice, and have no verdict.
     pub fn doubtful(&self) -> u32 {
         self.doubts.dockets.blocks()
-    }
-
-    /// A payment by or to the owner, if it is one of those.
-    pub fn doubtful_payment(&self, id: &BlockId) -> Option<&Block> {
-        self.doubts.dockets.payment(id)
     }
 
     pub(super) fn has_room_for_doubts(&self) -> bool {
