@@ -133,6 +133,7 @@ fn keys_outlive_a_pruning_whenever_they_came() {
         [open, pay].into_iter().for_each(|block| insert(&mut full, &Item::Block(block)));
     }
     heads.sort_unstable();
+    let mut head = heads[0];
     full.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
     full.update();
     let stamp = Stamp::sign(&full, &fixture.ledger, 1).unwrap();
@@ -143,6 +144,22 @@ fn keys_outlive_a_pruning_whenever_they_came() {
     Pruning::adopt(&mut phone, Snapshot::take(&full, &stamp).unwrap(), None);
     insert(&mut phone, &Item::Block(fixture.open(1)));
     assert!(phone.learn_key(&fixture.key(2).public()));
+
+    // Then the phone prunes by itself, past all three.
+    for _ in 0..2 * people {
+        let pay = Block::after(&head, send(head.account, 1));
+        head = fixture.network.id(&pay);
+        [&mut full, &mut phone].into_iter().for_each(|lattice| insert(lattice, &Item::Block(pay.clone())));
+    }
+    let checkpoint = Checkpoint::sign(&fixture.network, &fixture.ledger, 2, full.last_checkpoint().1, vec![head]);
+    for lattice in [&mut full, &mut phone] {
+        lattice.insert_checkpoint(&checkpoint);
+        lattice.update();
+    }
+    let mut pruning = Pruning::begin(&phone, Stamp::sign(&full, &fixture.ledger, 2).unwrap(), None);
+    while !pruning.step(&mut phone, 1) {}
+    assert!(pruning.finish(&mut phone).is_ok() && phone.floor() == 2);
+
     let mut phone = restart(&phone).unwrap();
     assert!(!phone.learn_key(&fixture.key(people).public()), "it is not enrolled");
     let key = |who| phone.key(phone.account(&fixture.address(who)).unwrap());
