@@ -17,6 +17,7 @@ import rule
 PHONES = range(1, 8)  # the accounts that run on nodes; they sign nothing in the trace
 PATIENCE_S = 300
 GRANT = 10**9
+STALLS = ("freeze", "pause", "cut")  # the faults that leave the process alive, so that another may strike meanwhile
 LOSSES = ("wipe", "restore", "roll back", "rot")  # the faults that lose what was durable
 
 
@@ -102,7 +103,7 @@ class Storm:
         if role == "node" and name != "gateway" and "--stamp-every" in self.ledger.flags and "--storage-budget" not in flags:
             node.flags += ["--keep-all"]
         node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
-        node.side, node.backups = side, [self.forged / side] if side else []
+        node.side, node.backups, node.is_taken = side, [self.forged / side] if side else [], False
         return node
 
     def link(self, node, to, up=True, rate=1_000_000, delay_s=0.005, loss=0.0):
@@ -213,6 +214,8 @@ class Storm:
                 except (rule.Wrong, subprocess.CalledProcessError) as wrong:
                     self.note("trouble", node, what=str(wrong))
                 node.busy = False
+                if fault not in STALLS:
+                    node.is_taken = False
 
         self.threads.append(spawn(work))
         return self.threads[-1]
@@ -221,15 +224,17 @@ class Storm:
         """While a phone that lost its disk has yet to recall its chain, its neighbours must stay in reach."""
         with lock:
             others = [other for other in self.nodes.values() if other is not node]
-            if any(other.disk and not other.recalled for other in others):
+            if node.is_taken or any(other.disk and not other.recalled for other in others):
                 return False
             if fault in LOSSES and any(other.busy for other in others):
                 return False
             node.busy, node.recalled = True, fault not in LOSSES and getattr(node, "recalled", True)
+            node.is_taken = True
             return True
 
     def strike(self, node, fault):
-        rule.require(node.process.poll() is None, f"{node.name} died by itself")
+        is_alive, node.is_taken = node.process.poll() is None, fault not in STALLS
+        rule.require(is_alive, f"{node.name} died by itself")
         if fault == "freeze":
             return node.process.send_signal(signal.SIGSTOP)
         if fault == "pause":
@@ -296,11 +301,14 @@ class Storm:
             thread.join()
         for link in (link for node in self.nodes.values() for link in node.links):
             link.up = True
+        # A cheat's budget may hold its last blocks back on its own phone. If that has pruned, no count shows them.
+        held_back = {block for block, payer, _ in self.ids if self.is_twin(payer)}
 
         def views():
             rule.require(all(node.process.poll() is None for node in self.nodes.values()), "a node died by itself")
+            held_back.difference_update([block for block in held_back if self.ledger.call(f"payments/{block}")])
             views = [node.status() for node in self.nodes.values()]
-            ready = all(view and not view["provisional"] and (view["may_sign"] or view["settlement"]) for view in views)
+            ready = not held_back and all(view and not view["provisional"] and (view["may_sign"] or view["settlement"]) for view in views)
             # A digest leaves out the losers that are final, and those may still be on their way.
             is_level = ready and len({view["blocks"] for view in views if not view["pruned"]}) == 1
             return is_level and len({view["digest"] for view in views}) == 1 and views
