@@ -104,3 +104,30 @@ minute or more behind the ledger, because its tunnel opens only after it has fal
 One of those four runs (583828243) showed a mistake in the storm. It took equal digests for the end, but a digest leaves out
 final losers. The ledger lacked seven of them a second later, and had them when it stopped. The storm now also waits, within
 the same limit, until all who keep everything hold as many blocks, as `kestrel sim` always has.
+
+## The last check
+Someone who had written none of the system or its checks read the latest changes to the checks, and then ran them all again.
+
+Four changes had lost some strictness, and it was put back.
+- `bulk` and `failover` waited 300 s for the backlog, and then 300 s more to settle. The two waits now share one limit.
+- Every node with no budget was given `--keep-all`. So no storm saw whether a gateway keeps all unasked, and hardly any ran a phone
+  as shipped. Now only a phone that may meet a stamp gets the flag.
+- The seeded check let any stored checkpoint excuse a block that has no proof. But most checkpoints had since lost their
+  signatures. Now it must be signed, or lead up to one that is.
+- `keys_outlive_a_pruning_whenever_they_came` had been rewritten so that nothing was pruned after the keys came. It prunes again.
+
+The first run, at `98076c4`, broke 3 of its 31 rows.
+- **`strays` found a real bug.** Counterfoils served only the history. The same phone called such a payment final there, and
+  *pruned* at `/v1/payments`, and left it out of its dump. All three now read them.
+- **`hoard` ended too early again.** A cheat on two phones had made so many branches that its neighbour's budget for it was spent. Its last two
+  losers, never saved, were still only on its own phone. That had pruned, so no count showed them. The storm now also waits
+  until the ledger has every block that a cheat's phone has told of. In a later run of that seed, 87 of them were missing when
+  the digests met, and all came. That run is the evidence that such blocks are only late: the first was stopped too soon to say.
+- **`failover` killed one node twice at once,** so one thread dumped a folder that the other held. A node that is down is no longer struck.
+
+In the second run two storms timed out, and it looked as if a node could hang after a pause. In both, the node had died while
+paused, as the shell that launched the storms ended. Two `sleep` processes showed the same: the stopped one got SIGHUP.
+
+The third run, at `dd6cbfd`, held in every row. A sweep beside it found the stall of seed 1070000601. A neighbour withdrew a bundle
+while its answer to a question for a key was on the way. The question was taken back, the key came, and with nobody left to ask, nothing
+noticed that it was no longer lacked. The bundle waited for ever, and the answer to the next round waited behind it.
