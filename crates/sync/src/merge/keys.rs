@@ -98,6 +98,8 @@ impl Search {
             }
             peers.contains(peer)
         });
+        // A key may have come after its question was taken back, and there may be nobody left to ask.
+        while self.unasked.pop_front_if(|account| !lattice.lacks_key(*account)).is_some() {}
         // Whoever failed last comes last, or two liars could pass the last question back and forth.
         peers.sort_by_key(|peer| self.sources.get(peer).and_then(|source| source.failed_at));
         for peer in peers {
@@ -240,4 +242,31 @@ impl<D: Depot> Merge<D> {
 
 fn question<S: Shelf>(lattice: &Lattice<S>, number: u32, accounts: &[Acct]) -> Message {
     Message::WantKeys(number, accounts.iter().map(|it| lattice.address(*it).prefix().to_be_bytes()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::MemoryShelf;
+    use kestrel_lattice::fixture::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_search_ends_if_its_last_key_has_come_when_nobody_is_left_to_ask() {
+        let fixture = Fixture::new(1);
+        let (mut lattice, open) = (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(0));
+        lattice.insert(&fixture.network.id(&open), &open, None);
+        let questions = BTreeMap::from([(1, vec![lattice.account(&open.account).unwrap()])]);
+        let mut search = Search {
+            origin: Origin::Swarm(Name([0; 16]), open.account),
+            decoded: None,
+            unasked: VecDeque::new(),
+            sources: BTreeMap::from([(Peer(1), Source { questions, ..Source::default() })]),
+            began: Duration::ZERO,
+            sought: 1,
+            give_up_at: MOST_TIME,
+        };
+        search.ask(Duration::ZERO, &lattice, Vec::new(), |_, _| unreachable!("there is no peer"));
+        assert_eq!(search.left(), 0);
+    }
 }
