@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Time to agree for several programs and traces. The runs are bound by their links, so they go side by side.
+"""Time to agree for several programs, in turn. One program's cases are bound by their links, so they go side by side.
 
     compare.py NAME=BINARY... --on CASE:SCALE... [--seed N] [--repeats N]
 
@@ -10,7 +10,6 @@ To build the programs of the README's table:
     git worktree add out/baseline baseline && (cd out/baseline && cargo build --release)
 """
 import argparse
-import itertools
 import json
 import random
 import subprocess
@@ -44,6 +43,6 @@ if __name__ == "__main__":
     args = cli.parse_args()
     print("program,case,scale,seed,new_blocks,link_bytes,agree_s", flush=True)
     for seed in range(args.seed, args.seed + args.repeats):
-        runs = list(itertools.product(args.programs, args.on))
-        with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(len(runs)) as pool:
-            list(pool.map(lambda run: measure(*run, seed, Path(scratch)), runs))
+        for program in args.programs:
+            with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(len(args.on)) as pool:
+                list(pool.map(lambda case: measure(program, case, seed, Path(scratch)), args.on))
