@@ -131,3 +131,5 @@ paused, as the shell that launched the storms ended. Two `sleep` processes showe
 The third run, at `dd6cbfd`, held in every row. A sweep beside it found the stall of seed 1070000601. A neighbour withdrew a bundle
 while its answer to a question for a key was on the way. The question was taken back, the key came, and with nobody left to ask, nothing
 noticed that it was no longer lacked. The bundle waited for ever, and the answer to the next round waited behind it.
+A search now drops the keys that have come, whether or not anybody can be asked. The fourth run, at `eeb7bbe`, held in every row.
+Not tested: a bundle whose key never comes, because all who served it have withdrawn it, may hold up an answer in the same way.
