@@ -55,6 +55,7 @@ blocks' arrival. Load 100-150.
 
 On SQLite a block costs about 3 µs to prepare, 7 to commit and 3 to release, and that stays flat. The device's
 thread was held for at most 190 ms in that run. The worst run gave 25,000 a second, while the load was near 300.
+At `21b2d4c`, at a load of about 15, the first four rows gave 82,716, 64,936, 68,451 and 64,722 on SQLite.
 A month's history (120M blocks) has not been tried.
 
 - Letting SQLite's log grow to 64 MB before it is copied back cut a commit from 8.5 to 6.8 µs a block, side by side.

@@ -1,7 +1,7 @@
 # A thousand phones on one machine
 
-**The aim held in four runs of four, with little slack.** p99 to saved was 0.61 to 0.88 s in the worst minute, against
-1 s. An idle phone takes 13.4 MB. An ordinary day costs a third of the processor time that it did. But for a minute of
+**The aim held in four runs, and was missed in a fifth, on later code.** p99 to saved was 0.61 to 0.88 s in the worst minute,
+and then 1.14 s, against 1 s. An idle phone took 13.4 MB, and then 15.4, against 15. An ordinary day costs a third of the processor time that it did. But for a minute of
 the peak the machine is still nearly full.
 
 ## The runs
@@ -34,6 +34,10 @@ seeds were fresh. The fourth once lost processes.
 
 The times to final and to spread include partitions of 60 s and 90 s. Memory is read when the grants have settled, in
 thousands of the kernel's kB. 3.1 MB of it is anonymous. One seed's p99 got worse.
+
+**Once more, at `d9700c4`,** with seed 1193314450. Every promise held, but both aims were missed: p99 in the worst minute was
+**1.14 s** in range, and an idle phone took **15.4 MB** (the largest 16.8; still 3.1 anonymous). The worst half minute took 25 cores.
+A storm test shared the machine for the first minute or two. One run cannot tell whether the code, the seed or the machine is the cause.
 
 ## The first bottleneck: threads
 In three shorter runs at `f83d47b`, phones died in two, with "Resource temporarily unavailable" or an abort. rayon keeps

@@ -6,7 +6,7 @@ there within 10 s, at p99.
 
 **The first is met until the ledger has anchored the backlog:** 1.33 copies of 12 million blocks from different valleys.
 If the gateways' download afterwards is counted too, it is not shown. No full-size run got to its end, and at a tenth
-of the size different valleys take 2.9 copies. The other two goals are met.
+of the size different valleys take 2.9 to 3.0 copies. The other two goals are met.
 
 ## How it was measured
 `bench/settle.py`, with real processes. Uplinks carry 10 KB/s, with a round trip of 1.4 s and 2% loss. Gateways are
@@ -42,10 +42,12 @@ and each names most accounts again. Against 3.2 B, `valleys` was 1.8 copies when
 | `same` | it asks all | 47 s | 1.76 | 85 s | 2.03 | 6.5 B | 0.46 B |
 | `same` | all that follows, with a doubled rung | 51 s | 2.34 | 96 s | 2.56 | 8.2 B | 0.41 B |
 | `same` | **now** | 47 s | 1.52 | 93 s | **1.74** | 5.5 B | 0.40 B |
+| `same` | `828640f`, a fresh seed | 49 s | 1.56 | 93 s | **1.76** | 5.6 B | 0.40 B |
 | `valleys` | the ledger asks gateways in turn | 270 s | 5.98 | 403 s | 7.27 | 23.4 B | 4.8 B |
 | `valleys` | it asks all | 74 s | 4.09 | 497 s | 7.69 | 24.7 B | 5.9 B |
 | `valleys` | the desk and the lull | 71 s | 2.59 | 341 s | 3.96 | 12.7 B | 3.25 B |
 | `valleys` | all that follows, with a doubled rung | 76 s | 2.08 | 321 s | **2.92** | 9.3 B | 3.15 B |
+| `valleys` | `828640f`, a fresh seed | 63 s | 2.17 | 315 s | **3.02** | 9.6 B | 3.16 B |
 | `valleys` | now, with bundles cut as short as at full size | 52 s | 1.65 | 321 s | 2.57 | 9.4 B | 3.28 B |
 
 In the last row one copy is 2.2 MB. Connections and rounds cost much the same at either size, so the ratio falls with size.
