@@ -18,6 +18,19 @@ fn forge() -> Valley {
     Valley::of(&trace, "1,2,3,4,6,7")
 }
 
+impl Valley {
+    fn small_phone(&self, key: u16, data: &str, peer: u16) -> Node {
+        let line = format!("node --storage-budget 20000 --peer {}:{peer}", self.host);
+        self.start(&line, &key.to_string(), data, 9000 + key)
+    }
+
+    /// A ledger that stamps every milestone, and the town's gateway.
+    fn towers(&self) -> (Node, Node) {
+        let gateway = self.start(&format!("node --ledger {}:9000", self.host), "1", "net/town", 9001);
+        (self.ledger("--stamp-every 1"), gateway)
+    }
+}
+
 impl Node {
     fn get(&self, path: &str) -> Value {
         PATIENCE.wait_for(|| self.call(&format!("GET {path}"), "").filter(|answer| answer.get("detail").is_none()))
@@ -39,12 +52,8 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
     let valley = forge();
     let accounts = fs::read_to_string(valley.path("net/accounts.csv")).unwrap();
     let addresses: Vec<&str> = accounts.lines().skip(1).map(|line| line.split_once(',').unwrap().1).collect();
-    let phone = |key: u16, data: &str, peer: u16| {
-        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
-        valley.start(&line, &key.to_string(), data, 9000 + key)
-    };
     valley.copy("net/town", "first");
-    let first = phone(2, "first", 9001);
+    let first = valley.small_phone(2, "first", 9001);
     let history = first.history();
     assert!(history.len() > 70);
 
@@ -53,7 +62,7 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
     let pruned = first.once(|status| status["pruned"] != 0);
     assert!(2 * pruned["blocks"].as_u64().unwrap() < gateway.get("/v1/status")["blocks"].as_u64().unwrap());
     drop(first);
-    let first = phone(2, "first", 9001);
+    let first = valley.small_phone(2, "first", 9001);
     assert_eq!(first.history(), history, "the owner's history outlives a pruning and a kill");
     let ours = |payment: &Value| history.iter().any(|own| own[0] == payment[0]);
     let old = gateway.history().into_iter().rev().find(|payment| !ours(payment)).unwrap();
@@ -61,7 +70,7 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
     assert_eq!([&first, &gateway].map(|node| node.get(&path)["verdict"].clone()), ["pruned", "applied"]);
 
     // The third has lost her phone, and has a very old send to claim. The fourth has claimed one of a very old fork.
-    let (new, stale) = (phone(3, "empty", 9002), phone(4, "net/away", 9002));
+    let (new, stale) = (valley.small_phone(3, "empty", 9002), valley.small_phone(4, "net/away", 9002));
     let full = valley.start(&format!("node --keep-all --peer {}:9002", valley.host), "7", "full", 9007);
     new.once(|status| status["may_sign"] == true);
     let order = json!({"to": addresses[4], "amount": 5}).to_string();
@@ -99,61 +108,45 @@ fn phones_prune_and_start_from_each_other_s_snapshots_and_agree_with_a_gateway()
 #[test]
 fn an_owner_s_losing_payment_waits_for_its_ruling_and_is_in_the_dump_meanwhile() {
     let valley = forge();
-    let phone = |key: u16, data: &str, peer: u16| {
-        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
-        valley.start(&line, &key.to_string(), data, 9000 + key)
-    };
-    let uplink = || {
-        let gateway = valley.start(&format!("node --ledger {}:9000", valley.host), "1", "net/town", 9001);
-        (valley.ledger("--stamp-every 1"), gateway)
-    };
     valley.copy("net/town", "first");
     valley.copy("net/away", "witness");
-    let (first, towers) = (phone(2, "first", 9001), uplink());
-    let (payer, witness) = (phone(6, "net/away", 9004), phone(4, "witness", 9006));
+    let (first, towers) = (valley.small_phone(2, "first", 9001), valley.towers());
+    let (payer, witness) = (valley.small_phone(6, "net/away", 9004), valley.small_phone(4, "witness", 9006));
     let order = json!({"to": witness.get("/v1/status")["address"], "amount": 5}).to_string();
     let paid = PATIENCE.wait_for(|| payer.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true));
     first.once(|status| status["pruned"] != 0);
     drop((payer, witness, towers));
 
-    let (id, payer) = (paid["id"].as_str().unwrap(), phone(6, "net/away", 9002));
+    let (id, payer) = (paid["id"].as_str().unwrap(), valley.small_phone(6, "net/away", 9002));
     payer.once(|status| status["pruned"] != 0 && status["doubtful"] != 0);
     assert_eq!(payer.get(&format!("/v1/payments/{id}"))["verdict"], "waiting");
     drop(payer);
     assert!(valley.output("dump --data net/away").unwrap().lines().any(|row| row.starts_with(id)));
 
-    let (payer, _towers) = (phone(6, "net/away", 9002), uplink());
+    let (payer, _towers) = (valley.small_phone(6, "net/away", 9002), valley.towers());
     PATIENCE.until(|| payer.get(&format!("/v1/payments/{id}"))["verdict"] == "lost");
 }
 
 #[test]
 fn an_old_backup_keeps_its_owner_s_payments_through_a_snapshot_and_the_ruling() {
     let valley = forge();
-    let phone = |key: u16, data: &str, peer: u16| {
-        let line = format!("node --storage-budget 20000 --peer {}:{peer}", valley.host);
-        valley.start(&line, &key.to_string(), data, 9000 + key)
-    };
-    let uplink = || {
-        let gateway = valley.start(&format!("node --ledger {}:9000", valley.host), "1", "net/town", 9001);
-        (valley.ledger("--stamp-every 1"), gateway)
-    };
     valley.copy("net/town", "first");
-    let before = phone(3, "net/all", 9002).history();
+    let before = valley.small_phone(3, "net/all", 9002).history();
     let verdicts = |node: &Node| -> Vec<Value> {
         let now = node.history();
         before.iter().map(|old| now.iter().find(|it| it[0] == old[0]).expect("it is listed")[2].clone()).collect()
     };
-    let (first, towers) = (phone(2, "first", 9001), uplink());
+    let (first, towers) = (valley.small_phone(2, "first", 9001), valley.towers());
     first.once(|status| status["pruned"] != 0 && status["provisional"] == 0);
     drop(towers);
 
-    let owner = phone(3, "net/all", 9002);
+    let owner = valley.small_phone(3, "net/all", 9002);
     owner.once(|status| status["pruned"] != 0 && status["doubtful"] != 0);
     assert_eq!(verdicts(&owner), ["waiting", "waiting", "applied"], "only the agency has signed nothing since");
-    let _towers = uplink();
+    let _towers = valley.towers();
     owner.once(|status| status["doubtful"] == 0);
     drop(owner);
-    let owner = phone(3, "net/all", 9002);
+    let owner = valley.small_phone(3, "net/all", 9002);
     assert_eq!(verdicts(&owner), ["applied"; 3]);
 
     let (mut paged, mut page) = (Vec::new(), owner.get("/v1/history?limit=1"));
