@@ -1,14 +1,12 @@
 //! `kestrel dump`: every block of a stopped node, as CSV.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, Block, BlockId, Body, Deed, Lattice, MemoryShelf, Ref, Shelf, Standing, Verdict};
+use kestrel_lattice::{Acct, BlockId, Body, Lattice, MemoryShelf, Ref, Shelf};
 use kestrel_ledger::{BooksError, Pace};
-use kestrel_store::{Counterfoils, Dockets, Folder, Log};
-use kestrel_sync::doubt::Docket;
+use kestrel_store::{Folder, Log};
 
 pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
@@ -20,24 +18,20 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     });
     let mut books = match crate::ledger::read(Some(data), database) {
         Err(BooksError::Missing(_)) if database.is_none() => {
-            let lattice = logged.with_context(|| data.display().to_string())?;
-            let counterfoils = Counterfoils::inspect(&mut folder, lattice.network())?;
-            let dockets = Dockets::open(&mut folder, lattice.network(), None)?;
-            let read = dockets.names().filter_map(|(name, _)| dockets.read(&mut folder, name).transpose());
-            return print(&lattice, counterfoils, &read.map(|read| Ok(read?.1)).collect::<Result<Vec<_>>>()?);
+            return print(&logged.with_context(|| data.display().to_string())?);
         }
         books => books?,
     };
     // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
     let mut whole = Lattice::new(books.network().clone(), MemoryShelf::default());
     match logged {
-        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged, BTreeMap::new(), &[]),
+        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged),
         Ok(logged) => copy(&logged, &mut whole),
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
     while kestrel_ledger::catch_up(&mut *books, &mut whole, Pace::ALONE.most)? {}
-    print(&whole, BTreeMap::new(), &[])
+    print(&whole)
 }
 
 fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
@@ -46,8 +40,7 @@ fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
     to.update();
 }
 
-/// Counterfoils come after the lattice. Doubtful blocks come last, as `waiting`.
-fn print(lattice: &Lattice<impl Shelf>, mut counterfoils: BTreeMap<BlockId, Block>, dockets: &[Docket]) -> Result<()> {
+fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
     let anchors = anchors(lattice);
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.shelf().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
@@ -57,23 +50,8 @@ fn print(lattice: &Lattice<impl Shelf>, mut counterfoils: BTreeMap<BlockId, Bloc
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final")?;
-    if lattice.floor() > 0 {
-        eprintln!(
-            "kestrel: history is pruned up to checkpoint {}, to which what is left of it is ascribed",
-            lattice.floor()
-        );
-    }
-    let held = lattice.refs(0..lattice.len()).filter(|at| lattice.record(*at).deed != Deed::Pruned);
-    let held = held.map(|at| (lattice.id(at), lattice.block(at), lattice.standing(at), anchors[lattice.rank(at)]));
-    counterfoils.retain(|id, _| lattice.find(id).map_or_else(|| lattice.is_pruned(id), |at| !lattice.is_whole(at)));
-    let mut seen: BTreeSet<_> = counterfoils.keys().map(|id| id.hash).collect();
-    let replaced =
-        counterfoils.into_iter().map(|(id, block)| (id, block, Counterfoils::standing(lattice, &id), lattice.floor()));
-    let doubtful = dockets.iter().flat_map(|docket| docket.contents(lattice.network()));
-    let doubtful = doubtful.filter(|(id, _)| lattice.find(id).is_none() && seen.insert(id.hash));
-    let waiting = Standing { verdict: Verdict::Waiting, is_final: false };
-    for (id, block, standing, anchor) in held.chain(replaced).chain(doubtful.map(|(id, block)| (id, block, waiting, 0)))
-    {
+    for (at, anchor) in (0..).map(Ref).zip(anchors) {
+        let (id, block, standing) = (lattice.id(at), lattice.block(at), lattice.standing(at));
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
@@ -94,16 +72,13 @@ fn print(lattice: &Lattice<impl Shelf>, mut counterfoils: BTreeMap<BlockId, Bloc
 
 /// For each held block, the number of the checkpoint that anchored it, or 0.
 fn anchors(lattice: &Lattice<impl Shelf>) -> Vec<u64> {
-    let mut anchors = vec![0; lattice.held() as usize];
-    for relic in lattice.shelf().floor().into_iter().flat_map(|floor| [floor.relics, floor.named].concat()) {
-        anchors[lattice.rank(relic)] = lattice.floor();
-    }
+    let mut anchors = vec![0; lattice.len() as usize];
     for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
     {
         for head in &checkpoint.heads {
             let account = lattice.account(&head.account).expect("an anchored block is held");
             for at in (0..=head.seq).rev().map_while(|seq| lattice.winner(account, seq)) {
-                match &mut anchors[lattice.rank(at)] {
+                match &mut anchors[at.0 as usize] {
                     unanchored @ 0 => *unanchored = checkpoint.number,
                     _ => break,
                 }

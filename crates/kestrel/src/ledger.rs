@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Network, Posting};
 use kestrel_ledger::{Books, BooksError, Pace, Postgres, Replication, Sqlite};
-use kestrel_node::{Retention, files};
+use kestrel_node::files;
 use kestrel_store::Folder;
 
 use crate::node::DeviceArgs;
@@ -29,9 +29,6 @@ pub struct Args {
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
-    /// Stamp a snapshot, to which phones can prune, at most once in this many settled blocks
-    #[arg(long, value_name = "BLOCKS", default_value_t = Retention::KEEP_ALL.stamp_every)]
-    stamp_every: u64,
 }
 
 /// Where the books are.
@@ -46,8 +43,8 @@ pub struct Place {
     database: Option<String>,
 }
 
-pub fn run(Args { device, mirror, database, unreplicated, stamp_every }: Args) -> Result<()> {
-    let config = device.config(Vec::new(), Retention { budget: None, stamp_every })?;
+pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> {
+    let config = device.config(Vec::new())?;
     let network = &config.network;
     ensure!(config.identity.key.public() == *network.ledger(), "that is not the key of this network's ledger");
     // Opening the books may repair them, which must not happen under a process that is using them.

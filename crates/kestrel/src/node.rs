@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use kestrel_node::{Config, Node, Retention, files};
+use kestrel_node::{Config, Node, files};
 
 use crate::{client, key, memory};
 
@@ -21,12 +21,6 @@ pub struct Args {
     /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
     #[arg(long)]
     discover: bool,
-    /// Past this many bytes of log, a phone replaces old settled history by a snapshot. Gateways and kiosks keep all
-    #[arg(long, value_name = "BYTES", default_value_t = 1_250_000_000)]
-    storage_budget: u64,
-    /// Keep all history, as gateways and kiosks do
-    #[arg(long, conflicts_with = "storage_budget")]
-    keep_all: bool,
 }
 
 #[derive(clap::Args)]
@@ -47,13 +41,11 @@ pub struct DeviceArgs {
     api: SocketAddr,
 }
 
-pub fn run(Args { device, peer, ledger, discover, storage_budget, keep_all }: Args) -> Result<()> {
+pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
     let is_gateway = !ledger.is_empty();
-    let mut config = Config { discover, ..device.config([peer, ledger].concat(), Retention::KEEP_ALL)? };
+    let config = Config { discover, ..device.config([peer, ledger].concat())? };
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
-    // The console reads all of history.
     let has_console = is_gateway || config.identity.is_registrar(&config.network);
-    config.retention.budget = (!has_console && !keep_all).then_some(storage_budget);
 
     let node = Node::start(&config)?;
     let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
@@ -66,7 +58,7 @@ pub fn run(Args { device, peer, ledger, discover, storage_budget, keep_all }: Ar
 }
 
 impl DeviceArgs {
-    pub fn config(self, dial: Vec<String>, retention: Retention) -> Result<Config> {
+    pub fn config(self, dial: Vec<String>) -> Result<Config> {
         let Self { network, key, data, listen, api } = self;
         Ok(Config {
             network: files::read_network(&network)?,
@@ -76,7 +68,6 @@ impl DeviceArgs {
             api,
             dial,
             discover: false,
-            retention,
         })
     }
 }

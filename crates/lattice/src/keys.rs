@@ -31,10 +31,6 @@ pub enum Domain {
     Checkpoint,
     /// The ledger wrote this entry in its books.
     Entry,
-    /// The ledger vouches for a snapshot.
-    Stamp,
-    /// The ledger says which of some blocks are anchored.
-    Ruling,
 }
 
 impl Domain {
@@ -49,8 +45,6 @@ impl Domain {
             Self::Certificate => b"kestrel certificate\0",
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
-            Self::Stamp => b"kestrel stamp\0",
-            Self::Ruling => b"kestrel ruling\0",
         };
         [tag, &subject.0].concat()
     }

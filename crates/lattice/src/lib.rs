@@ -5,7 +5,6 @@
 //! file, a clock or a thread.
 
 mod block;
-mod census;
 mod chain;
 mod checkpoint;
 pub mod fixture;
@@ -14,22 +13,17 @@ mod keys;
 mod network;
 pub mod plain;
 mod posting;
-mod prune;
 mod rule;
 mod seal;
 mod shelf;
-mod snapshot;
 
 pub use block::{Block, Body, Certificate, Enrolment};
-pub use census::{Census, Extract};
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;
 pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::Posting;
-pub use prune::{Need, Needs, NotAsStamped, Pruning};
 pub use rule::{Lattice, Proposal, RECENTLY_ANCHORED, Standing, Verdict};
 pub use seal::{Proof, Seal, Share, Signed, Warrant};
-pub use shelf::{Acct, Deed, Floor, MemoryShelf, Record, Ref, Shelf};
-pub use snapshot::{Snapshot, Stamp};
+pub use shelf::{Acct, Deed, MemoryShelf, Record, Ref, Shelf};

@@ -9,5 +9,4 @@ pub mod files;
 mod shell;
 
 pub use device::{Action, Device, Evidence, Message, SettlementState, Uplink};
-pub use kestrel_sync::merge::Retention;
 pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};

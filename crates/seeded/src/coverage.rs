@@ -83,14 +83,6 @@ kinds! {
     Unsigned: "checkpoints taken under a later one's signature",
     Posting: "postings",
     Recomputed: "comparisons with the plain rule",
-    Pruned: "phones that pruned their own history",
-    Adopted: "phones that started from a peer's snapshot",
-    Keys: "answers with keys that a snapshot left out",
-    Stray: "dead branches sent without their past",
-    Doubted: "prunings that left blocks in doubt",
-    Ruling: "rulings sent",
-    Tunnel: "messages sent through tunnels",
-    RecomputedPruned: "comparisons of a pruned phone with the plain rule",
     Outlived: "saved payments settled after the payer's disk lost them",
 }
 

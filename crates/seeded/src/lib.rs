@@ -43,9 +43,6 @@ use std::sync::Mutex;
 pub use coverage::{Coverage, Seen};
 use world::World;
 
-/// From this seed on, phones prune.
-pub const FIRST_PRUNING_SEED: u64 = 1_000_000_000;
-
 /// A promise that did not hold.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]

@@ -88,14 +88,12 @@ impl World {
         });
     }
 
-    /// A device has taken offence, or has adopted a snapshot.
+    /// A device has taken offence.
     pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
         let Some(Some(edge)) = self.hosts[host].life().links.remove(&peer) else { return Ok(()) };
         let [a, b] = self.edges[edge].ends;
-        if !self.hosts[host].life().watch.has_just_adopted {
-            ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
-            self.coverage.note(Seen::HungUp);
-        }
+        ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
+        self.coverage.note(Seen::HungUp);
         if self.edges[edge].link == Some(peer) {
             self.hang_up(edge);
         }
@@ -171,10 +169,6 @@ fn path_of(message: &Message) -> Option<Seen> {
         merge::Message::Swarm(swarm::Message::Piece(..)) => Some(Seen::Piece),
         merge::Message::Again(..) => Some(Seen::Again),
         merge::Message::Forks(_) => Some(Seen::ForksFirst),
-        merge::Message::StrayRuns(_) => Some(Seen::Stray),
-        merge::Message::Keys(..) => Some(Seen::Keys),
-        merge::Message::Appeal(merge::Appeal::Ruling(_)) => Some(Seen::Ruling),
-        merge::Message::Tunnel(_, merge::Passage::Carry(_)) => Some(Seen::Tunnel),
         merge::Message::Plea(..) => Some(Seen::Plea),
         merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kestrel_ledger::Pace;
-use kestrel_node::Retention;
 use kestrel_sync::Scale;
 
 use crate::dice::Dice;
@@ -33,12 +32,10 @@ pub struct Plan {
     pub reordering: u64,
     pub books_failure: u64,
     pub edges: Vec<[usize; 2]>,
-    /// What each host keeps, unless all keep everything.
-    pub pruning: Option<Vec<Retention>>,
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice, prunes: bool) -> Self {
+    pub fn draw(dice: &mut Dice) -> Self {
         let wallets = 2 + dice.skewed(0..=6) as usize;
         let cheats = dice.within(0..=2) as usize;
         let mut plan = Self {
@@ -70,11 +67,7 @@ impl Plan {
             reordering: dice.sometimes(1..=40),
             books_failure: dice.sometimes(1..=20),
             edges: Vec::new(),
-            pruning: None,
         };
-        if prunes {
-            plan.prune(dice);
-        }
         plan.link(dice);
         plan
     }
@@ -82,21 +75,6 @@ impl Plan {
     /// How many hosts follow the protocol.
     pub fn honest(&self) -> usize {
         self.wallets + self.ledgers
-    }
-
-    /// More history, over more time, on phones that have room for little of it.
-    fn prune(&mut self, dice: &mut Dice) {
-        self.wallets = self.wallets.max(self.gateways + 1 + dice.below(2));
-        (self.storm, self.bursts, self.cheatings) = (self.storm * 2, self.bursts * 2, self.cheatings * 2);
-        self.pace.interval /= 2;
-        let stamp_every = dice.skewed(1..=40);
-        let retention = |host| {
-            let is_phone = (self.gateways..self.wallets).contains(&host);
-            let roomy = (host as u64 + stamp_every).is_multiple_of(3).then_some(1 << 30);
-            let budget = is_phone.then(|| if dice.percent(85) { Some(dice.skewed(2_000..=40_000)) } else { roomy });
-            Retention { budget: budget.flatten(), stamp_every }
-        };
-        self.pruning = Some((0..=self.honest()).map(retention).collect());
     }
 
     /// A line, a star or a tree, with a few more links. A pair may get two, as when each dials the other.

@@ -42,7 +42,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let (mut dice, fixture) = (Dice::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut dice, seed >= crate::FIRST_PRUNING_SEED);
+        let plan = Plan::draw(&mut dice);
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {

@@ -1,6 +1,6 @@
 //! The promises hold for every seed, the seeds reach every kind of event, and a seed replays exactly.
 
-use kestrel_seeded::{FIRST_PRUNING_SEED, run, sweep};
+use kestrel_seeded::{run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, the rarest events may be missed.
 const SEEDS: u64 = 1000;
@@ -9,7 +9,7 @@ const SEEDS: u64 = 1000;
 fn the_promises_hold_whatever_the_seed_draws() {
     let seeds = std::env::var("KESTREL_SEEDS").map_or(SEEDS, |seeds| seeds.parse().expect("a number of seeds"));
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
-    let sweep = sweep((0..seeds).chain(FIRST_PRUNING_SEED..FIRST_PRUNING_SEED + seeds / 4), threads, 10);
+    let sweep = sweep(0..seeds, threads, 10);
     println!("{}", sweep.coverage);
     assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-seeded -- replay SEED");
     assert!(seeds < SEEDS || sweep.coverage.missing().is_empty(), "never seen: {:?}", sweep.coverage.missing());
@@ -17,7 +17,7 @@ fn the_promises_hold_whatever_the_seed_draws() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in (0..20).chain(FIRST_PRUNING_SEED..FIRST_PRUNING_SEED + 5) {
+    for seed in 0..20 {
         assert_eq!(run(seed, false), run(seed, false));
     }
     assert_ne!(run(0, false).fingerprint, run(1, false).fingerprint);

@@ -15,8 +15,6 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Tag {
-    /// A segment's place in the log, or a gap in its numbers.
-    Layout,
     /// The format's number and the network's keys. Always first.
     Start,
     /// The CRC of all that is before it. Nothing after the last good one is believed.
@@ -34,21 +32,12 @@ pub enum Tag {
     Whole,
     /// Comes before the blocks that it proves.
     Seal,
-    /// The record of a block that a snapshot only names.
-    Pruned,
-    /// One part of the floor of a pruned log.
-    Floor,
-    /// The key of an account that a snapshot only names.
-    Key,
 }
 
 impl Tag {
-    const ALL: [Self; 16] = {
+    const ALL: [Self; 12] = {
         use Tag::*;
-        [
-            Layout, Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal,
-            Pruned, Floor, Key,
-        ]
+        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal]
     };
 }
 
@@ -90,7 +79,6 @@ impl<'a> Entry<'a> {
         let cents = u64::from_le_bytes(std::array::from_fn(|i| bytes[24 + i]));
         let deed = match self.tag {
             Tag::Open => Deed::Open,
-            Tag::Pruned => Deed::Pruned,
             Tag::Mint => Deed::Mint { amount: Amount::try_from(cents).ok()? },
             Tag::Send => Deed::Send { to: Acct(word(16)), amount: Amount::try_from(cents).ok()?, minute: word(20) },
             Tag::Receive => Deed::Receive { source: held(16), offered: cents },
@@ -104,7 +92,6 @@ pub fn write_record(out: &mut Vec<u8>, record: &Record) {
     let number = |held: Option<Ref>| held.map_or(NONE, |held| held.0);
     let (tag, other, minute, cents) = match record.deed {
         Deed::Open => (Tag::Open, 0, 0, 0),
-        Deed::Pruned => (Tag::Pruned, 0, 0, 0),
         Deed::Mint { amount } => (Tag::Mint, 0, 0, amount.cents()),
         Deed::Send { to, amount, minute } => (Tag::Send, to.0, minute, amount.cents()),
         Deed::Receive { source, offered } => (Tag::Receive, number(source), 0, offered),

@@ -1,36 +1,26 @@
 //! What is durable, and recovery.
 //!
 //! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
-//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. [`Dockets`] hold what a
-//! pruned phone cannot judge, and [`Counterfoils`] the owner's payments that a snapshot has replaced. Large bundles
-//! that are on their way lie in a [`BundleFolder`] beside them.
+//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
+//! their way lie in a [`BundleFolder`] beside them.
 
-mod brief;
-mod counterfoils;
 mod depot;
 mod diary;
 mod disk;
-mod dockets;
 mod entry;
 mod folder;
-mod index;
 mod log;
+mod log_file;
 mod memory;
-mod mend;
 mod recovery;
 mod rest;
-mod segment;
-mod sweep;
 
-pub use counterfoils::Counterfoils;
 pub use depot::BundleFolder;
 pub use diary::Diary;
 pub use disk::{Disk, File};
-pub use dockets::Dockets;
 pub use folder::{Folder, MappedFile};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
-pub use sweep::{Guesses, Plan, Sweep};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, Lattice, Proof, Ref, Shelf};
 
-use crate::{Meter, Run};
+use crate::Meter;
 
 /// A plain block costs one token. The burst covers a merchant's whole history, and the rate the busiest stall.
 const BURST: u32 = 1 << 17;
@@ -22,9 +22,6 @@ const SEAL: u64 = 64;
 const CLUTTER: usize = 1 << 17;
 const CLUTTERED: u64 = 64;
 const BUNDLE_GAP: Duration = Duration::from_secs(30);
-/// Each doubt costs a satellite link 12 bytes. The burst covers a phone that doubts the head of every account.
-const DOUBTS: u32 = 1 << 19;
-const DOUBT_GAP: Duration = Duration::from_millis(100);
 
 /// The budgets of all keys. They start afresh with the process.
 pub struct Budgets {
@@ -32,8 +29,6 @@ pub struct Budgets {
     /// Bundles that are being unpacked, or that came to nothing.
     pub(crate) bundles: Meter,
     pub(crate) pleas: Meter,
-    /// Blocks that the ledger is to rule on.
-    pub(crate) doubts: Meter,
 }
 
 /// What a bundle brings of one account, before any of it is checked.
@@ -49,7 +44,6 @@ impl Default for Budgets {
             blocks: Meter::new(BURST, REFILL),
             bundles: Meter::new(4, BUNDLE_GAP),
             pleas: Meter::new(8, Duration::from_secs(10)),
-            doubts: Meter::new(DOUBTS, DOUBT_GAP),
         }
     }
 }
@@ -83,14 +77,6 @@ impl Budgets {
         }
         if cost > 0 {
             self.blocks.spend(now, key, cost * price(lattice, account));
-        }
-    }
-
-    /// Charges a key for a run that is kept as a doubt, and for a new branch too if it is of its own account.
-    pub(crate) fn charge_doubt(&mut self, now: Duration, key: Address, run: &Run) {
-        self.doubts.spend(now, key, run.bodies.len() as u64 + SEAL);
-        if run.account == key {
-            self.blocks.spend(now, key, run.bodies.len() as u64 + BRANCH);
         }
     }
 

@@ -7,7 +7,7 @@ use kestrel_lattice::{Acct, Ref};
 /// What a peer lacks of the blocks that were held here at some mark.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Lack {
-    /// The peer holds every block below this that is not listed, but see `floor` and `strays`.
+    /// The peer holds every block below this that is not listed, here or in `deferred`.
     pub mark: u32,
     /// Ascending. The peer holds each one's prev, or it is listed too.
     pub blocks: Vec<Ref>,
@@ -19,9 +19,6 @@ pub struct Lack {
     pub strangers: Vec<u64>,
     /// The peer's last checkpoint that counts. It lacks those after.
     pub checkpoint: u64,
-    /// If either end has pruned, the milestone above which they compared; or 0. Of the blocks that it anchors, the
-    /// peer is known to hold only the heads and the `open`s.
-    pub floor: u64,
-    /// Blocks on dead branches that were left out of the comparing, so the peer may or may not hold them.
-    pub strays: BTreeSet<Ref>,
+    /// Blocks that the peer lacks too, and that are left for a later bundle. They are named by their whole ids.
+    pub deferred: BTreeSet<Ref>,
 }

@@ -7,7 +7,6 @@ mod bounded;
 mod budget;
 pub mod bundle;
 pub mod difference;
-pub mod doubt;
 pub mod feed;
 pub mod gossip;
 mod lack;

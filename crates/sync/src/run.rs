@@ -24,7 +24,7 @@ pub enum BadRun {
     #[error("the block before it is not held")]
     Unrooted,
     /// It cannot be judged here and now, which is no fault of its sender.
-    #[error("it ends where history is pruned, needs a key that is not held, or came with too many seals")]
+    #[error("it needs a key that is not held, or came with too many seals")]
     Unchecked,
     /// It has no block, or more than a run may have.
     #[error("it is empty or too long")]
@@ -79,8 +79,7 @@ impl Run {
             branch.push(at);
             (next, end) = (lattice.prev(at, &lattice.record(at)), end - 1);
         }
-        // Where part of the way is pruned, a run from later on would only be asked for again.
-        let trunk = (from..end).map(|seq| next.and(winner(seq)).filter(|at| lattice.is_whole(*at)));
+        let trunk = (from..end).map(|seq| next.and(winner(seq)));
         let path: Vec<Ref> = trunk.chain(branch.into_iter().rev().map(Some)).take(LONGEST).collect::<Option<_>>()?;
 
         let usual = path.len().min(USUAL_LENGTH);
@@ -105,21 +104,11 @@ impl Run {
         lattice: &mut Lattice<impl Shelf>,
         runs: impl Iterator<Item = &'a Self>,
     ) -> Vec<Result<Ref, BadRun>> {
-        Self::admit_with(lattice, runs, false).into_iter().map(|last| last?.ok_or(BadRun::Unchecked)).collect()
-    }
-
-    /// With `strays`, a run may follow a dead block that is not held: its sender may have pruned the way there. And
-    /// it may end where history is pruned here. Such blocks are checked, and not inserted.
-    pub(crate) fn admit_with<'a>(
-        lattice: &mut Lattice<impl Shelf>,
-        runs: impl Iterator<Item = &'a Self>,
-        strays: bool,
-    ) -> Vec<Result<Option<Ref>, BadRun>> {
         let runs: Vec<&Self> = runs.collect();
         let mut blocks = 0;
         let examine = |run: &&'a Self| {
             blocks += run.bodies.len().min(LONGEST);
-            if blocks <= MOST_BLOCKS { run.examine(lattice, strays) } else { Err(BadRun::Unchecked) }
+            if blocks <= MOST_BLOCKS { run.examine(lattice) } else { Err(BadRun::Unchecked) }
         };
         let examined: Vec<_> = runs.iter().map(examine).collect();
         let signed = |run: &Unsigned| match run.claim? {
@@ -136,7 +125,7 @@ impl Run {
         let admit = |(run, examined): (&'a Self, Result<Unsigned<'a>, BadRun>)| {
             // An earlier run of the same batch may have rooted this one.
             let (unsigned, trusted) = match examined {
-                Err(BadRun::Unrooted) => (run.examine(lattice, strays)?, false),
+                Err(BadRun::Unrooted) => (run.examine(lattice)?, false),
                 examined => (examined?, all_signed),
             };
             let ((last_id, last), before) = unsigned.blocks.split_last().ok_or(BadRun::Length)?;
@@ -152,12 +141,10 @@ impl Run {
                 return Err(BadRun::Signature);
             }
             for (id, block) in before {
-                if !lattice.is_pruned(id) {
-                    lattice.insert(id, block, None);
-                }
+                lattice.insert(id, block, None);
             }
             let warrant = unsigned.claim.map(|(.., warrant)| warrant);
-            Ok((!lattice.is_pruned(last_id)).then(|| lattice.insert_warranted(last_id, last, warrant)))
+            Ok(lattice.insert_warranted(last_id, last, warrant))
         };
         runs.into_iter().zip(examined).map(admit).collect()
     }
@@ -165,7 +152,7 @@ impl Run {
     /// The blocks from sequence number `from` to `last`, or the later of them if they are too many, with its proof.
     pub fn ending_at(lattice: &Lattice<impl Shelf>, last: Ref, from: u32) -> Self {
         let chain = lattice.lineage(last);
-        let wanted = |at: &Ref| *at == last || lattice.record(*at).seq >= from && lattice.is_whole(*at);
+        let wanted = |at: &Ref| *at == last || lattice.record(*at).seq >= from;
         let blocks: Vec<Block> = chain.take_while(wanted).take(LONGEST).map(|at| lattice.block(at)).collect();
         let Block { account, seq, prev, .. } = blocks[blocks.len() - 1];
         let bodies = blocks.into_iter().rev().map(|block| block.body).collect();
@@ -192,16 +179,10 @@ impl Run {
         }
     }
 
-    fn examine(&self, lattice: &Lattice<impl Shelf>, strays: bool) -> Result<Unsigned<'_>, BadRun> {
-        let mut blocks = self.blocks(lattice)?;
-        let root = lattice.account(&self.account).map_or(0, |account| lattice.root(account));
-        if !strays && blocks.last().is_some_and(|(last, _)| lattice.is_pruned(last)) {
-            return Err(BadRun::Unchecked);
-        }
-        blocks.drain(..(root.saturating_sub(self.seq) as usize).min(blocks.len().saturating_sub(1)));
+    fn examine(&self, lattice: &Lattice<impl Shelf>) -> Result<Unsigned<'_>, BadRun> {
+        let blocks = self.blocks(lattice)?;
         let ((_, first), (last, _)) = blocks.first().zip(blocks.last()).ok_or(BadRun::Length)?;
-        let may_lack = |prev: &BlockId| (strays || root > 0 && prev.seq <= root) && lattice.is_dead_or_pruned(prev);
-        if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none() && !may_lack(&prev)) {
+        if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none()) {
             return Err(BadRun::Unrooted);
         }
         if last.seq == 0 || lattice.find(last).is_some() {

@@ -143,7 +143,7 @@ impl Mesh {
     }
 
     fn flush(&mut self, from: usize) {
-        if let Some((name, ..)) = self.phones[from].swarm.ripe(self.now, |_, _| true) {
+        if let Some((name, ..)) = self.phones[from].swarm.ripe(self.now, |_| true) {
             let payments = self.contents.get(&name).copied();
             self.give(from, payments.unwrap_or(0));
             let Phone { lattice, swarm, unpacked } = &mut self.phones[from];

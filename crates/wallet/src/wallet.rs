@@ -202,33 +202,15 @@ impl Wallet {
         }
     }
 
-    /// Puts back into the lattice the own blocks whose predecessor is there. Those below a snapshot cannot be.
+    /// Puts back into the lattice the own blocks whose predecessor is there.
     pub fn place(&mut self, lattice: &mut Lattice<impl Shelf>) {
-        let root = lattice.root(self.account);
         self.unplaced.retain(|id, (block, signature)| {
-            if id.seq < root {
-                return false;
-            }
-            let is_rooted = |prev: BlockId| root > 0 && prev.seq <= root || lattice.find(&prev).is_some();
-            let rooted = block.prev_id().is_some_and(is_rooted);
+            let rooted = block.prev_id().is_some_and(|prev| lattice.find(&prev).is_some());
             if rooted {
                 lattice.insert(id, block, Some(&Proof::Signed(*signature)));
             }
             !rooted
         });
-    }
-
-    /// Counts anchored payments as saved, since the ledger's books have them, and returns those that were not yet.
-    pub fn note_anchored(&mut self, lattice: &Lattice<impl Shelf>) -> Vec<BlockId> {
-        let is_anchored = |id: &BlockId| id.seq < lattice.anchored(self.account) && !lattice.is_dead_or_pruned(id);
-        let saved: Vec<BlockId> = self.unsaved.extract_if(.., is_anchored).collect();
-        self.saved.extend(&saved);
-        saved
-    }
-
-    /// The lattice has started over from a pruned shelf, where its blocks have new numbers.
-    pub fn start_over(&mut self) {
-        (self.scanned, self.incoming, self.due) = Default::default();
     }
 
     /// Whether a witness has this payment, if the wallet remembers making it.

@@ -21,7 +21,6 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
         api: anywhere,
         dial: Vec::new(),
         discover: false,
-        retention: kestrel_node::Retention::KEEP_ALL,
     };
     let node = Node::start(&config).unwrap();
     let filled = node.handle().blocking_with(|device| {

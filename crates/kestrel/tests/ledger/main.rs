@@ -3,7 +3,6 @@
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
 #![allow(clippy::unwrap_used)]
 
-mod pruning;
 #[path = "../rig/mod.rs"]
 mod rig;
 mod schism;

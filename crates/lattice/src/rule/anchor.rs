@@ -70,7 +70,7 @@ impl<S: Shelf> Lattice<S> {
             let Some(account) = self.account(&id.account) else { return false };
             let anchor =
                 id.seq.checked_sub(self.of(account).anchored).and_then(|at| paths.get(&account)?.get(at as usize));
-            self.is_dead_or_pruned(id) || anchor.is_some_and(|anchor| self.record(*anchor).hash != id.hash)
+            self.is_dead(id) || anchor.is_some_and(|anchor| self.record(*anchor).hash != id.hash)
         };
         let mut seen: BTreeSet<Ref> = paths.values().flatten().copied().filter(|at| !self.is_connected(*at)).collect();
         let mut queue: Vec<Ref> = seen.iter().copied().collect();
@@ -98,7 +98,6 @@ impl<S: Shelf> Lattice<S> {
                 let record = self.record(at);
                 assert!(!matches!(self.standing(at).verdict, Verdict::Waiting | Verdict::Lost), "an anchor wins");
                 self.standings.set_final(at, &record.hash);
-                self.note_settled(at, &record);
                 let balance = self.of(account).final_balance.saturating_add_signed(self.change(at));
                 self.of_mut(account).final_balance = balance;
             }

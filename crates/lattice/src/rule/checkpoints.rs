@@ -13,9 +13,7 @@ const RECENT_CHECKPOINTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// The number of the last one that was pruned, or 0.
-    floor: u64,
-    /// Where on the shelf the later ones that count are.
+    /// Where on the shelf those that count are.
     counted: Vec<u32>,
     last_hash: Hash,
     /// Those that are held and do not count, by number and hash.
@@ -24,19 +22,6 @@ pub(super) struct Checkpoints {
     schism: Option<u64>,
     next: Option<Attempt>,
     recent: Recent,
-}
-
-impl Checkpoints {
-    pub fn after(floor: u64, last_hash: Hash) -> Self {
-        Self { floor, last_hash, ..Self::default() }
-    }
-
-    /// Forgets those up to this one, which counts.
-    pub fn raise_floor(&mut self, floor: u64) {
-        self.counted.drain(..(floor - self.floor) as usize);
-        self.floor = floor;
-        self.recent.keep_at_most(self.counted.len());
-    }
 }
 
 /// What each of the latest checkpoints anchored, oldest first.
@@ -50,18 +35,14 @@ impl Recent {
     fn add(&mut self, anchored: Vec<Ref>) {
         self.blocks += anchored.len();
         self.anchored.push_back(anchored);
-        self.keep_at_most(RECENT_CHECKPOINTS);
-    }
-
-    fn keep_at_most(&mut self, checkpoints: usize) {
-        while self.blocks > RECENTLY_ANCHORED || self.anchored.len() > checkpoints {
+        while self.blocks > RECENTLY_ANCHORED || self.anchored.len() > RECENT_CHECKPOINTS {
             self.blocks -= self.anchored.pop_front().map_or(0, |oldest| oldest.len());
         }
     }
 }
 
 impl<S: Shelf> Lattice<S> {
-    /// Holds a checkpoint. False if it was held already, or is pruned.
+    /// Holds a checkpoint. False if it was held already.
     pub fn insert_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
         if self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network)) {
             return false;
@@ -73,12 +54,12 @@ impl<S: Shelf> Lattice<S> {
 
     /// The number and hash of the last checkpoint that counts; zeros if none does.
     pub fn last_checkpoint(&self) -> (u64, Hash) {
-        (self.checkpoints.floor + self.checkpoints.counted.len() as u64, self.checkpoints.last_hash)
+        (self.checkpoints.counted.len() as u64, self.checkpoints.last_hash)
     }
 
     /// The checkpoints held with this number: one that counts first, and more than one only in a schism.
     pub fn checkpoints_numbered(&self, number: u64) -> impl Iterator<Item = Checkpoint> {
-        let index = number.checked_sub(self.checkpoints.floor + 1);
+        let index = number.checked_sub(1);
         let counted = index.and_then(|index| self.checkpoints.counted.get(usize::try_from(index).ok()?));
         let pending = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX));
         counted.into_iter().chain(pending.map(|(_, index)| index)).map(|index| self.shelf.checkpoint(*index))
@@ -86,10 +67,10 @@ impl<S: Shelf> Lattice<S> {
 
     /// Where on the shelf the checkpoints after `number` are, those that count first, each kind in order.
     pub fn checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
-        let Checkpoints { floor, counted, pending, schism, .. } = &self.checkpoints;
+        let Checkpoints { counted, pending, schism, .. } = &self.checkpoints;
         // Only both sides of a schism show it to a device that has counted one of them.
         let number = schism.map_or(number, |schism| number.min(schism.saturating_sub(1)));
-        let counted = counted.iter().skip(usize::try_from(number.saturating_sub(*floor)).unwrap_or(usize::MAX));
+        let counted = counted.iter().skip(usize::try_from(number).unwrap_or(usize::MAX));
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
 
@@ -109,12 +90,9 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.keys().copied()
     }
 
-    /// Whether this very checkpoint is held. One that is too old to tell is taken to be.
+    /// Whether this very checkpoint is held.
     pub fn holds_checkpoint(&self, number: u64, hash: &Hash) -> bool {
         (number, *hash) == self.last_checkpoint()
-            || self
-                .stamp
-                .is_some_and(|stamp| number < stamp.number || (number, *hash) == (stamp.number, stamp.checkpoint))
             || self.checkpoints.pending.contains_key(&(number, *hash))
             || self.checkpoints_numbered(number).next().is_some_and(|held| held.hash(&self.network) == *hash)
     }
@@ -131,8 +109,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     pub(super) fn note_checkpoint(&mut self, checkpoint: &Checkpoint, index: u32) {
-        let is_pruned = (1..=self.checkpoints.floor).contains(&checkpoint.number);
-        if is_pruned || self.checkpoints_numbered(checkpoint.number).next().is_some() {
+        if self.checkpoints_numbered(checkpoint.number).next().is_some() {
             self.note_schism(checkpoint.number);
         }
         self.checkpoints.pending.insert((checkpoint.number, checkpoint.hash(&self.network)), index);
@@ -156,7 +133,6 @@ impl<S: Shelf> Lattice<S> {
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
-        self.note_counted();
         self.checkpoints.recent.add(paths.into_values().flatten().collect());
         true
     }

@@ -46,14 +46,13 @@ impl<S: Shelf> Lattice<S> {
         self.standing(at).verdict != Verdict::Waiting
     }
 
-    /// Whether that place is anchored, and not to such a block held here. The rule need not tell dead from pruned:
-    /// neither is waited for, and neither can be claimed.
+    /// Whether that place is anchored to another block.
     pub(super) fn is_dead_in(&self, account: Acct, seq: u32, hash: &Hash) -> bool {
         seq < self.of(account).anchored && self.winner(account, seq).is_none_or(|at| self.record(at).hash != *hash)
     }
 
-    /// Whether this id's place is anchored to another block, or to one that is forgotten. It need not be held.
-    pub fn is_dead_or_pruned(&self, id: &BlockId) -> bool {
+    /// Whether this id's place is anchored to another block. It need not be held.
+    pub fn is_dead(&self, id: &BlockId) -> bool {
         self.account(&id.account).is_some_and(|account| self.is_dead_in(account, id.seq, &id.hash))
     }
 
@@ -72,7 +71,7 @@ impl<S: Shelf> Lattice<S> {
         [block.prev_id(), block.source_id()]
             .into_iter()
             .flatten()
-            .find(|id| !connected(self.find(id)) && !self.is_dead_or_pruned(id))
+            .find(|id| !connected(self.find(id)) && !self.is_dead(id))
     }
 
     fn connect(&mut self, at: Ref, record: &Record) {

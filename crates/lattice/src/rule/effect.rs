@@ -6,39 +6,32 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use super::column::Column;
 use super::{Lattice, Verdict};
 use crate::{Acct, Amount, Deed, Record, Ref, Shelf};
 
 /// For each send, the connected receives in its payee's account that name it. There is nearly always just one.
 #[derive(Default)]
 pub(super) struct Claims {
-    first: Column<Ref>,
+    first: Vec<Ref>,
     more: BTreeSet<(Ref, Ref)>,
 }
 
 const NOBODY: Ref = Ref(u32::MAX);
 
 impl Claims {
-    pub fn grow(&mut self, at: Ref) {
-        self.first.push(at, NOBODY);
-    }
-
-    /// Forgets the claims on these blocks, which are in order.
-    pub fn remove(&mut self, gone: &[Ref]) {
-        self.first.remove(gone);
-        self.more.retain(|(send, _)| gone.binary_search(send).is_err());
+    pub fn grow(&mut self) {
+        self.first.push(NOBODY);
     }
 
     pub fn add(&mut self, send: Ref, receive: Ref) {
-        match self.first.get_mut(send).expect("only a held send is claimed") {
+        match &mut self.first[send.0 as usize] {
             first @ &mut NOBODY => *first = receive,
             _ => _ = self.more.insert((send, receive)),
         }
     }
 
     pub fn on(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        let first = self.first.get(send).filter(|first| *first != NOBODY);
+        let first = Some(self.first[send.0 as usize]).filter(|first| *first != NOBODY);
         first.into_iter().flat_map(move |first| {
             let more = self.more.range((send, Ref(0))..=(send, NOBODY)).map(|(_, receive)| *receive);
             std::iter::once(first).chain(more)
@@ -132,13 +125,11 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// What a block does to its account's balance if it is applied.
-    pub(crate) fn worth(&self, at: Ref, record: &Record) -> i64 {
+    pub(super) fn worth(&self, at: Ref, record: &Record) -> i64 {
         match record.deed {
-            Deed::Open | Deed::Pruned => 0,
+            Deed::Open => 0,
             Deed::Mint { amount } => amount.cents() as i64,
             Deed::Send { amount, .. } => -(amount.cents() as i64),
-            // A relic remembers what it was offered, since its source may be pruned.
-            Deed::Receive { offered, .. } if offered > 0 => offered as i64,
             Deed::Receive { .. } => self.offer(at, record).map_or(0, |(_, cents)| cents as i64),
         }
     }

@@ -5,16 +5,11 @@
 
 mod anchor;
 mod checkpoints;
-mod column;
 mod connect;
 mod effect;
-mod floor;
-mod keyring;
 mod propose;
 mod read;
-mod settled;
 mod standing;
-mod survey;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,11 +20,8 @@ pub use checkpoints::RECENTLY_ANCHORED;
 pub use propose::Proposal;
 use standing::Standings;
 pub use standing::{Standing, Verdict};
-pub(crate) use survey::Survey;
 
-use crate::{
-    Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Stamp, Warrant,
-};
+use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Warrant};
 
 const REPLAYED_AT_ONCE: usize = 64;
 
@@ -41,8 +33,6 @@ pub struct Lattice<S> {
     shelf: S,
     accounts: Vec<Account>,
     by_prefix: BTreeSet<(u64, Acct)>,
-    /// The number of the next block.
-    arrived: u32,
     standings: Standings,
     /// Every held block that is not in its account's `chain`: those that lost, and those that wait.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
@@ -58,13 +48,6 @@ pub struct Lattice<S> {
     /// Accounts whose `anchored` is short of their `chain`.
     unanchored: BTreeSet<Acct>,
     checkpoints: Checkpoints,
-    settled: settled::Settled,
-    /// On a pruned shelf: the stamp of its snapshot, and the anchored blocks that it keeps below their roots.
-    stamp: Option<Stamp>,
-    relics: BTreeMap<(Acct, u32), Ref>,
-    /// The pruned blocks that held ones name. The shelf keeps their ids.
-    mentioned: BTreeSet<Ref>,
-    era: u32,
     minted: u64,
     visits: u64,
     repeats: u64,
@@ -74,8 +57,6 @@ pub struct Lattice<S> {
 struct Account {
     /// The winners, in order.
     chain: Vec<Ref>,
-    /// The sequence number of the first of them: 0 unless the shelf is pruned.
-    root: u32,
     /// How many winners are anchored.
     anchored: u32,
     /// The number of the checkpoint that anchored the last of those.
@@ -86,17 +67,15 @@ struct Account {
     balance: u128,
     final_balance: u64,
     forked: bool,
-    /// Where its key is on the shelf, if that came without its `open`.
-    key: Option<u32>,
 }
 
 impl Account {
     fn height(&self) -> u32 {
-        self.root + self.chain.len() as u32
+        self.chain.len() as u32
     }
 
     fn at(&self, seq: u32) -> Option<Ref> {
-        self.chain.get(seq.checked_sub(self.root)? as usize).copied()
+        self.chain.get(seq as usize).copied()
     }
 }
 
@@ -108,15 +87,6 @@ impl<S: Shelf> Lattice<S> {
         lattice
     }
 
-    /// Reads its shelf again, without needing memory for both lattices.
-    pub(crate) fn start_over(&mut self) {
-        replace_with::replace_with_or_abort(self, |old| Self {
-            era: old.era + 1,
-            ..Self::unread(old.network, old.shelf)
-        });
-        self.replay();
-    }
-
     fn unread(network: Network, shelf: S) -> Self {
         let addresses = shelf.addresses();
         Self {
@@ -124,7 +94,6 @@ impl<S: Shelf> Lattice<S> {
             accounts: (0..addresses).map(|_| Account::default()).collect(),
             by_prefix: (0..addresses).map(Acct).map(|account| (shelf.address(account).prefix(), account)).collect(),
             shelf,
-            arrived: 0,
             standings: Standings::default(),
             others: BTreeMap::new(),
             waiting: BTreeMap::new(),
@@ -135,11 +104,6 @@ impl<S: Shelf> Lattice<S> {
             stale: Vec::new(),
             unanchored: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
-            settled: settled::Settled::default(),
-            stamp: None,
-            relics: BTreeMap::new(),
-            mentioned: BTreeSet::new(),
-            era: 0,
             minted: 0,
             visits: 0,
             repeats: 0,
@@ -147,41 +111,19 @@ impl<S: Shelf> Lattice<S> {
     }
 
     fn replay(&mut self) {
-        self.replay_keys();
-        let mark = self.shelf.floor().map_or(0, |floor| self.lay_floor(floor));
-        for index in self.shelf.stored_checkpoints().collect::<Vec<_>>() {
-            let checkpoint = self.shelf.checkpoint(index);
-            if !self.stands_for(&checkpoint) {
-                self.replay_to(mark, self.shelf.blocks_before(index));
-                self.note_checkpoint(&checkpoint, index);
-                self.update();
-            }
+        for index in 0..self.shelf.checkpoints() {
+            self.replay_to(self.shelf.blocks_before(index));
+            self.note_checkpoint(&self.shelf.checkpoint(index), index);
+            self.update();
         }
-        self.replay_to(mark, self.shelf.blocks());
+        self.replay_to(self.shelf.blocks());
         self.update();
-        self.find_mentioned();
     }
 
-    /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`, and not [`Lattice::is_pruned`].
+    /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
     pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
-        assert!(!self.is_pruned(id), "a pruned block would be taken for a lost one");
-        self.shelve(id, block, proof)
-    }
-
-    /// Holds a block that the ledger has ruled is not anchored, though its place is. It may be below its root.
-    pub fn insert_dead(&mut self, id: &BlockId, block: &Block, warrant: Option<&Warrant>) -> Ref {
-        self.find(id).unwrap_or_else(|| {
-            let proof = warrant.map(|warrant| self.keep_warrant(warrant));
-            self.shelve(id, block, proof.as_ref())
-        })
-    }
-
-    fn shelve(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
-            if let Body::Open(enrolment) = &block.body {
-                self.learn_key(&enrolment.key);
-            }
             self.repeats += 1;
             return held;
         }
@@ -206,9 +148,8 @@ impl<S: Shelf> Lattice<S> {
             self.repeats += 1;
             return held;
         }
-        assert!(seq + 1 >= self.root(account), "a pruned block would be taken for a lost one");
         let deed = match deed {
-            Deed::Open | Deed::Pruned | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
+            Deed::Open | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
             Deed::Receive { source, .. } => self.claim_of(account, source),
             other => other,
         };
@@ -237,11 +178,6 @@ impl<S: Shelf> Lattice<S> {
         }
     }
 
-    /// Makes [`Lattice::is_forked`] true of an account whose rival blocks are kept elsewhere, until it starts over.
-    pub fn note_fork(&mut self, address: &Address) {
-        self.account(address).into_iter().for_each(|account| self.of_mut(account).forked = true);
-    }
-
     /// The number of an address, which is given one if it has none.
     pub fn intern(&mut self, address: &Address) -> Acct {
         self.account(address).unwrap_or_else(|| {
@@ -264,17 +200,10 @@ impl<S: Shelf> Lattice<S> {
         &mut self.shelf
     }
 
-    /// The blocks below `mark` that are held have their standings already, and the relics their verdicts.
-    fn replay_to(&mut self, mark: u32, end: u32) {
-        while self.arrived < end.min(mark) {
-            let unjudged = self.refs(self.arrived..end.min(mark)).filter(|at| !self.standing(*at).is_final);
-            let batch: Vec<Ref> = unjudged.take(1024).collect();
-            batch.iter().for_each(|at| self.take_in(*at, &self.record(*at)));
-            self.arrived = batch.last().map_or(end.min(mark), |last| last.0 + 1);
-        }
+    fn replay_to(&mut self, end: u32) {
         let mut batch = Vec::new();
-        while self.arrived < end {
-            batch.extend((self.arrived..end).take(REPLAYED_AT_ONCE).map(|at| self.shelf.record(Ref(at))));
+        while self.len() < end {
+            batch.extend((self.len()..end).take(REPLAYED_AT_ONCE).map(|at| self.shelf.record(Ref(at))));
             // Each of these two loops waits for many reads from memory at once. `arrive` would wait for each in turn.
             let accounts = || batch.iter().map(|record| self.of(record.account));
             black_box(
@@ -288,19 +217,15 @@ impl<S: Shelf> Lattice<S> {
     }
 
     fn arrive(&mut self, record: &Record) -> Ref {
-        let at = Ref(self.arrived);
-        self.standings.push(at, &record.hash);
-        self.claims.grow(at);
-        self.take_in(at, record);
-        at
-    }
-
-    fn take_in(&mut self, at: Ref, record: &Record) {
-        self.arrived = at.0.checked_add(1).expect("a folder lasts four billion blocks");
-        if record.seq < self.root(record.account) || self.at_seq(record.account, record.seq).next().is_some() {
+        let at = Ref(self.len());
+        assert!(at.0 < u32::MAX, "a folder lasts four billion blocks");
+        self.standings.push(&record.hash);
+        self.claims.grow();
+        if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
         }
         self.connect_or_wait(at, record);
+        at
     }
 
     fn of(&self, account: Acct) -> &Account {

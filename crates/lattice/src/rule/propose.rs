@@ -127,7 +127,7 @@ impl<S: Shelf> Lattice<S> {
         let record = self.record(at);
         assert!(at != claim && record.seq == self.of(record.account).anchored, "all older winners are anchored");
         let is_applied = match record.deed {
-            Deed::Open | Deed::Pruned => true,
+            Deed::Open => true,
             Deed::Mint { amount } => {
                 let unanchored = self.winners_from(record.account, record.seq).iter();
                 let mints = unanchored.filter(|at| matches!(self.record(**at).deed, Deed::Mint { .. }));

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use super::{Lattice, Standing, Verdict};
-use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Shelf, Signed, Warrant};
+use crate::{
+    Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Proof, PublicKey, Record, Ref, Shelf, Signed,
+    Warrant,
+};
 
 /// About the whole set.
 impl<S: Shelf> Lattice<S> {
@@ -18,25 +21,14 @@ impl<S: Shelf> Lattice<S> {
         &self.shelf
     }
 
-    /// How many blocks have arrived, pruned or not: the number of the next.
+    /// How many blocks are held, which is the number of the next.
     pub fn len(&self) -> u32 {
-        self.arrived
-    }
-
-    /// How many of those are held.
-    pub fn held(&self) -> u32 {
-        self.standings.bytes.count()
+        self.standings.len()
     }
 
     /// The blocks held among these numbers, in order of arrival.
-    pub fn refs(&self, numbers: Range<u32>) -> impl Iterator<Item = Ref> {
-        self.standings.bytes.from(Ref(numbers.start)).map(|(at, _)| at).take_while(move |at| at.0 < numbers.end)
-    }
-
-    /// How many held blocks have a lower number. A table of all blocks is indexed by this, so that holes cost nothing.
-    #[inline]
-    pub fn rank(&self, at: Ref) -> usize {
-        if self.stamp.is_none() { at.0 as usize } else { self.standings.bytes.rank(at) as usize }
+    pub fn refs(&self, numbers: Range<u32>) -> impl Iterator<Item = Ref> + use<S> {
+        (numbers.start..numbers.end.min(self.len())).map(Ref)
     }
 
     /// Whether no block is held.
@@ -119,22 +111,35 @@ impl<S: Shelf> Lattice<S> {
         self.shelf.address(account)
     }
 
-    /// An account's winners in order, from [`Lattice::root`] on.
+    /// An account's key and voucher, if its `open` is held.
+    pub fn enrolment(&self, account: Acct) -> Option<Enrolment> {
+        match self.shelf.whole(self.winner(account, 0)?)?.body {
+            Body::Open(enrolment) => Some(*enrolment),
+            _ => None,
+        }
+    }
+
+    /// An account's key, if its `open` is held.
+    pub fn key(&self, account: Acct) -> Option<PublicKey> {
+        Some(self.enrolment(account)?.key)
+    }
+
+    /// An account's winners in order.
     pub fn winners(&self, account: Acct) -> &[Ref] {
         &self.of(account).chain
     }
 
-    /// An account's winners from `seq` on, which lies between its root and its height.
+    /// An account's winners from `seq` on, which is at most its height.
     pub fn winners_from(&self, account: Acct, seq: u32) -> &[Ref] {
-        &self.winners(account)[(seq - self.root(account)) as usize..]
+        &self.winners(account)[seq as usize..]
     }
 
-    /// The winner at a place, unless there is none or it is pruned.
+    /// The winner at a place, if there is one.
     pub fn winner(&self, account: Acct, seq: u32) -> Option<Ref> {
-        if seq < self.root(account) { self.relics.get(&(account, seq)).copied() } else { self.of(account).at(seq) }
+        self.of(account).at(seq)
     }
 
-    /// How many winners an account has, pruned or not.
+    /// How many winners an account has.
     pub fn height(&self, account: Acct) -> u32 {
         self.of(account).height()
     }
@@ -210,10 +215,10 @@ impl<S: Shelf> Lattice<S> {
         winner.or_else(|| self.others.get(&(account, seq, *hash)).copied())
     }
 
-    /// A held block in local numbers. It names only held blocks.
+    /// A held block in local numbers.
     #[inline]
     pub fn record(&self, at: Ref) -> Record {
-        if self.stamp.is_none() { self.shelf.record(at) } else { self.pruned_record(at) }
+        self.shelf.record(at)
     }
 
     /// A block's id.
@@ -222,14 +227,14 @@ impl<S: Shelf> Lattice<S> {
         BlockId { account: self.address(account), seq, hash }
     }
 
-    /// A block as it was signed. Its deed must not be [`Deed::Pruned`].
+    /// A block as it was signed.
     pub fn block(&self, at: Ref) -> Block {
         let record = self.shelf.record(at);
         let body = match record.deed {
             Deed::Mint { amount } => Some(Body::Mint { amount }),
             Deed::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
             Deed::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
-            Deed::Open | Deed::Pruned => None,
+            Deed::Open => None,
         };
         match record.prev.zip(body) {
             Some((prev, body)) => Block::after(&self.id(prev), body),
@@ -239,7 +244,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// A block's own proof. One without is vouched for by a descendant or a checkpoint.
     pub fn proof(&self, at: Ref) -> Option<Proof> {
-        self.shelf.proof(at).filter(|_| self.stamp.is_none() || !self.standings.is_named(at))
+        self.shelf.proof(at)
     }
 
     /// A block's own proof, in a form that stands alone.
@@ -271,8 +276,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// The block before this one in its account, if it is held. `record` is that of `at`.
     pub fn prev(&self, at: Ref, record: &Record) -> Option<Ref> {
-        let before = record.seq.checked_sub(1).filter(|_| record.deed != Deed::Pruned);
-        record.prev.or_else(|| self.find_in(record.account, before?, &self.block(at).prev))
+        record.prev.or_else(|| self.find_in(record.account, record.seq.checked_sub(1)?, &self.block(at).prev))
     }
 
     /// This block and those before it in its account, newest first, as far back as they are held.
@@ -294,7 +298,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// The connected receives of a send's payee that name it.
     pub fn claims(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        self.claims.on(send).filter(|claim| self.holds(*claim))
+        self.claims.on(send)
     }
 
     /// A block's verdict, and whether it is final.

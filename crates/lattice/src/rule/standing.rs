@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use super::column::Column;
 use crate::{Hash, Ref};
 
 /// What the rule makes of a block.
@@ -47,16 +46,10 @@ pub struct Standing {
 const VERDICT: u8 = 0b111;
 const FINAL: u8 = 1 << 3;
 const CLAIMED: u8 = 1 << 4;
-/// Only its id is kept.
-const NAMED: u8 = 1 << 5;
-/// Within an era, no other block stops being held.
-const PRUNED: u8 = Verdict::Applied as u8 | FINAL | CLAIMED;
 
 #[derive(Default)]
 pub(super) struct Standings {
-    pub bytes: Column<u8>,
-    /// The latest block.
-    last: Option<Ref>,
+    bytes: Vec<u8>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
     /// The sum of some bytes of the hash of every block that has lost for good.
@@ -67,21 +60,14 @@ pub(super) struct Standings {
 
 impl Standings {
     /// Adds a block, as waiting.
-    pub fn push(&mut self, at: Ref, hash: &Hash) {
-        self.bytes.push(at, Verdict::Waiting as u8);
-        self.last = Some(at);
+    pub fn push(&mut self, hash: &Hash) {
+        self.bytes.push(Verdict::Waiting as u8);
         self.provisional += 1;
         self.add(hash, weight(Verdict::Waiting));
     }
 
-    /// Forgets applied and final blocks, which are in order.
-    pub fn remove(&mut self, gone: &[Ref]) {
-        self.bytes.remove(gone);
-    }
-
-    /// The blocks that are not applied.
-    pub fn unapplied(&self) -> impl Iterator<Item = Ref> {
-        self.bytes.from(Ref(0)).filter(|(_, byte)| byte & VERDICT != Verdict::Applied as u8).map(|(at, _)| at)
+    pub fn len(&self) -> u32 {
+        self.bytes.len() as u32
     }
 
     pub fn get(&self, at: Ref) -> Standing {
@@ -97,7 +83,7 @@ impl Standings {
         if !old.is_final {
             self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
         }
-        self.revisions += u64::from(Some(at) != self.last || old.verdict != Verdict::Waiting);
+        self.revisions += u64::from(at.0 + 1 != self.len() || old.verdict != Verdict::Waiting);
         let byte = self.byte_mut(at);
         *byte = *byte & !VERDICT | verdict as u8;
     }
@@ -123,22 +109,14 @@ impl Standings {
         *byte = if claimed { *byte | CLAIMED } else { *byte & !CLAIMED };
     }
 
-    pub fn is_named(&self, at: Ref) -> bool {
-        self.byte(at) & NAMED != 0
-    }
-
-    pub fn set_named(&mut self, at: Ref) {
-        *self.byte_mut(at) |= NAMED;
-    }
-
     #[inline]
     fn byte(&self, at: Ref) -> u8 {
-        self.bytes.get(at).unwrap_or(PRUNED)
+        self.bytes[at.0 as usize]
     }
 
     #[inline]
     fn byte_mut(&mut self, at: Ref) -> &mut u8 {
-        self.bytes.get_mut(at).expect("only a held block is judged")
+        &mut self.bytes[at.0 as usize]
     }
 
     fn add(&mut self, hash: &Hash, weight: u64) {

@@ -2,8 +2,6 @@
 
 #![allow(clippy::unwrap_used)]
 
-mod pruned;
-
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryShelf, Verdict, plain};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};

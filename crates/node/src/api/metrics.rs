@@ -41,7 +41,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
     let gauges = handle.with(|device| {
         let lattice = device.lattice();
         [
-            ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.held())),
+            ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.len())),
             ("provisional_blocks", "Blocks that are not final", lattice.provisional().into()),
             ("waiting_blocks", "Blocks whose past is not all held", lattice.waiting().len() as i64),
             ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),

@@ -36,10 +36,9 @@ pub struct Payment {
     /// Whether a second device has it on its disk. Known only to the payer's device.
     #[serde(skip_serializing_if = "Option::is_none")]
     saved: Option<bool>,
-    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`. Or `pruned`: its place was settled
-    /// so long ago that this phone no longer knows how. A gateway does.
+    /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`.
     verdict: &'static str,
-    /// Whether the verdict can no longer flip. `pruned` is no verdict, and may yet turn out to be `lost`.
+    /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
     is_final: bool,
 }
@@ -74,7 +73,7 @@ pub async fn pay(
 
 /// How any payment stands
 #[utoipa::path(get, path = "/v1/payments/{id}", responses(
-    (status = 200, description = "It is held here, or pruned", body = Payment),
+    (status = 200, description = "It is held here", body = Payment),
     (status = 404, description = "It is not held here"),
     (status = 422, description = "That is no block id"),
 ))]
@@ -82,8 +81,8 @@ pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Re
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| {
         let lattice = device.lattice();
-        let may_be_send = |at| id.seq > 0 && matches!(lattice.record(at).deed, Deed::Send { .. } | Deed::Pruned);
-        (lattice.find(&id).is_some_and(may_be_send) || lattice.is_pruned(&id)).then(|| describe(device, &id))
+        let is_send = |at| matches!(lattice.record(at).deed, Deed::Send { .. });
+        lattice.find(&id).is_some_and(is_send).then(|| describe(device, &id))
     });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
 }
@@ -117,14 +116,9 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 }
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
-    let is_only_named = |at| device.lattice().record(at).deed == Deed::Pruned;
-    let aside = device.standing_aside(id);
-    if aside.is_none() && (device.lattice().is_pruned(id) || device.lattice().find(id).is_some_and(is_only_named)) {
-        return Payment { id: id.to_string(), saved: device.is_saved(id), verdict: "pruned", is_final: false };
-    }
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let unplaced = Standing { verdict: Verdict::Waiting, is_final: false };
-    let held = || device.lattice().find(id).map(|at| device.lattice().standing(at));
-    let Standing { verdict, is_final } = aside.or_else(held).unwrap_or(unplaced);
+    let held = device.lattice().find(id).map(|at| device.lattice().standing(at));
+    let Standing { verdict, is_final } = held.unwrap_or(unplaced);
     Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final }
 }

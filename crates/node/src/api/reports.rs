@@ -17,25 +17,19 @@ pub struct Status {
     address: String,
     /// Blocks held, checkpoints aside.
     blocks: u32,
-    /// Those that are not final, and the doubtful.
+    /// Those that are not final.
     provisional: u32,
     /// Those whose past is not all held.
     waiting: usize,
-    /// Blocks from before its snapshot that it keeps aside until the ledger says whether they lost.
-    doubtful: u32,
     /// Equal on two nodes that agree.
     digest: String,
     /// The number of the last checkpoint that counts.
     checkpoint: u64,
-    /// The checkpoint up to which a snapshot stands for history, or 0.
-    pruned: u64,
-    /// The last checkpoint whose snapshot it can give to a new phone, or 0.
-    stamped: u64,
     /// The size of the log of blocks.
     log_bytes: u64,
     /// Links that are up.
     peers: usize,
-    /// Whether it has once had all that a peer had, and is not known to lack what its neighbours have pruned.
+    /// Whether it has once had all that a peer had.
     caught_up: bool,
     may_sign: bool,
     storage_full: bool,
@@ -78,14 +72,11 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
         let lattice = device.lattice();
         Status {
             address: device.identity().address().to_string(),
-            blocks: lattice.held(),
-            provisional: lattice.provisional() + device.doubtful(),
-            doubtful: device.doubtful(),
+            blocks: lattice.len(),
+            provisional: lattice.provisional(),
             waiting: lattice.waiting().len(),
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
-            pruned: lattice.floor(),
-            stamped: device.stamped(),
             log_bytes: lattice.shelf().size(),
             peers: device.peers().len(),
             caught_up: device.is_caught_up(),

@@ -22,13 +22,11 @@ pub(super) fn resume(lattice: &mut Lattice<Log<impl File>>) {
 impl<D: Disk> Device<D> {
     /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
     pub fn take_jobs(&mut self) -> Vec<Job> {
-        self.jobs_out += self.jobs.len();
         std::mem::take(&mut self.jobs)
     }
 
     /// Takes the result of a job.
     pub fn finish(&mut self, finished: Finished) {
-        self.jobs_out -= 1;
         self.merge.finish(self.now, &mut self.lattice, &mut self.gossip, finished);
         self.merge.secure(self.now, &mut self.lattice, |log, rest| {
             self.failure = self.failure.take().or(log.sync().err());
@@ -44,19 +42,14 @@ impl<D: Disk> Device<D> {
         self.merge.set_scale(scale);
     }
 
-    /// Whether it has once had all that a peer had, and is not known to lack history that its neighbours have pruned.
+    /// Whether it has once had all that a peer had.
     pub fn is_caught_up(&self) -> bool {
-        self.lattice.shelf().is_caught_up() && !self.merge.is_left_behind(&self.lattice)
+        self.lattice.shelf().is_caught_up()
     }
 
     /// How far a large merge has got, if one is under way.
     pub fn merge_progress(&self) -> Option<Progress> {
         self.merge.progress(self.now)
-    }
-
-    /// The last milestone whose stamp is known here, or 0.
-    pub fn stamped(&self) -> u64 {
-        self.merge.stamps().next_back().map_or(0, |stamp| stamp.number)
     }
 
     fn sync_merge(&mut self) {
@@ -81,9 +74,7 @@ impl<D: Disk> Device<D> {
             caught_up: self.lattice.shelf().is_caught_up(),
             vouches: self.vouches(),
             has_room: !self.storage_full,
-            has_room_for_doubts: self.has_room_for_doubts(),
             is_fed: self.feed.is_flowing(self.now),
-            is_new: self.is_new(),
         };
         for (peer, message) in self.merge.poll(self.now, &self.lattice, &mut self.gossip, health) {
             self.send(peer, Message::Merge(message));

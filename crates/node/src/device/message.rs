@@ -1,6 +1,6 @@
 //! All that one device can say to another. Any of it may be lost, repeated or overtaken.
 
-use kestrel_lattice::{Checkpoint, Enrolment, Extract, PublicKey, Stamp};
+use kestrel_lattice::{Checkpoint, Enrolment, PublicKey};
 use kestrel_link::Lane;
 use kestrel_sync::gossip::{self, Item};
 use kestrel_sync::{Run, feed, merge, swarm};
@@ -51,8 +51,6 @@ pub enum Evidence {
     Anchored(Vec<Checkpoint>),
     /// The same under a seal, and the keys in that seal, which a wallet with an empty disk does not know.
     Sealed(Run, Vec<PublicKey>),
-    /// The wallet's height in the census of a snapshot, since a pruned phone has nothing else left.
-    Pruned(Stamp, Extract),
 }
 
 impl Message {
@@ -73,9 +71,6 @@ impl Message {
             Self::Gossip(_) => "runs",
             Self::Feed(_) => "feed",
             Self::Merge(merge::Message::Swarm(_)) => "swarm",
-            Self::Merge(merge::Message::WantKeys(..) | merge::Message::Keys(..)) => "keys",
-            Self::Merge(merge::Message::Appeal(_)) => "rulings",
-            Self::Merge(merge::Message::Tunnel(..)) => "tunnels",
             Self::Merge(_) => "rounds",
             _ => "wallet",
         }
@@ -83,12 +78,7 @@ impl Message {
 
     /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
     pub(super) fn has_runs(&self) -> bool {
-        matches!(
-            self,
-            Self::Keep(_)
-                | Self::Gossip(gossip::Message::Runs(_))
-                | Self::Merge(merge::Message::Forks(_) | merge::Message::StrayRuns(_))
-        )
+        matches!(self, Self::Keep(_) | Self::Gossip(gossip::Message::Runs(_)) | Self::Merge(merge::Message::Forks(_)))
     }
 
     /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.
@@ -110,10 +100,8 @@ impl Message {
             Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
             Self::Feed(feed::Message::Settled(_)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
-            Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..)) | merge::Message::WantKeys(..)) => Lane::Urgent,
-            Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..)) | merge::Message::Keys(..)) => Lane::Bulk,
-            // A talk's words must stay in order, so all that a tunnel carries has one lane.
-            Self::Merge(merge::Message::Tunnel(..)) => Lane::Bulk,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Ask(..))) => Lane::Urgent,
+            Self::Merge(merge::Message::Swarm(swarm::Message::Piece(..))) => Lane::Bulk,
             // They go before their bundle's pieces, and what is said about that bundle goes past them.
             Self::Merge(merge::Message::Forks(_)) => Lane::Bulk,
             // On a full link these pile up, and the round that would put an end to that must not wait behind them.

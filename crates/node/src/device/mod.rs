@@ -2,14 +2,11 @@
 //!
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
-mod counterfoils;
 mod door;
-mod doubts;
 mod issuing;
 mod merging;
 mod message;
 mod paying;
-mod pruning;
 mod recall;
 mod settlement;
 mod uplink;
@@ -19,11 +16,11 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, Census, Lattice, Network, PublicKey};
-use kestrel_store::{Counterfoils, Diary, Disk, Dockets, Log};
+use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
+use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
-use kestrel_sync::merge::{self, Job, Merge};
+use kestrel_sync::merge::{Job, Merge};
 use kestrel_sync::{Meter, Peer, Policy};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Message};
@@ -35,7 +32,7 @@ pub use uplink::Uplink;
 pub enum Action {
     /// Send this.
     Send(Peer, Message),
-    /// Hang up: the peer has broken the protocol, or a snapshot has just been adopted.
+    /// Hang up: the peer has broken the protocol.
     Close(Peer),
     /// Tell whoever waits that this payment is saved.
     Saved(BlockId),
@@ -53,13 +50,6 @@ pub struct Device<D: Disk> {
     feed: Feed,
     merge: Merge<D::Depot>,
     jobs: Vec<Job>,
-    /// How many were taken and have not finished.
-    jobs_out: usize,
-    pruner: pruning::Pruner<D::File>,
-    doubts: doubts::Doubts,
-    counterfoils: Counterfoils,
-    /// That of the floor, once a wallet has needed it.
-    census: Option<Census>,
     /// The latest time that it was told.
     now: Duration,
     actions: Vec<Action>,
@@ -124,10 +114,7 @@ impl<D: Disk> Device<D> {
         }
         let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
         let policy = Policy::of(network, &identity.address());
-        let mut device = Self {
-            doubts: doubts::Doubts::new(Dockets::open(&mut disk, network, Some(identity.address()))?),
-            counterfoils: Counterfoils::open(&mut disk, network, identity.address())?,
-            pruner: pruning::Pruner::default(),
+        Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(policy),
             identity,
@@ -137,8 +124,6 @@ impl<D: Disk> Device<D> {
             feed: Feed::new(policy),
             knocks: door::knocks(),
             jobs: Vec::new(),
-            jobs_out: 0,
-            census: None,
             now: Duration::ZERO,
             actions: Vec::new(),
             promises: Vec::new(),
@@ -150,10 +135,7 @@ impl<D: Disk> Device<D> {
             heard: BTreeMap::new(),
             books,
             disk,
-        };
-        device.close_needless_dockets()?;
-        device.recall_forks();
-        Ok(device)
+        })
     }
 
     /// A link has come up to a device that proved it holds `key`.
@@ -199,7 +181,6 @@ impl<D: Disk> Device<D> {
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.now = self.now.max(now);
-        self.resolve_doubts();
         self.keep_up();
         self.recall(now);
         self.claim();
@@ -214,17 +195,11 @@ impl<D: Disk> Device<D> {
         }
         self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
-        self.prune()?;
         for (peer, message) in self.feed.poll(now, &self.lattice, |at| self.gossip.withholds(at)) {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
         for (peer, message) in self.gossip.poll(now, &self.lattice, self.feed.upstream(now)) {
-            if let gossip::Message::Want(wants) = &message
-                && let Some(keys) = merge::want_keys(&self.lattice, wants.iter().map(|(item, _)| item))
-            {
-                self.send(peer, Message::Merge(keys));
-            }
             self.send(peer, Message::Gossip(message));
         }
         Ok(std::mem::take(&mut self.actions))

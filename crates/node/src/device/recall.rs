@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Census, Chain, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
+use kestrel_lattice::{BlockId, Chain, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
@@ -34,14 +34,12 @@ pub(super) struct Memory {
     proven: Option<BlockId>,
     /// The blocks that came as that proof, until the one before them is held. No disk may have them.
     returned: Option<Run>,
-    /// How many of our blocks a peer has proved to be anchored, though it has pruned them.
-    settled: u32,
 }
 
 impl Memory {
     pub fn new(is_caught_up: bool) -> Self {
         let gather_until = if is_caught_up { GATHER } else { GATHER_AFTER_LOSS };
-        Self { gather_until, confirmed_at: None, has_compared: false, proven: None, returned: None, settled: 0 }
+        Self { gather_until, confirmed_at: None, has_compared: false, proven: None, returned: None }
     }
 }
 
@@ -60,9 +58,7 @@ impl<D: Disk> Device<D> {
         self.owner.as_ref().is_some_and(|owner| {
             let proven = owner.memory.proven.filter(|id| self.lattice.find(id).is_none());
             let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);
-            owner.memory.has_compared
-                && self.lattice.anchored(owner.wallet.account()) >= owner.memory.settled
-                && owner.wallet.head(&self.lattice).is_some_and(is_latest)
+            owner.memory.has_compared && owner.wallet.head(&self.lattice).is_some_and(is_latest)
         })
     }
 
@@ -94,14 +90,6 @@ impl<D: Disk> Device<D> {
             owner.memory.confirmed_at.is_some_and(|at| unanimous || now >= at + BENEFIT_OF_DOUBT);
     }
 
-    /// Whether the owner has never signed a block, as far as anybody knows. None until a peer has answered.
-    pub(super) fn is_new(&self) -> Option<bool> {
-        let talks = || self.neighbours.values().map(|neighbour| &neighbour.recall);
-        let has_signed = self.owner.as_ref().is_none_or(|owner| self.lattice.height(owner.wallet.account()) > 1)
-            || talks().any(|talk| matches!(talk.head, Some(Item::Head { seq: 1.., .. })));
-        (has_signed || talks().any(|talk| talk.has_answered)).then_some(!has_signed)
-    }
-
     pub(super) fn return_voucher(&mut self, peer: Peer) {
         let account = self.lattice.account(&self.neighbours[&peer].key.address());
         if let Some(enrolment) = account.and_then(|account| self.lattice.enrolment(account)) {
@@ -115,14 +103,7 @@ impl<D: Disk> Device<D> {
             let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
-        let mut pruned = |head: Ref| {
-            let account = lattice.record(head).account;
-            let stamp = lattice.stamp().filter(|_| lattice.root(account) >= height.max(1))?;
-            let known = self.census.take().filter(|census| census.milestone() == stamp.number);
-            self.census = known.or_else(|| Census::take(lattice, stamp.number));
-            Some(Evidence::Pruned(stamp, self.census.as_ref()?.extract(lattice, &lattice.address(account))?))
-        };
-        let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)).or_else(|| pruned(head)));
+        let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)));
         let (caught_up, head) = (self.vouches(), head.map(|at| Item::head(lattice, at)));
         // The wallet will wait until it has that block, so a power cut here must not lose the last copy.
         if evidence.is_some()
@@ -169,13 +150,6 @@ impl<D: Disk> Device<D> {
                     && Chain::uncovered(network, &chain).is_none()
                     && !chain.iter().any(|checkpoint| checkpoint.is_forged(network));
                 memory.proven = memory.proven.max(head.copied().filter(|_| is_authentic));
-                return Ok(());
-            }
-            Evidence::Pruned(stamp, extract) => {
-                if extract.height(&me) > memory.settled {
-                    let is_proved = extract.is_of(network, &stamp, &me) && stamp.is_authentic(network);
-                    memory.settled = is_proved.then(|| extract.height(&me)).ok_or(Offence::Evidence)?;
-                }
                 return Ok(());
             }
         };

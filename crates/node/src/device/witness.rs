@@ -39,19 +39,12 @@ impl Conversation {
 impl<D: Disk> Device<D> {
     /// Asks for the newest payment only, since its receipt covers those before it.
     pub(super) fn seek_witnesses(&mut self, now: Duration) {
-        let Some(owner) = &mut self.owner else { return };
-        // Once there are snapshots, a neighbour may have pruned the place of a final payment, and cannot witness it.
-        let has_snapshots = self.merge.stamps().next().is_some();
-        if has_snapshots {
-            self.actions.extend(owner.wallet.note_anchored(&self.lattice).into_iter().map(Action::Saved));
-        }
-        let mut unsaved = owner.wallet.unsaved().iter().rev().filter_map(|id| self.lattice.find(id));
-        let Some(newest) = unsaved.find(|at| !has_snapshots || !self.lattice.standing(*at).is_final) else { return };
+        let Some(owner) = &self.owner else { return };
+        let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
         let (me, seq) = (self.identity.address(), self.lattice.record(newest).seq);
         let oldest = owner.wallet.unsaved().first();
         let all_behind = self.neighbours.values().all(|neighbour| neighbour.witness.is_behind);
-        let root = self.lattice.root(owner.wallet.account());
-        let spare = seq.saturating_sub(SPARE_BLOCKS).max(root + u32::from(self.lattice.floor() > 0));
+        let spare = seq.saturating_sub(SPARE_BLOCKS);
         for (&peer, neighbour) in &mut self.neighbours {
             let talk = &mut neighbour.witness;
             talk.oldest = talk.oldest.filter(|(id, _)| Some(id) == oldest).or(oldest.map(|id| (*id, now)));
@@ -66,11 +59,8 @@ impl<D: Disk> Device<D> {
                 // Sending again what is on its way would make each request longer the fuller the link is.
                 let next = flying.map_or(talk.height.max(spare), |(sent, _)| sent + 1);
                 let from = if talk.is_behind { talk.height } else { next };
-                match Run::own(&self.lattice, newest, from, &self.identity.key) {
-                    Some(run) => self.actions.push(Action::Send(peer, Message::Keep(run))),
-                    // It lacks blocks that are pruned here, and will get a snapshot.
-                    None => talk.is_behind = false,
-                }
+                let run = Run::own(&self.lattice, newest, from, &self.identity.key);
+                self.actions.extend(run.map(|run| Action::Send(peer, Message::Keep(run))));
             }
         }
     }
@@ -79,7 +69,6 @@ impl<D: Disk> Device<D> {
         if run.account != self.neighbours[&peer].key.address() {
             return Err(Offence::NotItsOwn);
         }
-        self.lattice.learn_key(&self.neighbours[&peer].key);
         let known = self.lattice.len();
         match Run::admit(&mut self.lattice, [run].into_iter())[0] {
             // It came in part of a large bundle, and the run's signature cannot be added to it now.
@@ -89,10 +78,8 @@ impl<D: Disk> Device<D> {
                     self.gossip.announce(Item::head(&self.lattice, last), Some(peer));
                     self.press_payees(run);
                 }
-                if self.lattice.has_its_past(last) {
-                    let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
-                    self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
-                }
+                let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
+                self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
             }
             Err(BadRun::Unrooted) => self.send(peer, Message::KeepFrom(run.earlier_start(&self.lattice))),
             Err(BadRun::Unchecked) => {}

@@ -16,7 +16,6 @@ pub use drive::{Handle, Stopped};
 use kestrel_lattice::Network;
 use kestrel_link::Links;
 use kestrel_store::Folder;
-use kestrel_sync::merge::Retention;
 use kestrel_wallet::Identity;
 pub use restore::fetch_voucher;
 use tokio::net::TcpListener;
@@ -43,8 +42,6 @@ pub struct Config {
     pub dial: Vec<String>,
     /// Whether to find this network's other nodes on the local network, by mDNS.
     pub discover: bool,
-    /// How much history is kept.
-    pub retention: Retention,
 }
 
 /// Why a node could not start, or had to stop.
@@ -59,9 +56,6 @@ pub enum Error {
     /// That data folder cannot be opened.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
-    /// That data folder is pruned, and the node has no storage budget.
-    #[error("{}: a phone has pruned this folder, and this node must keep everything; give it another", .0.display())]
-    Pruned(PathBuf),
     /// Links cannot be started.
     #[error(transparent)]
     Links(#[from] kestrel_link::Error),
@@ -98,13 +92,9 @@ impl Node {
         if !identity.belongs_to(&network) {
             return Err(Error::NotEnrolled);
         }
-        let mut device = Folder::create(&config.data)
+        let device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
             .map_err(|error| Error::Store(config.data.clone(), error))?;
-        if config.retention.budget.is_none() && device.lattice().floor() > 0 {
-            return Err(Error::Pruned(config.data.clone()));
-        }
-        device.set_retention(config.retention);
         let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
 

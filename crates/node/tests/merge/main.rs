@@ -1,7 +1,6 @@
 //! Whole devices merging, on virtual time.
 #![allow(clippy::unwrap_used)]
 
-mod keys;
 mod rig;
 mod uplinks;
 

@@ -32,15 +32,10 @@ pub struct History {
 impl History {
     /// Everybody is enrolled and rich.
     pub fn shared() -> Self {
-        Self::granting(1)
-    }
-
-    /// Everybody is enrolled, and those from `first` on are rich.
-    pub fn granting(first: u64) -> Self {
         let mut history = Self { fixture: Fixture::new(1), blocks: Vec::new(), heads: BTreeMap::new(), garbled: None };
         (0..PEOPLE).for_each(|who| _ = history.push(who, history.fixture.open(who)));
         history.sign(0, mint(1 << 62));
-        (first..PEOPLE).for_each(|who| history.pay(0, who, 1 << 52));
+        (1..PEOPLE).for_each(|who| history.pay(0, who, 1 << 52));
         history
     }
 
@@ -225,14 +220,12 @@ impl Mesh {
             }
         }
         for from in 0..self.phones.len() {
-            let era = self.phones[from].lattice().era();
             for action in self.phones[from].flush(AWAKE + self.now).unwrap() {
                 match action {
                     Action::Send(peer, message) => self.send(from, peer, message),
                     Action::Saved(id) => {
                         self.longest_wait = self.longest_wait.max(self.now - self.unsaved.remove(&id).unwrap())
                     }
-                    Action::Close(_) if self.phones[from].lattice().era() > era => self.cut_off(from),
                     other => panic!("nobody here gives cause for {other:?}"),
                 }
             }

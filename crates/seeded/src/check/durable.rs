@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Hash, Network, Ref, Shelf};
+use kestrel_lattice::{BlockId, Hash, Ref, Shelf};
 use kestrel_node::Message;
-use kestrel_store::{Diary, Dockets, Log, MemoryDisk};
+use kestrel_store::{Diary, Log, MemoryDisk};
 use kestrel_wallet::Note;
 
 use crate::world::World;
@@ -35,8 +35,7 @@ impl World {
             return Ok(());
         }
         trace!(self, "{} says that {id:?} is saved", self.hosts[payer].name);
-        let is_witnessed = self.plan.pruning.is_some() && self.truth.is_anchored(id)
-            || (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
+        let is_witnessed = (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
         ensure!(self.holds_chain(payer, id, true), "{id:?} is called saved, and is not durable on its payer");
         ensure!(is_witnessed, "{id:?} is called saved, and is durable on no other device");
         if self.truth.saved.insert(*id) {
@@ -55,7 +54,7 @@ impl World {
         let (lattice, mut queue, mut past) = (life.device.lattice(), vec![block], Vec::new());
         while let Some(at) = queue.pop() {
             // The rule does not need a dead block, which may well have arrived since.
-            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead_or_pruned(&lattice.id(at))) {
+            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
                 let record = lattice.record(at);
                 queue.extend([lattice.prev(at, &record), lattice.source(at, &record)].into_iter().flatten());
                 past.push(lattice.id(at));
@@ -96,7 +95,7 @@ impl World {
 
     /// That, but for the wallet's own notes, which may lack their past.
     pub(super) fn in_store(&self, host: usize) -> BTreeSet<Hash> {
-        self.stored_on(self.hosts[host].disk.copy())
+        stored_on(self.hosts[host].disk.copy())
     }
 
     fn holds_chain(&mut self, host: usize, head: &BlockId, or_held: bool) -> bool {
@@ -121,7 +120,7 @@ impl World {
     fn blocks_on(&self, mut disk: MemoryDisk, host: usize) -> BTreeSet<Hash> {
         let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
         disk.set_fuse(None);
-        let mut blocks = self.stored_on(disk.clone());
+        let mut blocks = stored_on(disk.clone());
         for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
             if let Note::Signed { block, .. } = note {
                 blocks.insert(network.id(&block).hash);
@@ -129,29 +128,17 @@ impl World {
         }
         blocks
     }
-
-    /// A snapshot stands for the blocks that it anchors, and for no others.
-    fn stored_on(&self, mut disk: MemoryDisk) -> BTreeSet<Hash> {
-        let mut blocks = doubts_on(disk.clone(), &self.fixture.network);
-        if let Ok((_, log)) = Log::inspect(&mut disk) {
-            blocks.extend(log.stored_blocks().map(|at| log.record(at).hash));
-            blocks.extend(log.floor().into_iter().flat_map(|floor| self.truth.below(floor.stamp.number)));
-        }
-        blocks
-    }
 }
 
 /// A copy of a disk, as it would be if the power failed now.
-pub(super) fn synced(disk: &MemoryDisk) -> MemoryDisk {
+fn synced(disk: &MemoryDisk) -> MemoryDisk {
     let disk = disk.copy();
     disk.tamper(|_, bytes, synced| bytes.truncate(synced));
     disk
 }
 
-/// The blocks that wait there for a ruling.
-pub(super) fn doubts_on(mut disk: MemoryDisk, network: &Network) -> BTreeSet<Hash> {
-    disk.set_fuse(None);
-    let Ok(dockets) = Dockets::open(&mut disk, network, None) else { return BTreeSet::new() };
-    let open = dockets.names().filter_map(|(name, _)| dockets.read(&mut disk, name).ok()?);
-    open.flat_map(|(_, docket)| docket.contents(network).map(|(id, _)| id.hash).collect::<Vec<_>>()).collect()
+/// The blocks in a disk's log.
+fn stored_on(mut disk: MemoryDisk) -> BTreeSet<Hash> {
+    let Ok((_, log)) = Log::inspect(&mut disk) else { return BTreeSet::new() };
+    (0..log.blocks()).map(|at| log.record(Ref(at)).hash).collect()
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Deed, Hash, Posting, Proof, Ref, Verdict};
 
-use super::Watch;
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
 
@@ -62,14 +61,8 @@ impl World {
         let mut stranded = Vec::new();
         for (host, life) in lives {
             let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
-            ensure!(life.watch.held.len() == lattice.held() as usize, "{name} has not flushed");
-            // A pruned phone may lack anchored blocks, and no others.
-            let holds_the_same = match lattice.floor() {
-                0 => life.watch.sum == ledger.watch.sum,
-                _ => self.unanchored(&life.watch) == self.unanchored(&ledger.watch),
-            };
-            ensure!(holds_the_same, "{name} and the ledger hold different blocks");
-            ensure!(device.doubtful() == 0, "{name} has had no ruling on its doubts");
+            ensure!(life.watch.held.len() == lattice.len() as usize, "{name} has not flushed");
+            ensure!(life.watch.sum == ledger.watch.sum, "{name} and the ledger hold different blocks");
             ensure!(
                 lattice.digest() == ledger.device.lattice().digest(),
                 "{name} and the ledger have different digests"
@@ -80,14 +73,14 @@ impl World {
             let Some(account) = lattice.account(&host.address) else { continue };
 
             let own = life.watch.held.iter().filter(|(id, _)| id.account == host.address);
-            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false) && self.can_be_witnessed(id));
+            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false));
             ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
             let waiting = own.filter(|(_, standing)| standing.verdict == Verdict::Waiting);
             let mut missing: Vec<_> = waiting.filter_map(|(id, _)| self.missing_past(id, &ledger.watch.held)).collect();
             if !device.may_sign() && self.losses() >= 2 && self.now > self.plan.storm + PATIENCE / 10 {
                 // It may know of a block of its own that every disk has lost since.
                 let own = self.truth.blocks.keys().filter(|id| id.account == host.address);
-                missing.extend(own.filter(|id| lattice.find(id).is_none() && !lattice.is_pruned(id)));
+                missing.extend(own.filter(|id| lattice.find(id).is_none()));
             }
             if missing.is_empty() {
                 ensure!(life.watch.has_resumed && device.may_sign(), "{name} may not sign");
@@ -107,15 +100,6 @@ impl World {
             self.truth.blocks.keys().find(|id| self.truth.stored.contains(&id.hash) && !held.contains(&id.hash));
         ensure!(absent.is_none(), "the ledger lacks {absent:?}, which a disk held when the storm ended");
         Ok(stranded)
-    }
-
-    fn unanchored(&self, watch: &Watch) -> BTreeSet<BlockId> {
-        watch.held.iter().map(|(id, _)| *id).filter(|id| !self.truth.is_anchored(id)).collect()
-    }
-
-    /// A receipt covers a block's past, which a pruned phone may not have of a dead branch.
-    fn can_be_witnessed(&self, id: &BlockId) -> bool {
-        self.plan.pruning.is_none() || !self.truth.is_on_dead_branch(id)
     }
 
     /// A forger's receipt is worth nothing, so it counts as a disk lost.

@@ -2,15 +2,13 @@
 
 mod durable;
 mod ending;
-mod pruned;
 mod signing;
 mod verdicts;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Block, BlockId, Checkpoint, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
-use kestrel_store::MemoryDisk;
+use kestrel_lattice::{Block, BlockId, Checkpoint, Hash, Lattice, Network, Ref, Shelf, Standing, Verdict};
 use kestrel_sync::Peer;
 
 use crate::Checked;
@@ -28,12 +26,9 @@ pub struct Truth {
     saved: BTreeSet<BlockId>,
     finals: BTreeMap<BlockId, Verdict>,
     checkpoints: BTreeMap<u64, Hash>,
-    heads: BTreeMap<u64, Vec<BlockId>>,
-    /// The balances that have gone with each digest.
-    balances: BTreeMap<Hash, BTreeMap<Address, (u64, u64)>>,
     /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
-    /// What the logs and dockets of honest hosts held when the storm ended.
+    /// What the logs of honest hosts held when the storm ended.
     stored: BTreeSet<Hash>,
     /// How many times a disk has lost what was durable.
     losses: u32,
@@ -44,8 +39,6 @@ pub struct Truth {
 pub struct Watch {
     /// Its blocks in order of arrival, as last seen.
     held: Vec<(BlockId, Standing)>,
-    /// The number of the first that has not been seen.
-    seen: u32,
     /// The sum of their hashes.
     sum: u128,
     /// The state of the lattice when it was last checked.
@@ -53,14 +46,6 @@ pub struct Watch {
     checkpoints: u32,
     /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
     pub asked: BTreeMap<Peer, u32>,
-    /// Its era and floor, the last checkpoint that counts, and the blocks of which it knows only the id.
-    era: u32,
-    floor: u64,
-    counted: u64,
-    named: BTreeSet<BlockId>,
-    /// Its last flush raised its floor; and that was by adopting a snapshot, which ends all links.
-    has_just_pruned: bool,
-    pub has_just_adopted: bool,
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
     /// Blocks whose whole past is known to be durable.
@@ -108,15 +93,13 @@ impl Truth {
         false
     }
 
-    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet. One
-    /// that is in a docket on this disk too may have its proof there.
-    pub fn unproved(&self, lattice: &Lattice<impl Shelf>, disk: &MemoryDisk) -> Option<BlockId> {
-        let doubted = durable::doubts_on(disk.copy(), lattice.network());
+    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet.
+    pub fn unproved(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
         let heads = signed_or_covered(lattice).into_iter().flat_map(|checkpoint| checkpoint.heads);
         let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
         let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
         let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
-        ids.filter(|id| !doubted.contains(&id.hash) && !is_named(id)).last()
+        ids.filter(|id| !is_named(id)).last()
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {
@@ -132,7 +115,7 @@ impl Truth {
 /// The stored checkpoints that prove anything: an unsigned one must lead up to a signature.
 fn signed_or_covered(lattice: &Lattice<impl Shelf>) -> Vec<Checkpoint> {
     let shelf = lattice.shelf();
-    let mut checkpoints: Vec<Checkpoint> = shelf.stored_checkpoints().map(|index| shelf.checkpoint(index)).collect();
+    let mut checkpoints: Vec<Checkpoint> = (0..shelf.checkpoints()).map(|index| shelf.checkpoint(index)).collect();
     checkpoints.sort_by_key(|checkpoint| Reverse(checkpoint.number));
     let mut covered = BTreeSet::new();
     checkpoints.retain(|checkpoint| {
@@ -149,7 +132,6 @@ impl World {
         if host >= self.plan.honest() {
             return Ok(());
         }
-        self.check_pruning(host)?;
         self.check_new_blocks(host)?;
         self.check_checkpoints(host)?;
         self.check_verdicts(host)?;

@@ -42,7 +42,7 @@ impl World {
         let life = self.hosts[host].life();
         life.watch.answers.push(id);
         let lattice = life.device.lattice();
-        let body = lattice.find(&id).filter(|at| lattice.is_whole(*at)).map(|at| lattice.block(at).body);
+        let body = lattice.find(&id).map(|at| lattice.block(at).body);
         let is_right = |body| matches!(body, Body::Send { to, amount, .. } if (to, amount) == (order.to, order.amount));
         ensure!(body.is_none_or(is_right), "{order:?} was answered with {id:?}, which is another payment");
         Ok(())
@@ -53,26 +53,16 @@ impl World {
         let owner = self.hosts[host].address;
         let Some(life) = &self.hosts[host].life else { return };
         let lattice = life.device.lattice();
-        let seen = if life.watch.era == lattice.era() { life.watch.seen } else { 0 };
-        let ids = lattice.refs(seen..lattice.len()).map(|at| lattice.id(at));
+        let ids = lattice.refs(life.watch.held.len() as u32..lattice.len()).map(|at| lattice.id(at));
         self.truth.unreleased.extend(ids.filter(|id| id.account == owner && !self.truth.blocks.contains_key(id)));
     }
 
     pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
         let life = self.hosts[host].life();
-        let lattice = life.device.lattice();
-        for at in
-            lattice.refs(std::mem::replace(&mut life.watch.seen, lattice.len())..lattice.len()).collect::<Vec<_>>()
-        {
+        for at in life.device.lattice().refs(life.watch.held.len() as u32..u32::MAX) {
             let life = self.hosts[host].life();
             let id = life.device.lattice().id(at);
-            let block = match self.truth.blocks.get(&id).filter(|_| !life.device.lattice().is_whole(at)) {
-                Some(named) => {
-                    life.watch.named.insert(id);
-                    named.clone()
-                }
-                None => life.device.lattice().block(at),
-            };
+            let block = life.device.lattice().block(at);
             self.coverage.note_if(matches!(life.device.lattice().proof(at), Some(Proof::Sealed(_))), Seen::Sealed);
             life.watch.held.push((id, Standing { verdict: Verdict::Waiting, is_final: false }));
             life.watch.sum = life.watch.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));

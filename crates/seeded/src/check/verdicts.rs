@@ -14,7 +14,7 @@ impl World {
         let life = self.hosts[host].life();
         let shelf = life.device.lattice().shelf();
         let seen = std::mem::replace(&mut life.watch.checkpoints, shelf.checkpoints());
-        for index in shelf.stored_checkpoints().skip_while(|index| *index < seen) {
+        for index in seen..shelf.checkpoints() {
             let checkpoint = shelf.checkpoint(index);
             self.coverage.note_if(!checkpoint.is_signed(), Seen::Unsigned);
             let tip @ Tip { number, hash } =
@@ -24,7 +24,6 @@ impl World {
             } else {
                 trace!(self, "{name} releases checkpoint {number}: {:?}", checkpoint.heads);
                 self.coverage.note(Seen::Checkpoint);
-                self.truth.heads.insert(number, checkpoint.heads.clone());
                 let is_safe = self.vault.volumes().iter().all(|volume| volume.tips.contains(&tip));
                 ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the books");
             }
@@ -62,17 +61,6 @@ impl World {
             }
         }
 
-        let is_pruned = lattice.floor() > 0;
-        if self.plan.pruning.is_some() {
-            self.check_digest(host)?;
-        }
-        if is_pruned {
-            let is_due = has_flipped || self.hosts[host].life().watch.has_just_pruned || self.dice.percent(10);
-            return if is_due { self.check_pruned_rule(host) } else { Ok(()) };
-        }
-
-        let life = self.hosts[host].life();
-        let (lattice, watch) = (life.device.lattice(), &life.watch);
         let mut opinion = blake3::Hasher::new();
         let (mut money, mut balances) = (0, BTreeMap::new());
         for (prefix, account) in lattice.accounts_in(0..=u64::MAX) {
@@ -84,7 +72,6 @@ impl World {
             let (owner, shown) = (lattice.address(account), lattice.balance(account));
             ensure!(balance == shown.into(), "{name} shows {shown} for {owner:?}, whose blocks add up to {balance}");
             money += balance;
-            // A snapshot that is being adopted adds addresses, which are no opinion.
             let both = [lattice.balance(account), lattice.final_balance(account)];
             balances.extend((both != [0; 2]).then_some((prefix, [prefix, both[0], both[1]].map(u64::to_le_bytes))));
         }

@@ -33,14 +33,6 @@ impl Mesh {
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
         }
-        if node == Plan::LEDGER && self.plan.storage_budget.is_some() {
-            command.args(["--stamp-every", "200"]);
-        }
-        if let Some(bytes) = self.plan.budget(node) {
-            command.arg("--storage-budget").arg(bytes.to_string());
-        } else if account.is_some() {
-            command.arg("--keep-all");
-        }
         for (link, wire) in self.plan.links.iter().zip(&self.relays.wires).filter(|(link, _)| link.ends[0] == node) {
             command.arg(if link.ends[1] == Plan::LEDGER { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
         }

@@ -134,9 +134,6 @@ impl Admission {
             }
         };
         let prev = locate(cursor.prev(hashed.graph.bases[lane]));
-        if lattice.floor() > 0 && lattice.is_pruned(&hashed.id(Target::Step(step as u32))) {
-            return hashed.lanes[lane].advance(&hashed.graph);
-        }
         let deed = match hashed.graph.bodies.steps[step] {
             Step::Mint { amount: cents } => Deed::Mint { amount: amount(cents) },
             Step::Send { to, amount: cents, minute } => {

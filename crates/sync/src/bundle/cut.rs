@@ -18,7 +18,7 @@ impl Lack {
     /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
     pub fn widen<S: Shelf>(&self, lattice: &Lattice<S>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
-        if held > self.blocks.len() / TRIFLE || self.floor > 0 || !self.strays.is_empty() {
+        if held > self.blocks.len() / TRIFLE {
             return None;
         }
         let weight = |at: &Ref| if lattice.record(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
@@ -92,8 +92,7 @@ impl Lack {
             forked: self.forked.clone(),
             strangers: self.strangers.clone(),
             checkpoint: self.checkpoint,
-            floor: self.floor,
-            strays: self.strays.clone(),
+            deferred: self.deferred.clone(),
         }
     }
 }

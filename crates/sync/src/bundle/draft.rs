@@ -17,7 +17,7 @@ pub struct Draft {
 
 /// A draft that is being copied out a slice at a time, so that the device can do other things in between.
 ///
-/// The lattice may grow meanwhile. It must not be pruned.
+/// The lattice may grow meanwhile.
 pub struct Extraction {
     lack: Lack,
     /// Fewer blocks are tried until they take no more memory than this, or cannot be cut any shorter.

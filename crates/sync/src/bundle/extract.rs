@@ -209,7 +209,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
         }
         let record = self.lattice.record(at);
         self.copied.contents.bodies.steps[step as usize] = match record.deed {
-            Deed::Open | Deed::Pruned => unreachable!("these follow nothing"),
+            Deed::Open => unreachable!("an open follows nothing"),
             Deed::Mint { amount } => Step::Mint { amount: amount.cents() },
             Deed::Send { to, amount, minute } => {
                 Step::Send { to: self.names.account(to), amount: amount.cents(), minute }

@@ -70,9 +70,6 @@ pub enum Error {
     /// It may have been packed for another device.
     #[error("the bundle builds on blocks that are not held here")]
     PastMissing,
-    /// They have what they offered only as settled history, or are lying.
-    #[error("those who offered the bundle did not give the keys that check it")]
-    KeysMissing,
     /// It is forged, or it was packed for a device that reads one of its short names otherwise.
     #[error("the bundle's blocks are not the ones that were signed")]
     Unproved,

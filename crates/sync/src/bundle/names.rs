@@ -16,8 +16,6 @@ const SPARE_BITS: u32 = 8;
 pub(super) struct Names<'a, S> {
     lattice: &'a Lattice<S>,
     lack: &'a Lack,
-    /// Each account's height at the floor of the lack.
-    heights: &'a [u32],
     mentioned: &'a mut Mentioned,
 }
 
@@ -45,7 +43,7 @@ impl<'a, S: Shelf> Names<'a, S> {
         if mentioned.numbers.is_empty() {
             mentioned.numbers = vec![0; lattice.shelf().addresses() as usize];
         }
-        Self { lattice, lack, heights: lattice.heights_at(lack.floor).unwrap_or_default(), mentioned }
+        Self { lattice, lack, mentioned }
     }
 
     pub fn account(&mut self, account: Acct) -> u32 {
@@ -64,8 +62,7 @@ impl<'a, S: Shelf> Names<'a, S> {
     /// Names a block that the peer does not lack, or an `open` in the roster.
     pub fn held(&mut self, at: Ref) -> Pointer {
         let Record { account, seq, hash, .. } = self.lattice.record(at);
-        let may_be_pruned = seq > 0 && self.heights.get(account.0 as usize).is_some_and(|height| seq + 1 < *height);
-        if may_be_pruned || self.lack.strays.contains(&at) {
+        if self.lack.deferred.contains(&at) {
             return self.whole(&self.lattice.id(at));
         }
         let place = Place { account: self.account(account), seq };

@@ -1,6 +1,6 @@
 //! From the short names in a bundle to the accounts and blocks that they seem to mean here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
 
@@ -27,16 +27,6 @@ impl Decoded {
     /// How many blocks it holds.
     pub fn blocks(&self) -> usize {
         self.0.bodies.steps.len() + self.0.roster.opens.len()
-    }
-
-    /// The accounts whose keys its proofs need, and [`Lattice::lacks_key`].
-    pub fn lacked_keys<S: Shelf>(&self, lattice: &Lattice<S>) -> Vec<Acct> {
-        let Some(Ok(accounts)) = (lattice.floor() > 0).then(|| accounts(lattice, &self.0.roster)) else {
-            return Vec::new();
-        };
-        let named = signers(&self.0).map(|signer| &accounts[signer as usize]).filter(|account| account.key.is_none());
-        let lacked = named.filter_map(|account| account.here).filter(|account| lattice.lacks_key(*account));
-        Vec::from_iter(lacked.collect::<BTreeSet<_>>())
     }
 
     /// Looks up what the bundle builds on. The result is good for this lattice only, however much that grows.

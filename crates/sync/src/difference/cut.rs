@@ -97,11 +97,11 @@ impl Log {
     /// A block is sketched by its account and sequence number, which needs no read from the shelf.
     pub fn new<S: Shelf>(lattice: &Lattice<S>, view: &View) -> Self {
         let mut log = Self {
-            blocks: vec![0; lattice.rank(Ref(view.mark))],
+            blocks: vec![0; view.mark as usize],
             opens: Sketch::default(),
             slots: view.len() as u32,
             finer: 0,
-            settled: view.frame.blocks.saturating_sub(lattice.provisional()),
+            settled: view.mark.saturating_sub(lattice.provisional()),
         };
         let (salt, mut chains) = (view.salt(), Vec::new());
         for start in (0..view.len()).step_by(BATCH) {
@@ -111,12 +111,11 @@ impl Log {
             for (slot, chain) in (start..).zip(chains.drain(..)) {
                 let seed = mix(view.prefix(slot) ^ salt);
                 match chain {
-                    Some(chain) => log.add(lattice, seed, (0..).zip(chain.iter().copied())),
-                    None => log.add(lattice, seed, view.blocks(lattice, slot)),
+                    Some(chain) => log.add(seed, (0..).zip(chain.iter().copied())),
+                    None => log.add(seed, view.blocks(lattice, slot)),
                 }
             }
         }
-        view.frame.keep_inside(lattice, &mut log.blocks);
         log
     }
 
@@ -169,7 +168,7 @@ impl Log {
         Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers, is_brief }))
     }
 
-    fn add<S: Shelf>(&mut self, lattice: &Lattice<S>, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
+    fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
         let mut last = Ref(0);
         for (seq, at) in blocks {
             let mut block = mix(seed.wrapping_add(seq.into())) as u8 & TALLY;
@@ -177,10 +176,10 @@ impl Log {
                 self.opens.add(block, 1);
                 block |= OPENS;
             }
-            self.blocks[lattice.rank(at)] = block;
+            self.blocks[at.0 as usize] = block;
             last = last.max(at);
         }
-        self.blocks[lattice.rank(last)] |= LAST;
+        self.blocks[last.0 as usize] |= LAST;
     }
 
     fn between(&self, start: u32, end: u32) -> Stretch {

@@ -4,13 +4,13 @@ use kestrel_lattice::{Lattice, Shelf};
 
 use super::cut::{Choice, Cut, Ladder, Log, first_cuts};
 use super::findings::Shared;
-use super::frame::Frame;
 use super::heights::{Asks, Changed, Heights};
 use super::note::{Confirm, Hello, Note};
 use super::rateless::Rateless;
 use super::rows::Search;
 use super::view::View;
 use super::{Asker, Error, Key, Outcome, roster};
+use crate::Lack;
 
 /// What is kept from the first note to the last.
 pub(super) struct Dialogue {
@@ -43,28 +43,22 @@ pub(super) enum Awaited {
 impl Dialogue {
     pub fn lead<S: Shelf>(
         lattice: &Lattice<S>,
-        frame: Frame,
+        mark: u32,
         key: Key,
         cut: Option<u32>,
         asker: Asker,
     ) -> (Box<Self>, Awaited) {
-        let cuts = first_cuts(frame.blocks);
-        let (floor, mut dialogue) = (frame.floor, Self::new(lattice, key, frame, Asks::of(asker, true)));
+        let (cuts, mut dialogue) = (first_cuts(mark), Self::new(lattice, key, mark, Asks::of(asker, true)));
         let (digest, log) = (dialogue.view.digest(lattice, |_| true), Log::new(lattice, &dialogue.view));
         let ladder = cut.map_or_else(|| log.ladder_about(cuts), |cut| log.ladder(&[cut]));
-        dialogue.out.push(Note::Open { key, floor, asker, digest, hello: dialogue.hello(lattice), ladder });
+        dialogue.out.push(Note::Open { key, asker, digest, hello: dialogue.hello(lattice), ladder });
         (dialogue, Awaited::Hello(log, digest))
     }
 
     pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
-        let Note::Open { key, floor, asker, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
-        let mut dialogue = Self::new(
-            lattice,
-            key,
-            Frame::new(lattice, floor, mark).ok_or(Error::Disagreement)?,
-            Asks::of(asker, false),
-        );
-        let ours = (hello.blocks == dialogue.view.frame.blocks).then(|| dialogue.view.digest(lattice, |_| true));
+        let Note::Open { key, asker, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
+        let mut dialogue = Self::new(lattice, key, mark, Asks::of(asker, false));
+        let ours = (hello.blocks == dialogue.view.mark).then(|| dialogue.view.digest(lattice, |_| true));
         dialogue.peer = hello;
         dialogue.out.push(Note::Hello(dialogue.hello(lattice), ours));
         let awaited = match dialogue.without_a_cut(ours == Some(digest)) {
@@ -146,9 +140,9 @@ impl Dialogue {
         self.peer.blocks.saturating_sub(ours.confirm.blocks)
     }
 
-    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame, asks: Asks) -> Box<Self> {
+    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32, asks: Asks) -> Box<Self> {
         Box::new(Self {
-            view: View::new(lattice, key, frame),
+            view: View::new(lattice, key, mark),
             asks,
             peer: Hello::default(),
             confirmed: None,
@@ -157,14 +151,14 @@ impl Dialogue {
     }
 
     fn hello<S: Shelf>(&self, lattice: &Lattice<S>) -> Hello {
-        Hello { blocks: self.view.frame.blocks, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
+        Hello { blocks: self.view.mark, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
     }
 
     /// The cases that both ends can tell from the first exchange.
     fn without_a_cut(&mut self, same: bool) -> Option<Awaited> {
         let (ours, theirs) = (self.view.len(), self.peer.slots as usize);
         if same {
-            let lack = self.view.frame.no_lack(self.peer.checkpoint);
+            let lack = Lack { mark: self.view.mark, checkpoint: self.peer.checkpoint, ..Lack::default() };
             Some(Awaited::Nothing(Outcome { lack, wanted: 0, fork_points: Vec::new() }))
         } else if roster::is_far_smaller(ours, theirs) {
             self.out.push(Note::Roster(roster::list(&self.view)));
@@ -191,7 +185,6 @@ impl Dialogue {
     fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut, if_brief: Asks) -> Awaited {
         // It is a byte a block, and memory is about to peak.
         drop(log);
-        let cut = Cut { blocks: self.view.frame.place(cut.blocks), ..cut };
         let asks = if cut.is_brief { if_brief } else { self.asks };
         let (heights, base) = Heights::above(lattice, &self.view, asks, cut);
         let mut rateless = Rateless::new(self.view.salt(), base, cut.distance);

@@ -99,10 +99,8 @@ impl Shared {
             fork_points.extend(points);
         }
         fork_points.sort_unstable();
-        let rivalled = view.frame.rivalled.iter().map(|account| lattice.address(*account).prefix());
-        forked.extend(rivalled.map(u64::to_be_bytes));
         let digest = view.digest(lattice, |at| !findings.is_lacked(at));
-        Self { confirm: Confirm { blocks: view.frame.blocks - findings.count(), digest, forked }, fork_points }
+        Self { confirm: Confirm { blocks: view.mark - findings.count(), digest, forked }, fork_points }
     }
 
     /// Each end has a subset of its own blocks. If those are equal, both hold all that either believes them to share.
@@ -117,15 +115,11 @@ impl Shared {
         if (theirs.blocks, theirs.digest) != (self.confirm.blocks, self.confirm.digest) {
             return Err(Error::Disagreement);
         }
-        // A peer that counts the milestone has every root, and one that is pruned could not be packed.
-        if view.frame.roots(lattice).any(|root| findings.is_lacked(root)) {
-            return Err(Error::Disagreement);
-        }
         let wanted = peer.blocks.checked_sub(theirs.blocks).ok_or(Error::Disagreement)?;
         for prefix in &theirs.forked {
             findings.forked.extend(view.find(u64::from_be_bytes(*prefix)).map(|slot| (slot, 0)));
         }
-        let place = |row: u32| move |account| (account, if row == 0 { 0 } else { view.frame.root(account) + row });
+        let place = |seq: u32| move |account| (account, seq);
         let forked =
             findings.forked.iter().flat_map(|(slot, row)| view.accounts(lattice, *slot).map(place(*row))).collect();
 
@@ -135,7 +129,7 @@ impl Shared {
         }
         let mut strangers = findings.strangers;
         strangers.sort_unstable();
-        let lack = Lack { blocks, forked, strangers, ..view.frame.no_lack(peer.checkpoint) };
+        let lack = Lack { mark: view.mark, blocks, forked, strangers, checkpoint: peer.checkpoint, ..Lack::default() };
         Ok(Outcome { lack, wanted, fork_points: self.fork_points })
     }
 }
@@ -165,8 +159,7 @@ mod tests {
         let mut findings = Findings::new(4, Vec::new());
         findings.lacks([Ref(1)]);
         let suspect = Suspect { slot: 0, cut: None, floor: 0, common: 3 };
-        let frame = super::super::frame::Frame::new(&lattice, 0, 4).unwrap();
-        let shared = Shared::new(&lattice, &View::new(&lattice, [0; 16], frame), &mut findings, &[suspect]);
+        let shared = Shared::new(&lattice, &View::new(&lattice, [0; 16], 4), &mut findings, &[suspect]);
         assert_eq!((shared.confirm.blocks, shared.fork_points), (1, vec![Ref(1)]));
     }
 }

@@ -12,13 +12,10 @@
 //! A cut at the end of the logs is plain rateless reconciliation of heads, and a cut at the start is plain packed
 //! heights. A bad cut costs bytes, never a wrong answer: last of all, both ends compare a keyed digest of what they
 //! believe that they share.
-//!
-//! If either end has pruned, both look only at what is above a milestone: see `frame`.
 
 mod cut;
 mod dialogue;
 mod findings;
-mod frame;
 mod heights;
 mod note;
 mod rateless;
@@ -27,7 +24,6 @@ mod rows;
 mod view;
 
 use dialogue::{Awaited, Dialogue};
-use frame::Frame;
 use kestrel_lattice::{Lattice, Ref, Shelf};
 pub use note::Message;
 use note::Post;
@@ -103,24 +99,17 @@ enum Stage {
 impl Round {
     /// Starts a round, and returns its first messages. One end leads and the other follows.
     pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_between(lattice, lattice.floor(), lattice.len(), key, Asker::Both)
+        Self::lead_below(lattice, lattice.len(), key, Asker::Both)
     }
 
-    /// [`Round::lead`], as if only the blocks below `mark` were held, and above `floor`. That is 0 if neither end has
-    /// pruned, or else a milestone that counted here at the mark, counts there, and is pruned at neither end.
-    pub fn lead_between<S: Shelf>(
-        lattice: &Lattice<S>,
-        floor: u64,
-        mark: u32,
-        key: Key,
-        asker: Asker,
-    ) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, (floor, mark), key, None, asker)
+    /// [`Round::lead`], as if only the blocks below `mark` were held.
+    pub fn lead_below<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, mark, key, None, asker)
     }
 
     /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
     pub fn lead_at<S: Shelf>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, (lattice.floor(), lattice.len()), key, Some(cut), Asker::Both)
+        Self::lead_with(lattice, lattice.len(), key, Some(cut), Asker::Both)
     }
 
     /// Joins a round whose first message is about to be given to [`Round::receive`].
@@ -183,14 +172,13 @@ impl Round {
 
     fn lead_with<S: Shelf>(
         lattice: &Lattice<S>,
-        (floor, mark): (u64, u32),
+        mark: u32,
         key: Key,
         cut: Option<u32>,
         asker: Asker,
     ) -> (Self, Vec<Message>) {
-        let frame = Frame::new(lattice, floor, mark).expect("a leader chooses a milestone that it knows");
         let (mut round, (dialogue, awaited)) =
-            (Self::follow_below(mark), Dialogue::lead(lattice, frame, key, cut, asker));
+            (Self::follow_below(mark), Dialogue::lead(lattice, mark, key, cut, asker));
         let messages = round.go_on(dialogue, awaited);
         (round, messages)
     }

@@ -23,7 +23,6 @@ pub(super) type Prefix = [u8; 8];
 pub(super) enum Note {
     Open {
         key: Key,
-        floor: u64,
         asker: Asker,
         digest: u64,
         hello: Hello,

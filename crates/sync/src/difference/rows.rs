@@ -168,7 +168,7 @@ fn branches<S: Shelf>(lattice: &Lattice<S>, view: &View, index: u32, suspect: &S
         let mut ends: BTreeMap<Ref, usize> = BTreeMap::new();
         for at in view.others(lattice, account) {
             let record = lattice.record(at);
-            let seq = record.seq - view.frame.root(account);
+            let seq = record.seq;
             if in_doubt(seq, at) {
                 let run = lattice.prev(at, &record).and_then(|prev| ends.remove(&prev)).unwrap_or_else(|| {
                     doubts.push(Doubt { suspect: index, first: seq, blocks: VecDeque::new() });

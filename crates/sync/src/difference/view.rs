@@ -7,18 +7,14 @@ use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
 use siphasher::sip::SipHasher13;
 
 use super::Key;
-use super::frame::Frame;
 
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
 
 /// A round's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
 /// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
-///
-/// Sequence numbers are counted from each account's root in the frame, which plays the part of its `open`.
 pub(super) struct View {
     pub mark: u32,
-    pub frame: Frame,
     hasher: SipHasher13,
     slots: Vec<Slot>,
 }
@@ -47,8 +43,8 @@ pub(super) struct Part {
 }
 
 impl View {
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, frame: Frame) -> Self {
-        let mut view = Self { mark: frame.mark, frame, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
+    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
+        let mut view = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));
@@ -114,31 +110,29 @@ impl View {
     pub fn chain<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
         let Slot { account, tip, .. } = self.slots[slot];
         // A fork that arrives during the round can make losers of them.
-        tip.filter(|_| !lattice.is_forked(account))
-            .map(|tip| &self.frame.winners(lattice, account)[..tip.height.get() as usize])
+        tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
     }
 
     pub fn winners<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
-        leading(self.frame.winners(lattice, account), |at| at.0 < self.mark)
+        leading(lattice.winners(account), |at| at.0 < self.mark)
     }
 
     pub fn others<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
-        lattice.others(account).filter(|at| self.frame.shows(*at))
+        lattice.others(account).filter(|at| at.0 < self.mark)
     }
 
     /// A slot's blocks and their sequence numbers, each after its prev.
     pub fn blocks<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
         self.accounts(lattice, slot).flat_map(move |account| {
-            let root = self.frame.root(account);
-            let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq - root, at));
+            let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq, at));
             (0..).zip(self.winners(lattice, account).iter().copied()).chain(others)
         })
     }
 
     /// The prints of a slot's blocks that have this sequence number.
     pub fn row<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
-        let row = move |account| lattice.at_seq(account, seq.saturating_add(self.frame.root(account)));
-        self.accounts(lattice, slot).flat_map(row).filter(|at| self.frame.shows(*at)).map(|at| self.print(lattice, at))
+        let row = move |account| lattice.at_seq(account, seq);
+        self.accounts(lattice, slot).flat_map(row).filter(|at| at.0 < self.mark).map(|at| self.print(lattice, at))
     }
 
     /// The sum of a row.
@@ -176,7 +170,7 @@ impl View {
                     let record = lattice.record(at);
                     heads.insert(at);
                     lattice.prev(at, &record).map(|prev| heads.remove(&prev));
-                    height = height.max(record.seq + 1 - self.frame.root(account));
+                    height = height.max(record.seq + 1);
                 } else {
                     is_whole = false;
                 }
@@ -197,8 +191,7 @@ impl View {
         if part.height > 0 && !self.slots[slot].twins {
             return part;
         }
-        let opens: Vec<Ref> =
-            self.accounts(lattice, slot).map(|account| self.frame.winners(lattice, account)[0]).collect();
+        let opens: Vec<Ref> = self.accounts(lattice, slot).map(|account| lattice.winners(account)[0]).collect();
         self.part(lattice, slot, |at| at.0 < cut || opens.contains(&at))
     }
 
@@ -208,7 +201,7 @@ impl View {
     }
 
     fn is_enrolled<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
-        self.frame.winners(lattice, account).first().is_some_and(|open| open.0 < mark)
+        lattice.winners(account).first().is_some_and(|open| open.0 < mark)
     }
 }
 

@@ -38,17 +38,9 @@ impl Item {
         Self::Checkpoint { number: checkpoint.number, hash: short(&checkpoint.hash(lattice.network())) }
     }
 
-    /// Whether something of this name is held, or would have been pruned.
+    /// Whether something of this name is held.
     pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
-        let is_pruned = || match *self {
-            Self::Head { account, seq, .. } => {
-                lattice.accounts_starting(&account).any(|account| seq < lattice.root(account))
-            }
-            Self::Checkpoint { number, .. } => number <= lattice.floor(),
-        };
-        self.find_block(lattice).is_some()
-            || self.find_checkpoint(lattice).is_some()
-            || lattice.floor() > 0 && is_pruned()
+        self.find_block(lattice).is_some() || self.find_checkpoint(lattice).is_some()
     }
 
     /// The held block of this name.

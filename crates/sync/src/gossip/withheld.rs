@@ -44,7 +44,6 @@ impl Withheld {
         }
         while let Some(oldest) = self.kept.first_entry().filter(|oldest| !is_sparing || now >= oldest.get().1) {
             let (news, _) = oldest.remove();
-            // It may have been pruned meanwhile.
             let is_news = |at| is_contested(at) || !lattice.standing(at).is_final;
             released.extend(news.0.find_block(lattice).is_some_and(is_news).then_some(news));
         }

@@ -74,9 +74,9 @@ impl Desk {
 
 /// All that a bundle depends on.
 pub(super) fn question<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> blake3::Hash {
-    let Lack { mark, blocks, forked, strangers, checkpoint, floor, strays } = lack;
+    let Lack { mark, blocks, forked, strangers, checkpoint, deferred } = lack;
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{:?}", (mark, forked, strangers, checkpoint, floor, strays)).as_bytes());
+    hasher.update(format!("{:?}", (mark, forked, strangers, checkpoint, deferred)).as_bytes());
     hasher.update(&lattice.last_checkpoint().0.to_le_bytes());
     for chunk in blocks.chunks(4096) {
         hasher.update(&chunk.iter().flat_map(|at| at.0.to_le_bytes()).collect::<Vec<_>>());
@@ -115,7 +115,7 @@ impl<D: Depot> Merge<D> {
         }
         for (peer, them) in &mut self.neighbours {
             // A gateway that has crashed would begin a round before its word on its bundle had been answered.
-            let is_bringing = them.reach().is_none() || self.swarm.is_bringing(now, *peer);
+            let is_bringing = !them.has_sent_pulse() || self.swarm.is_bringing(now, *peer);
             them.is_put_off = is_bringing || desk.queue.contains(peer) || awaits_bundle(them);
             if awaits_bundle(them) {
                 them.talk.bear_with(now);

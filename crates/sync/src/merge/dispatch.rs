@@ -8,7 +8,7 @@ use super::job::{Finished, Product};
 use super::message::{Message, Pulse};
 use super::plead::Case;
 use super::talk::Talk;
-use super::{Merge, forks, keys};
+use super::{Merge, forks};
 use crate::bundle::Checked;
 use crate::gossip::Gossip;
 use crate::swarm::Depot;
@@ -17,28 +17,6 @@ use crate::{BadRun, Peer};
 impl<D: Depot> Merge<D> {
     /// Handles a peer's message. An error is one that no honest peer causes.
     pub fn receive<S: Shelf>(
-        &mut self,
-        now: Duration,
-        lattice: &mut Lattice<S>,
-        gossip: &mut Gossip,
-        peer: Peer,
-        message: Message,
-    ) -> Result<(), BadRun> {
-        match message {
-            Message::Tunnel(id, passage) if self.neighbours.contains_key(&peer) => {
-                if let Some((end, message)) = self.take_passage(now, lattice, peer, (id, passage))
-                    && self.handle(now, lattice, gossip, end, message).is_err()
-                {
-                    // The neighbour that passed it on is not to blame.
-                    self.close_tunnels_of(now, end);
-                }
-                Ok(())
-            }
-            message => self.handle(now, lattice, gossip, peer, message),
-        }
-    }
-
-    fn handle<S: Shelf>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -74,18 +52,6 @@ impl<D: Depot> Merge<D> {
             Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
             Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
             Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
-            Message::WantStamp => self.tell_stamp(peer),
-            Message::Stamp(stamp) => neighbour.snapshots.hear(lattice, *stamp),
-            Message::WantSnapshot => self.give_snapshot(now, lattice, peer),
-            Message::Snapshot(name) => self.fetch_snapshot(now, lattice, peer, name),
-            Message::Strays(items) => self.want_strays(now, lattice, peer, &items),
-            Message::WantStrays(wants) => self.give_strays(lattice, peer, &wants),
-            Message::StrayRuns(runs) if self.has_room => self.take_strays(now, lattice, gossip, (peer, runs))?,
-            Message::Appeal(appeal) => self.take_appeal(now, lattice, peer, appeal),
-            Message::StrayRuns(_) | Message::Tunnel(..) => {}
-            Message::WantKeys(number, prefixes) => self.out.push((peer, keys::give(lattice, number, &prefixes))),
-            Message::Keys(number, keys) if self.has_room => self.take_keys(now, lattice, peer, (number, &keys)),
-            Message::Keys(..) => {}
         }
         Ok(())
     }
@@ -100,7 +66,7 @@ impl<D: Depot> Merge<D> {
     ) {
         match *finished.0 {
             Product::Packed(ticket, packed) => self.deliver(now, ticket, packed),
-            Product::Decoded(origin, Ok(decoded)) => self.find_keys(now, lattice, origin, decoded),
+            Product::Decoded(origin, Ok(decoded)) => self.resolve(now, lattice, origin, decoded),
             Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
                 self.admit(now, lattice, gossip, origin, (blocks, verified))
             }
@@ -114,8 +80,6 @@ impl<D: Depot> Merge<D> {
             Product::Copying(copying) => self.copy_slice(now, lattice, copying),
             Product::Concluded(peer, number, mend) => self.answer_plea(peer, number, mend),
             Product::Unmended(case, liar) => self.pleas.reopen(case, liar),
-            Product::Wrapped(peer, number, parcel) => self.offer_snapshot(now, peer, number, parcel),
-            Product::Read(name, snapshot) => self.keep_snapshot(now, lattice, name, snapshot),
         }
     }
 }

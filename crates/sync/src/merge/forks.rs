@@ -65,7 +65,7 @@ fn part<S: Shelf>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack 
         let named = match lattice.block(at).body {
             Body::Send { to, .. } => Some(to),
             Body::Receive { source } => {
-                part.strays.extend(lattice.find(&source).filter(is_lacked));
+                part.deferred.extend(lattice.find(&source).filter(is_lacked));
                 Some(source.account)
             }
             Body::Open(_) | Body::Mint { .. } => None,

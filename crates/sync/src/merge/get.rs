@@ -28,7 +28,8 @@ pub(super) struct Turn {
 impl<D: Depot> Merge<D> {
     /// As a round ends, tells the peer whether to send what we lack.
     pub(super) fn request<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
-        let (is_bringing, has_others) = (self.is_bringing(now, peer), self.neighbours.len() > 1 || self.desk.is_some());
+        let (is_bringing, has_others) =
+            (self.swarm.is_bringing(now, peer), self.neighbours.len() > 1 || self.desk.is_some());
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let grown = lattice.len() - neighbour.talk.mark;
         let (Stage::Comparing(_) | Stage::Trading(_)) = neighbour.talk.stage else { return };
@@ -44,7 +45,7 @@ impl<D: Depot> Merge<D> {
         let is_stale =
             blocks > self.packer.scale.few / 4 && self.admitted_len > neighbour.talk.mark && grown > blocks / 2;
         let has_budget = self.budgets.bundles.left(now, &neighbour.key) > 0;
-        let may_take = self.has_room && has_budget && !self.tunnels.serves(peer);
+        let may_take = self.has_room && has_budget;
         let wants = may_take && (asks_all || !is_stale && !is_bringing);
         neighbour.talk.getting = if wants { Getting::Asked(blocks) } else { Getting::Done };
         neighbour.is_owed |= !wants;
@@ -84,7 +85,6 @@ impl<D: Depot> Merge<D> {
                 question: None,
             },
         );
-        let strays = neighbour.talk.strays;
         match bundle {
             Delivery::Empty => self.conclude(ticket, promise, Some(0)),
             Delivery::Inline(bytes)
@@ -94,8 +94,8 @@ impl<D: Depot> Merge<D> {
                 self.jobs.push(Job(Box::new(Work::Decode(Origin::Inline(ticket, promise), bytes))));
             }
             Delivery::Inline(_) | Delivery::Refused => self.conclude(ticket, promise, None),
-            Delivery::Swarm(name) if blocks as usize <= strays && self.swarm.is_admitted_with_sequels(peer, name) => {
-                self.conclude(ticket, promise, Some(blocks as usize))
+            Delivery::Swarm(name) if blocks == 0 && self.swarm.is_admitted_with_sequels(peer, name) => {
+                self.conclude(ticket, promise, Some(0))
             }
             Delivery::Swarm(name) => {
                 // It counts as a miss until it is admitted, so that a bundle that always fails is not asked for always.
@@ -113,22 +113,16 @@ impl<D: Depot> Merge<D> {
     /// Starts on a large bundle that has all arrived, if no other heavy work is going on.
     pub(super) fn unpack(&mut self, now: Duration) {
         let key = |packer: Option<Address>| packer.unwrap_or_else(|| self.packer.network.ledger().address());
-        let has_turn = |name, packer| {
-            self.budgets.bundles.left(now, &key(packer)) > 0 && self.searches.names().all(|waiting| waiting != name)
-        };
+        let has_turn = |packer| self.budgets.bundles.left(now, &key(packer)) > 0;
         let ripe = (self.has_room && !self.is_labouring).then(|| self.swarm.ripe(now, has_turn)).flatten();
         if let Some((name, packer, bytes)) = ripe {
             self.is_labouring = true;
             self.budgets.bundles.spend(now, key(packer), 1);
-            self.jobs.push(Job(Box::new(if self.swarm.is_snapshot(name) {
-                Work::Read(name, self.packer.network.clone(), bytes)
-            } else {
-                Work::Decode(Origin::Swarm(name, key(packer)), bytes)
-            })));
+            self.jobs.push(Job(Box::new(Work::Decode(Origin::Swarm(name, key(packer)), bytes))));
         }
     }
 
-    /// A bundle has been decoded, and its keys are here.
+    /// A bundle has been decoded.
     pub(super) fn resolve<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, decoded: Decoded) {
         let blocks = decoded.blocks();
         match decoded.resolve(lattice) {

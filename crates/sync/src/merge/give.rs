@@ -36,8 +36,6 @@ pub(super) struct Copying {
     ticket: Ticket,
     lack: Lack,
     extraction: Extraction,
-    /// The lattice's era and floor. If either changes, blocks may be gone.
-    history: (u32, u64),
     /// How many blocks there are, if the peer is being sent all.
     widened: Option<usize>,
     after: Option<Ref>,
@@ -90,23 +88,18 @@ impl<D: Depot> Merge<D> {
     ) {
         self.is_labouring |= ticket.is_heavy;
         let most = if ticket.is_heavy { self.packer.scale.bundle } else { usize::MAX };
-        let (extraction, history) =
-            (Extraction::new(lattice, lack.cut(lattice, most)), (lattice.era(), lattice.floor()));
-        self.copy_slice(now, lattice, Copying { ticket, lack, extraction, history, widened, after });
+        let extraction = Extraction::new(lattice, lack.cut(lattice, most));
+        self.copy_slice(now, lattice, Copying { ticket, lack, extraction, widened, after });
     }
 
     /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
     pub(super) fn copy_slice<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, mut copying: Copying) {
         let ticket = copying.ticket;
-        if copying.history != (lattice.era(), lattice.floor()) {
-            self.is_labouring &= !ticket.is_heavy;
-            return self.answer(ticket, Delivery::Refused);
-        }
         let slice = if ticket.is_heavy { COPIES_AN_ADMISSION * self.packer.scale.slice } else { usize::MAX };
         let Some(draft) = copying.extraction.advance(lattice, slice) else {
             return self.jobs.push(Job(Box::new(Work::Copy(copying))));
         };
-        let sequel = Sequel::after(lattice, copying.lack, &draft).filter(|_| ticket.is_heavy);
+        let sequel = Sequel::after(copying.lack, &draft).filter(|_| ticket.is_heavy);
         let rest = sequel.as_ref().map_or(&[][..], Sequel::blocks);
         let sample =
             Sample::of(lattice, copying.extraction.blocks()).between(lattice, ticket.follows.zip(copying.after), rest);

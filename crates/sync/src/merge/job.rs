@@ -1,6 +1,6 @@
 //! The heavy work of a merge. A job owns its input, so it can run on any thread.
 
-use kestrel_lattice::{Address, Enrolment, Network, SecretKey, Snapshot};
+use kestrel_lattice::{Address, Enrolment, Network, SecretKey};
 
 use super::give::Copying;
 use super::plead::Case;
@@ -21,13 +21,6 @@ pub(super) struct Packer {
     pub key: SecretKey,
     pub enrolment: Option<Enrolment>,
     pub scale: Scale,
-}
-
-impl Packer {
-    /// Whether its key is the one that signs stamps and rulings.
-    pub fn is_ledger(&self) -> bool {
-        self.key.public() == *self.network.ledger()
-    }
 }
 
 /// The talk that a bundle answers.
@@ -76,8 +69,6 @@ pub(super) enum Work {
     /// Nothing to do in these two: the next slice just goes to the back of the queue.
     Pause(Name, usize, Admission),
     Copy(Copying),
-    Wrap(Peer, Snapshot, Box<Packer>),
-    Read(Name, Network, Vec<u8>),
 }
 
 #[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
@@ -90,8 +81,6 @@ pub(super) enum Product {
     Unmended(Case, Peer),
     Paused(Name, usize, Admission),
     Copying(Copying),
-    Wrapped(Peer, u64, Option<Parcel>),
-    Read(Name, Option<Snapshot>),
 }
 
 pub(super) enum Packed {
@@ -108,7 +97,7 @@ impl Job {
             Work::Decode(_, bytes) => 1 + bytes.len() / 8192,
             Work::Verify(_, blocks, _) => 1 + blocks / 64,
             Work::Inquire(..) | Work::Mend(..) => usize::MAX,
-            Work::Pause(..) | Work::Copy(..) | Work::Wrap(..) | Work::Read(..) => 1,
+            Work::Pause(..) | Work::Copy(..) => 1,
         }
     }
 
@@ -124,19 +113,6 @@ impl Job {
                 };
                 Product::Packed(ticket, packed)
             }
-            Work::Wrap(peer, snapshot, packer) => {
-                let (Packer { network, key, enrolment, scale }, number) = (*packer, snapshot.stamp().number);
-                let parcel = Parcel::wrap(
-                    &network,
-                    &key,
-                    enrolment,
-                    Sample::of_snapshot(number),
-                    snapshot.into_bytes(),
-                    scale.piece,
-                );
-                Product::Wrapped(peer, number, parcel)
-            }
-            Work::Read(name, network, bytes) => Product::Read(name, Snapshot::read(&network, bytes)),
             Work::Decode(origin, bytes) => Product::Decoded(origin, Decoded::decode(&bytes)),
             Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
             Work::Pause(name, blocks, admission) => Product::Paused(name, blocks, admission),

@@ -1,15 +1,9 @@
 //! What two devices say to each other in order to merge.
 
-use kestrel_lattice::{PublicKey, Stamp};
 use serde::{Deserialize, Serialize};
 
-use super::keys::KEYS_A_MESSAGE;
-use super::strays::STRAYS_A_MESSAGE;
-use super::{Appeal, Passage};
-use crate::bounded::at_most;
-use crate::gossip::Item;
 use crate::swarm::{self, Name};
-use crate::{Run, bundle, difference};
+use crate::{bundle, difference};
 
 /// Any of these may be lost, repeated or overtaken.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,28 +29,6 @@ pub enum Message {
     Plea(u32, bundle::Plea),
     /// The answer, unless those heads are not held here.
     Mend(u32, Option<bundle::Mend>),
-    /// Your pulse speaks of a stamp that I have not seen.
-    WantStamp,
-    /// My latest.
-    Stamp(Box<Stamp>),
-    /// I am too far behind for bundles.
-    WantSnapshot,
-    /// It comes by the swarm, under this name.
-    Snapshot(Name),
-    /// The heads of dead branches that rounds leave out, each with the sequence number from which you may lack it.
-    Strays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
-    /// Send me these, from that sequence number at the earliest.
-    WantStrays(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, u32)>),
-    /// Blocks towards each.
-    StrayRuns(#[serde(deserialize_with = "at_most::<_, _, STRAYS_A_MESSAGE>")] Vec<(Item, Run)>),
-    /// Send me the keys of the accounts whose addresses start so. The number tells this question from others.
-    WantKeys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<[u8; 8]>),
-    /// Those that are held here.
-    Keys(u32, #[serde(deserialize_with = "at_most::<_, _, KEYS_A_MESSAGE>")] Vec<PublicKey>),
-    /// About the ledger's rulings.
-    Appeal(Appeal),
-    /// About the tunnel with this number.
-    Tunnel(u64, Passage),
 }
 
 /// Sent when it changes, and now and then.
@@ -73,21 +45,6 @@ pub struct Pulse {
     pub(super) talk: u32,
     pub(super) said: u32,
     pub(super) heard: u32,
-    pub(super) reach: Reach,
-}
-
-/// How far back and how far on a device's history goes.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Reach {
-    /// The milestone that it has pruned to.
-    pub floor: u64,
-    /// The last milestone that counts there, and the last of those that it has the stamp of.
-    pub milestone: u64,
-    pub stamped: u64,
-    /// The checksum of its dead blocks.
-    pub dead: u32,
-    /// How many links away the ledger is. Nobody needs that until there are stamps.
-    pub hops: Option<u8>,
 }
 
 /// A talk is a round, and then each end's request and the other's answer.

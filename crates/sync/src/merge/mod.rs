@@ -16,11 +16,6 @@
 //! | `sequel` | what did not fit one bundle |
 //! | `forks` | the double spends, which go ahead of a large bundle |
 //! | `plead` | what follows when a seal does not hold |
-//! | `snapshots` | stamps, and what stands in for bundles when a peer has pruned them |
-//! | `keys` | fetching the keys that a snapshot leaves out |
-//! | `strays` | dead branches that rounds leave out |
-//! | `rulings` | how doubts reach the ledger, and its answers come back |
-//! | `tunnels` | merging with a distant device that has the whole history |
 //! | `job` | what runs on other threads |
 
 mod desk;
@@ -29,17 +24,12 @@ mod forks;
 mod get;
 mod give;
 mod job;
-mod keys;
 mod message;
 mod neighbour;
 mod plead;
-mod rulings;
 mod sequel;
-mod snapshots;
-mod strays;
 mod talk;
 mod tending;
-mod tunnels;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -48,19 +38,9 @@ use std::time::Duration;
 pub use job::{Finished, Job};
 use job::{Packer, Promise};
 use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
-use keys::Searches;
-pub use keys::want_keys;
 pub use message::{Delivery, Message, Pulse, Wish, Word};
 use neighbour::{Neighbour, Us};
 use plead::Pleas;
-pub use rulings::Appeal;
-use rulings::Rulings;
-pub use snapshots::Retention;
-use snapshots::Snapshots;
-use strays::Strays;
-use talk::Stage;
-pub use tunnels::Passage;
-use tunnels::Tunnels;
 
 use crate::gossip::Gossip;
 use crate::swarm::{Depot, Name, Progress, Swarm};
@@ -99,12 +79,8 @@ pub struct Health {
     pub vouches: bool,
     /// Its disk can take more blocks.
     pub has_room: bool,
-    /// And more doubtful ones.
-    pub has_room_for_doubts: bool,
     /// The feed is bringing it checkpoints.
     pub is_fed: bool,
-    /// Its owner has never signed a block. None until a peer has said.
-    pub is_new: Option<bool>,
 }
 
 /// One device's merging with all its peers. Times are since any fixed moment, and never go back.
@@ -119,12 +95,7 @@ pub struct Merge<D> {
     policy: Policy,
     desk: Option<desk::Desk>,
     pleas: Pleas,
-    searches: Searches,
     budgets: Budgets,
-    snapshots: Snapshots,
-    strays: Strays,
-    rulings: Rulings,
-    tunnels: Tunnels,
     /// A large bundle is being packed or unpacked. There is memory for one.
     is_labouring: bool,
     /// Part of it is in the lattice, which is no state to begin a round in.
@@ -134,7 +105,6 @@ pub struct Merge<D> {
     /// Its packer, and how many blocks were held before it.
     to_charge: Option<(Address, u32)>,
     has_room: bool,
-    has_room_for_doubts: bool,
     is_fed: bool,
     /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
     admitted_len: u32,
@@ -167,18 +137,12 @@ impl<D: Depot> Merge<D> {
             policy,
             desk: policy.keeps_desk.then(Default::default),
             pleas: Pleas::default(),
-            searches: Searches::default(),
             budgets: Budgets::default(),
-            snapshots: Snapshots::new(lattice),
-            strays: Strays::new(lattice),
-            rulings: Rulings::default(),
-            tunnels: Tunnels::default(),
             is_labouring: false,
             is_admitting: false,
             unsecured: None,
             to_charge: None,
             has_room: true,
-            has_room_for_doubts: true,
             is_fed: false,
             admitted_len: 0,
             merged_at: None,
@@ -208,12 +172,6 @@ impl<D: Depot> Merge<D> {
 
     /// A link has gone down.
     pub fn link_down(&mut self, now: Duration, peer: Peer) {
-        self.forget(now, peer);
-        self.close_tunnels_of(now, peer);
-    }
-
-    fn forget(&mut self, now: Duration, peer: Peer) {
-        self.forget_asker(peer);
         self.neighbours.remove(&peer);
         self.promised.remove(&peer);
         self.turns.remove(&peer);
@@ -229,31 +187,17 @@ impl<D: Depot> Merge<D> {
         health: Health,
     ) -> Vec<(Peer, Message)> {
         (self.has_room, self.is_fed) = (health.has_room, health.is_fed);
-        self.snapshots.owner_is_new = health.is_new;
-        self.has_room_for_doubts = health.has_room_for_doubts;
         if now >= self.tick_at {
             self.tick_at = now + TICK;
             self.swarm.tick(now, lattice);
         }
         self.collect_swarm();
-        self.search(now, lattice);
         self.unpack(now);
         self.plead(now, lattice);
         self.keep_desk(now, lattice);
-        self.gather_stamps(now, lattice, health.caught_up);
-        self.tell_strays(lattice);
-        self.appeal(now);
-        self.tend_tunnels(now, lattice);
         let checksum = u64::from(lattice.dead_checksum()).to_le_bytes();
         let digest = lattice.digest().0.into_iter().zip(checksum).map(|(a, b)| a ^ b);
-        let mut us = Us {
-            digest: [0; 8],
-            blocks: lattice.len(),
-            held: lattice.held(),
-            caught_up: health.caught_up,
-            vouches: health.vouches,
-            reach: self.reach(lattice),
-        };
+        let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up, vouches: health.vouches };
         us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
         let mut peers: Vec<Peer> = self.neighbours.keys().copied().collect();
         if self.desk.is_some() {
@@ -279,49 +223,12 @@ impl<D: Depot> Merge<D> {
         for (&peer, neighbour) in &mut self.neighbours {
             self.out.extend(neighbour.pulse(now, us, fed_to).map(|pulse| (peer, Message::Pulse(pulse))));
         }
-        let out = std::mem::take(&mut self.out);
-        out.into_iter().filter_map(|(peer, message)| self.route(peer, message)).collect()
+        std::mem::take(&mut self.out)
     }
 
     /// All that has been admitted is durable.
     pub fn synced(&mut self) {
         self.swarm.synced();
-    }
-
-    /// Whether a large bundle is being packed or unpacked. [`Merge::is_admitting`] is the last stage of that.
-    pub fn is_labouring(&self) -> bool {
-        self.is_labouring
-    }
-
-    /// Whether a large bundle is being worked on, or any is waiting for a peer's word on a seal.
-    pub fn has_bundle_in_hand(&self) -> bool {
-        self.is_labouring || self.pleas.is_open()
-    }
-
-    /// The earliest length of the lattice that a talk speaks of. Its heads' proofs may be about to be sent.
-    pub fn oldest_mark(&self) -> Option<u32> {
-        self.neighbours.values().filter(|them| them.talk.names_blocks()).map(|them| them.talk.round_mark).min()
-    }
-
-    /// The lattice has pruned its own history, while no job was out and no plea open. Talks that may speak of those
-    /// blocks are stopped, and others will follow.
-    pub fn follow_floor<S: Shelf>(&mut self, lattice: &Lattice<S>) {
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, them)| them.talk.names_blocks()) {
-            self.out.push((peer, neighbour.talk.say(Word::Stop)));
-            (neighbour.talk.stage, neighbour.is_owed) = (Stage::Over, true);
-        }
-        self.snapshots.follow_floor(lattice);
-    }
-
-    /// The lattice has adopted a snapshot. Every link has ended, and no job is out.
-    pub fn start_over<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
-        assert!(self.neighbours.is_empty(), "talks speak of blocks that are gone");
-        (self.pleas, self.admitted_len, self.is_labouring) = (Pleas::default(), 0, false);
-        self.jobs.clear();
-        self.searches = Searches::default();
-        self.strays = Strays::new(lattice);
-        self.snapshots.follow_floor(lattice);
-        self.swarm.tick(now, lattice);
     }
 
     /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
@@ -346,7 +253,7 @@ impl<D: Depot> Merge<D> {
 
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
-        self.swarm.progress(now).map(|progress| self.searches.add_to(now, progress))
+        self.swarm.progress(now)
     }
 
     fn collect_swarm(&mut self) {

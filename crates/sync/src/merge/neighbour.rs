@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 
-use super::message::{Pulse, Reach};
+use super::message::Pulse;
 use super::sequel::Sequel;
 use super::talk::{Stage, Talk};
 use super::watch::Watch;
-use super::{rulings, snapshots};
 use crate::difference::Round;
 
 /// The end that yields waits this much longer, so that both seldom begin at once.
@@ -44,8 +43,6 @@ pub(super) struct Neighbour {
     /// A round on this link has spoken of an earlier moment. One is all that can help.
     pub has_rewound: bool,
     pub sequel: Option<Sequel>,
-    pub snapshots: snapshots::Conversation,
-    pub rulings: rulings::Conversation,
     pub watch: Watch,
     theirs: Option<Pulse>,
     ours: Option<(Pulse, Duration)>,
@@ -66,12 +63,9 @@ pub(super) struct Neighbour {
 #[derive(Clone, Copy)]
 pub(super) struct Us {
     pub digest: [u8; 8],
-    /// How many have arrived, and how many of those are not pruned.
     pub blocks: u32,
-    pub held: u32,
     pub caught_up: bool,
     pub vouches: bool,
-    pub reach: Reach,
 }
 
 impl Neighbour {
@@ -88,8 +82,6 @@ impl Neighbour {
             packed: (0, now),
             has_rewound: false,
             sequel: None,
-            snapshots: snapshots::Conversation::default(),
-            rulings: rulings::Conversation::default(),
             watch,
             theirs: None,
             ours: None,
@@ -110,8 +102,8 @@ impl Neighbour {
         self.theirs = Some(pulse);
     }
 
-    pub fn reach(&self) -> Option<Reach> {
-        self.theirs.map(|pulse| pulse.reach)
+    pub fn has_sent_pulse(&self) -> bool {
+        self.theirs.is_some()
     }
 
     /// Until it has said otherwise, it may be far behind.
@@ -133,7 +125,6 @@ impl Neighbour {
             talk: self.talk.id,
             said,
             heard,
-            reach: us.reach,
         };
         let is_due = self.ours.is_none_or(|(last, at)| {
             let gap = if self.talk.is_lively() || pulse != (Pulse { digest: pulse.digest, ..last }) {
@@ -167,7 +158,7 @@ impl Neighbour {
             self.level_at = now;
         }
         let still = self.still_since.map(|since| now - since);
-        let differs = us.digest != theirs.digest && self.watch.calls_for_round(still, now - self.level_at, us.held);
+        let differs = us.digest != theirs.digest && self.watch.calls_for_round(still, now - self.level_at, us.blocks);
         // A peer that has hushed us is known to differ, and will begin a talk itself when it is ready.
         let has_reason = self.hush
             || theirs.caught_up && !us.caught_up
@@ -184,11 +175,11 @@ impl Neighbour {
 
     /// Whether to join a talk that the peer has begun. Joining none too soon bounds the time that it can cost us.
     pub fn may_follow(&self, now: Duration, us: Us) -> bool {
-        self.has_rested(now, us, 0) || self.led
+        self.has_sent_pulse() && (self.has_rested(now, us, 0) || self.led)
     }
 
     fn has_rested(&self, now: Duration, us: Us, misses: u32) -> bool {
-        let rest = Duration::from_millis(500 + u64::from(us.held) / 2000) * (1 << misses.min(7));
+        let rest = Duration::from_millis(500 + u64::from(us.blocks) / 2000) * (1 << misses.min(7));
         self.talked_at.is_none_or(|at| now >= at + rest.min(LONGEST_REST))
     }
 

@@ -50,10 +50,6 @@ impl Case {
 }
 
 impl Pleas {
-    pub fn is_open(&self) -> bool {
-        !self.ours.is_empty()
-    }
-
     pub fn open(&mut self, case: Case) {
         self.opened = self.opened.wrapping_add(1);
         self.ours.insert(self.opened, case);

@@ -20,18 +20,15 @@ pub(super) struct Sequel {
     /// The last block of the bundle before, and that bundle's name once it is packed.
     after: Ref,
     follows: Option<Name>,
-    /// The lattice's era and floor. If either changes, blocks may be gone.
-    history: (u32, u64),
 }
 
 impl Sequel {
     /// What the draft of a lack has left out, if anything.
-    pub fn after<S: Shelf>(lattice: &Lattice<S>, mut lack: Lack, draft: &Draft) -> Option<Self> {
+    pub fn after(mut lack: Lack, draft: &Draft) -> Option<Self> {
         let packed = lack.blocks.partition_point(|at| at.0 < draft.mark());
         let after = lack.blocks.drain(..packed).next_back().filter(|_| !draft.is_empty())?;
         lack.checkpoint += draft.checkpoints() as u64;
-        let history = (lattice.era(), lattice.floor());
-        (!lack.blocks.is_empty()).then_some(Self { lack, after, follows: None, history })
+        (!lack.blocks.is_empty()).then_some(Self { lack, after, follows: None })
     }
 
     pub fn blocks(&self) -> &[Ref] {
@@ -57,8 +54,8 @@ impl<D: Depot> Merge<D> {
         let Some((&peer, them)) = longest.filter(|_| !self.is_labouring) else {
             return;
         };
-        let Some(Sequel { lack, after, follows, history }) = them.sequel.take() else { return };
-        if history == (lattice.era(), lattice.floor()) && follows.is_some_and(|name| self.swarm.is_admitted(name)) {
+        let Some(Sequel { lack, after, follows }) = them.sequel.take() else { return };
+        if follows.is_some_and(|name| self.swarm.is_admitted(name)) {
             let ticket = Ticket { peer, key: them.key, talk: None, is_heavy: true, question: None, follows };
             self.start_copying(now, lattice, ticket, lack, (None, Some(after)));
         }

@@ -26,8 +26,6 @@ pub(super) struct Talk {
     pub mark: u32,
     pub round_mark: u32,
     pub caught_up: bool,
-    /// How many blocks the round left out. The peer may send any of them as if we lacked it.
-    pub strays: usize,
     began: Duration,
     heard_at: Duration,
     said: u32,
@@ -81,11 +79,6 @@ impl Talk {
 
     pub fn is_over(&self) -> bool {
         matches!((&self.stage, self.getting), (Stage::Over, _) | (Stage::Trading(Giving::Done), Getting::Done))
-    }
-
-    /// Whether it holds the numbers of blocks, and will read them.
-    pub fn names_blocks(&self) -> bool {
-        matches!(self.stage, Stage::Comparing(_) | Stage::Trading(Giving::Unasked(_) | Giving::Asked(_)))
     }
 
     pub fn is_stuck(&self, now: Duration) -> bool {

@@ -7,7 +7,7 @@ use kestrel_lattice::{Lattice, Shelf};
 use super::message::{Wish, Word};
 use super::neighbour::Us;
 use super::talk::{Getting, Giving, Offer, Stage, Talk};
-use super::{Event, Merge, desk, forks, give, strays};
+use super::{Event, Merge, desk, forks, give};
 use crate::difference::{self, Asker, Round};
 use crate::gossip::{Gossip, Item};
 use crate::swarm::Depot;
@@ -28,12 +28,11 @@ impl<D: Depot> Merge<D> {
         us: Us,
         peer: Peer,
     ) {
-        let floor = self.common_floor(now, lattice, peer);
         let must_wait = match self.desk {
             Some(_) => self.is_kept_waiting(now, lattice, peer),
             None => self.swarm.is_behind(peer) && self.merged_at.is_some_and(|at| now < at + STRAGGLER),
         };
-        let is_bringing = self.is_bringing(now, peer);
+        let is_bringing = self.swarm.is_bringing(now, peer);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
         let most = SWAMPED * if self.is_fed { 4 } else { 1 };
@@ -49,17 +48,15 @@ impl<D: Depot> Merge<D> {
         if lattice.schism().is_none() {
             neighbour.skip_first_round(now, us);
         }
-        let leads = neighbour.is_due(now, us, blocked || is_changing || floor.is_none() || self.tunnels.serves(peer));
+        let leads = neighbour.is_due(now, us, blocked || is_changing);
         let follows = matches!(neighbour.talk.stage, Stage::Invited) && neighbour.may_follow(now, us);
-        let Some(floor) = floor.filter(|_| leads || follows && !is_changing) else { return };
-        if self.desk.as_mut().is_some_and(|desk| !desk.begins_round(now, lattice)) {
+        let begins = leads || follows && !is_changing;
+        if !begins || self.desk.as_mut().is_some_and(|desk| !desk.begins_round(now, lattice)) {
             return;
         }
         // If the peer has the blocks of a bundle that has stalled here, a round as of the moment when that was asked
         // for makes it pack the very same one. Even a fork point that has come since would change every byte.
         let earlier = self.swarm.asked_at(now, peer).filter(|mark| *mark < us.blocks && !neighbour.has_rewound);
-        // Pruning may have taken the proofs of that moment's heads.
-        let earlier = earlier.filter(|_| floor == 0);
         let mark = earlier.unwrap_or(us.blocks);
         if leads {
             let mut key = difference::Key::default();
@@ -69,7 +66,7 @@ impl<D: Depot> Merge<D> {
                 (_, theirs) if theirs.answers_all => Asker::Leader,
                 _ => Asker::Both,
             };
-            let (round, messages) = Round::lead_between(lattice, floor, mark, key, asker);
+            let (round, messages) = Round::lead_below(lattice, mark, key, asker);
             neighbour.talk = Talk::new(now, neighbour.next_talk());
             neighbour.begin(now, us, mark, round, true);
             self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
@@ -122,9 +119,6 @@ impl<D: Depot> Merge<D> {
             && let Some(difference::Outcome { lack, wanted, fork_points }) = round.take_outcome()
         {
             self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
-            neighbour.talk.strays = lack.strays.len();
-            let offers = strays::offer(lattice, &lack.strays, neighbour.reach());
-            self.out.extend(offers.into_iter().map(|offer| (peer, offer)));
             let is_heavy = give::is_heavy(lattice, &lack, self.packer.scale.heavy);
             let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
             let offer = Box::new(Offer { lack, fork_points, is_heavy, question });

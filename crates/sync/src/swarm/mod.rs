@@ -255,20 +255,18 @@ impl<D: Depot> Swarm<D> {
 
     /// A bundle that is needed and all here. Unpack it, and then call [`Swarm::admitted`] or [`Swarm::failed`].
     ///
-    /// `has_turn` is given each one's name and packer, and may pass it over. The ledger is `None`.
+    /// `has_turn` is given each one's packer, and may pass it over. The ledger is `None`.
     pub fn ripe(
         &mut self,
         now: Duration,
-        has_turn: impl Fn(Name, Option<Address>) -> bool,
+        has_turn: impl Fn(Option<Address>) -> bool,
     ) -> Option<(Name, Option<Address>, Vec<u8>)> {
         let failed_at = |one: &Transfer| {
             self.failures.iter().find(|(_, packer, _)| *packer == one.stock.manifest.packer()).map(|(.., at)| *at)
         };
         let whole = self.transfers.values_mut().filter(|one| one.role.needs() && one.stock.is_complete());
         let rested = whole.filter(|one| failed_at(one).is_none_or(|at| now >= at + DISGRACE));
-        let transfer = rested
-            .filter(|one| has_turn(one.stock.name, one.stock.manifest.packer()))
-            .min_by_key(|one| failed_at(one))?;
+        let transfer = rested.filter(|one| has_turn(one.stock.manifest.packer())).min_by_key(|one| failed_at(one))?;
         Some((transfer.stock.name, transfer.stock.manifest.packer(), transfer.stock.read_bundle(&self.depot)?))
     }
 

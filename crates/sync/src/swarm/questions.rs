@@ -61,16 +61,6 @@ impl<D: Depot> Swarm<D> {
         theirs.count() <= 1 || awaited().count() < self.policy.most_bundles / 2
     }
 
-    /// Whether this bundle is known, and has blocks that are lacked here.
-    pub fn is_needed(&self, name: Name) -> bool {
-        self.transfers.get(&name).is_some_and(|transfer| transfer.role.needs())
-    }
-
-    /// Whether these bytes are said to be a snapshot.
-    pub fn is_snapshot(&self, name: Name) -> bool {
-        self.transfers.get(&name).is_some_and(|transfer| transfer.stock.manifest.sample.milestone > 0)
-    }
-
     /// Whether this peer is fetching a bundle of blocks that we hold.
     pub fn is_behind(&self, link: Peer) -> bool {
         let fetches = |one: &Transfer| one.stance_of(link).is_some_and(|stance| stance.role == Role::Fetch);

@@ -61,9 +61,6 @@ impl<D: Depot> Swarm<D> {
 /// What a bundle is to this device, taken by itself.
 fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
     let manifest = &transfer.stock.manifest;
-    if (1..=lattice.last_checkpoint().0).contains(&manifest.sample.milestone) {
-        return Role::Serve;
-    }
     if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
         return if transfer.admitted { Role::Serve } else { Role::Fetch };
     }

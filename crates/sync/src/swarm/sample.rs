@@ -23,8 +23,6 @@ pub struct Sample {
     rest: Option<(Token, u64)>,
     /// The bundle that it is a sequel to.
     pub(super) follows: Option<Name>,
-    /// If the bytes are no bundle but a snapshot, its milestone; or 0.
-    pub(super) milestone: u64,
 }
 
 /// Enough of a block's id to look it up.
@@ -38,14 +36,14 @@ struct Token {
 impl Sample {
     /// Samples `blocks`, and the blocks outside them that they name.
     pub fn of<S: Shelf>(lattice: &Lattice<S>, blocks: &[Ref]) -> Self {
-        let mut inside = vec![false; lattice.held() as usize];
-        blocks.iter().for_each(|at| inside[lattice.rank(*at)] = true);
+        let mut inside = vec![false; lattice.len() as usize];
+        blocks.iter().for_each(|at| inside[at.0 as usize] = true);
         let (mut news, mut past) = (Lowest::<NEWS>::default(), Lowest::<PAST>::default());
         for &at in blocks {
             let record = lattice.record(at);
             news.see(&record.hash, at);
             // A missing source only makes a block wait, but without the block before it, it cannot be held at all.
-            if let Some(prev) = record.prev.filter(|prev| !inside[lattice.rank(*prev)]) {
+            if let Some(prev) = record.prev.filter(|prev| !inside[prev.0 as usize]) {
                 past.see(&lattice.record(prev).hash, prev);
             }
         }
@@ -70,23 +68,15 @@ impl Sample {
         self.rest.is_some_and(|(token, _)| !token.is_held(lattice))
     }
 
-    /// Describes the snapshot at a milestone. It is fetched only by a device that insists.
-    pub fn of_snapshot(milestone: u64) -> Self {
-        Self { milestone, ..Self::default() }
-    }
-
     /// About what share of the bundle's blocks is not held, in hundredths.
     pub(super) fn lacking<S: Shelf>(&self, lattice: &Lattice<S>) -> u32 {
-        if self.milestone > lattice.last_checkpoint().0 {
-            return 100;
-        }
-        let lacking = self.news.iter().filter(|token| !token.is_held(lattice) && !token.is_pruned(lattice));
+        let lacking = self.news.iter().filter(|token| !token.is_held(lattice));
         (100 * lacking.count() / self.news.len().max(1)) as u32
     }
 
     /// Whether what the bundle builds on seems to be held.
     pub(super) fn is_usable<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        self.milestone == 0 && self.past.iter().all(|token| token.is_held(lattice))
+        self.past.iter().all(|token| token.is_held(lattice))
     }
 
     /// Whether about three quarters of the other bundle's blocks, or more, are in this one.
@@ -117,10 +107,6 @@ impl Token {
     fn is_held<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
         let mut blocks = lattice.accounts_starting(&self.account).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
-    }
-
-    fn is_pruned<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
-        lattice.accounts_starting(&self.account).any(|account| self.seq < lattice.root(account))
     }
 }
 

@@ -98,7 +98,7 @@ impl Wire {
     }
 
     pub fn asked_by(ends: &[Device; 2], key: [u8; 16], asker: Asker) -> Self {
-        let (leader, first) = Round::lead_between(&ends[0], 0, ends[0].len(), key, asker);
+        let (leader, first) = Round::lead_below(&ends[0], ends[0].len(), key, asker);
         Self::begun(ends, leader, first)
     }
 

@@ -125,11 +125,6 @@ impl History {
         Self { account, scanned: 0, height: 0, entries, order, unsettled, money: Money::default(), version: 0 }
     }
 
-    /// A history that has looked at no block of a lattice in a new era. Its version goes on from this one's.
-    pub fn started_over(&self) -> Self {
-        Self { version: self.version, ..Self::new(self.account) }
-    }
-
     /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
     pub fn scan(&mut self, lattice: &Lattice<impl Shelf>, most: u32) -> bool {
         let end = lattice.refs(self.scanned..lattice.len()).nth(most as usize).map_or(lattice.len(), |at| at.0);

@@ -11,7 +11,7 @@ import { oneAtATime, state } from "./state.js";
 const MARGIN = 4;
 
 // Only a payment that arrives from now on can answer a request.
-const open = (amount) => location.replace(to("till", { amount, from: state.wallet.payments, pruned: state.wallet.pruned }));
+const open = (amount) => location.replace(to("till", { amount, from: state.wallet.payments }));
 
 export function request() {
   return [
@@ -23,15 +23,11 @@ export function request() {
 }
 
 /** Shows the code until a payment comes, and then the answer. */
-export function till({ amount, from, pruned }, { watch, left }) {
+export function till({ amount, from }, { watch, left }) {
   const [code, others, copy] = [h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
   watch(oneAtATime(async () => {
     if (!code.querySelector(".qr")) await draw(code, copy, amount);
-    const page = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
-    // Pruning renumbers the history, and an old payment must not pass for the answer.
-    const isRenumbered = page.pruned !== undefined && page.pruned !== Number(pruned ?? 0);
-    if (isRenumbered) return void (!left.aborted && state.wallet.pruned === page.pruned && open(amount));
-    const { payments } = page;
+    const { payments } = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
     const fresh = payments.filter(({ number }) => number >= Number(from));
     const judge = ({ id }) => to("payment", { id, asked: amount ?? 0 });
     const answer = fresh.findLast((payment) => !amount || payment.amount === Number(amount));

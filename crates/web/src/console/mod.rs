@@ -146,10 +146,6 @@ impl Console {
 
 /// A node that knows only part of history must not report that the rest never happened.
 fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
-    if device.lattice().floor() > 0 {
-        let advice = "this data folder was pruned when it was a phone's: start the node on an empty one";
-        return Err(Problem::new(StatusCode::CONFLICT, advice).code("pruned"));
-    }
     let refusal = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready");
     device.lattice().shelf().is_caught_up().then_some(()).ok_or_else(refusal)
 }

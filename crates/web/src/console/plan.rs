@@ -80,7 +80,7 @@ pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
             let deeds = unknown.filter_map(|at| match lattice.record(*at).deed {
                 Deed::Send { to, amount, .. } => Some((Some(lattice.address(to)), amount)),
                 Deed::Mint { amount } => Some((None, amount)),
-                Deed::Open | Deed::Receive { .. } | Deed::Pruned => None,
+                Deed::Open | Deed::Receive { .. } => None,
             });
             Ok::<_, Problem>((deeds.collect::<Vec<_>>(), chain.len() < SLICE))
         });

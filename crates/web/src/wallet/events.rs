@@ -28,8 +28,6 @@ const MOST_AT_ONCE: usize = 200;
 struct Told {
     summary: Option<Summary>,
     version: u64,
-    /// Adopting a snapshot can renumber the history.
-    era: u32,
 }
 
 /// Changes as they happen, as server-sent events
@@ -60,8 +58,7 @@ impl Told {
         let entries = if view.history.version() > since { view.history.entries() } else { &[] };
         let changed: Vec<_> =
             entries.iter().enumerate().filter(|(_, entry)| entry.changed > since).take(MOST_AT_ONCE).collect();
-        let era = view.device.lattice().era();
-        let is_reset = self.summary.is_none() || self.era != era || changed.len() == MOST_AT_ONCE;
+        let is_reset = self.summary.is_none() || changed.len() == MOST_AT_ONCE;
         if is_reset {
             news.push(event("reset", &()));
         }
@@ -73,7 +70,7 @@ impl Told {
                 event(if entry.flipped > since { "flip" } else { "payment" }, &view.payment(number))
             }));
         }
-        *self = Self { summary: Some(summary), version: view.history.version(), era };
+        *self = Self { summary: Some(summary), version: view.history.version() };
         news
     }
 }

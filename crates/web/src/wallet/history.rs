@@ -1,6 +1,5 @@
 //! The owner's payments, a page at a time.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -42,8 +41,6 @@ pub struct Page {
     payments: Vec<Payment>,
     /// If there are older ones, the `before` that gets them.
     next: Option<String>,
-    /// As in `Wallet`.
-    pruned: u64,
 }
 
 /// The payments made by and to the owner, whether claimed, unclaimed or rejected
@@ -54,16 +51,10 @@ pub struct Page {
 pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter>) -> Result<Json<Page>, Problem> {
     let (stage, direction) = (one_of(&STAGES, filter.stage)?, one_of(&DIRECTIONS, filter.direction)?);
     let with: Option<Address> = filter.with.map(|text| text.parse()).transpose()?;
-    let end = filter.before.as_deref().map_or(Some((u32::MAX, i64::MAX)), cursor);
+    let end = filter.before.as_deref().map_or(Some(History::END), cursor);
     let end = end.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
     let page = wallet.look(move |view| {
-        let is_wanted_aside = |payment: &Payment| {
-            (payment.turn, payment.number) < end
-                && stage.is_none_or(|stage| STAGES[stage] == payment.stage)
-                && direction.is_none_or(|direction| DIRECTIONS[direction] == payment.direction)
-                && with.is_none_or(|with| with.to_string() == payment.with)
-        };
         let with = with.map(|address| view.device.lattice().account(&address));
         let wanted = |entry: &Entry| {
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
@@ -71,14 +62,12 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
                 && with.is_none_or(|with| with == Some(entry.other))
         };
         let entries = view.history.entries();
-        let held = view.history.before((end.0, end.1.clamp(0, u32::MAX.into()) as u32));
-        let held = held.filter(|number| wanted(&entries[*number])).take(limit + 1).map(|number| view.payment(number));
-        let mut payments: Vec<Payment> = held.chain(view.payments_aside().filter(is_wanted_aside)).collect();
-        payments.sort_by_key(|payment| Reverse((payment.turn, payment.number)));
+        let wanted = view.history.before(end).filter(|number| wanted(&entries[*number]));
+        let mut payments: Vec<Payment> = wanted.take(limit + 1).map(|number| view.payment(number)).collect();
         let has_more = payments.len() > limit;
         payments.truncate(limit);
         let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
-        Page { payments, next, pruned: view.device.lattice().floor() }
+        Page { payments, next }
     });
     page.await.map(Json)
 }
@@ -93,8 +82,7 @@ pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> R
     let id: BlockId = id.parse()?;
     let payment = wallet.look(move |view| {
         let held = view.device.lattice().find(&id).and_then(|at| view.history.number_of(at));
-        let id = id.to_string();
-        held.map(|number| view.payment(number)).or_else(|| view.payments_aside().find(|payment| payment.id == id))
+        held.map(|number| view.payment(number))
     });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
 }
@@ -111,7 +99,7 @@ pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Paymen
     payees.await.map(Json)
 }
 
-fn cursor(text: &str) -> Option<(u32, i64)> {
+fn cursor(text: &str) -> Option<(u32, u32)> {
     let (turn, number) = text.split_once('-')?;
     Some((turn.parse().ok()?, number.parse().ok()?))
 }

@@ -78,8 +78,6 @@ struct Kept {
     history: Option<History>,
     /// The blocks below this are on the disk.
     durable: u32,
-    /// The lattice's era. When that changes, so does the number of every block.
-    era: u32,
 }
 
 impl Wallet {
@@ -108,10 +106,6 @@ impl Kept {
     /// Does one slice of the work. The history is fit to show only after the last.
     fn catch_up(&mut self, device: &mut Device<Folder>, owner: &Address) -> Option<&History> {
         let account = device.lattice().account(owner).expect("a wallet's device holds its open");
-        if self.era != device.lattice().era() {
-            let history = self.history.as_ref().map(History::started_over);
-            *self = Self { history, durable: 0, era: device.lattice().era() };
-        }
         let history = self.history.get_or_insert_with(|| History::new(account));
         let is_whole = history.scan(device.lattice(), SLICE);
         // A payment that came by gossip and cannot be claimed yet has been written, but not synced.

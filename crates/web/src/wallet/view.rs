@@ -1,6 +1,6 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::{Block, BlockId, Body, Deed, Standing, Verdict};
+use kestrel_lattice::{Deed, Verdict};
 use kestrel_node::Device;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, State};
@@ -26,8 +26,6 @@ pub struct Summary {
     limit: u64,
     /// How many payments the history has.
     payments: usize,
-    /// The checkpoint that this phone has pruned to, or 0. When that changes, payments may get new numbers.
-    pruned: u64,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
     /// Whether the owner's own key has signed two blocks with one sequence number.
@@ -59,8 +57,8 @@ struct Money {
 pub struct Payment {
     /// The id of its send.
     pub id: String,
-    /// Counts payments as they reach this device, from 0. Those whose places a snapshot has taken count down from -1.
-    pub number: i64,
+    /// Counts payments as they reach this device, from 0.
+    pub number: usize,
     /// Where it falls in the owner's own chain. The history is in the order of this, and then of `number`.
     pub turn: u32,
     /// `in`, `out` or `mint`.
@@ -101,7 +99,6 @@ impl View<'_> {
             }),
             limit: self.limit,
             payments: self.history.entries().len(),
-            pruned: lattice.floor(),
             may_sign: self.device.may_sign(),
             forked: lattice.is_forked(self.history.account()),
             peers: self.device.peers().len(),
@@ -117,7 +114,7 @@ impl View<'_> {
         let is_applied = state.standing.verdict == Verdict::Applied;
         Payment {
             id: lattice.id(at).to_string(),
-            number: number as i64,
+            number,
             turn,
             direction: DIRECTIONS[direction as usize],
             with: lattice.address(other).to_string(),
@@ -135,41 +132,6 @@ impl View<'_> {
             payer_forked: lattice.is_forked(payer),
             advice: self.advice(direction, &state),
         }
-    }
-
-    /// Those that are outside the lattice. Their numbers are below all others, so none can pass for a new payment.
-    pub fn payments_aside(&self) -> impl Iterator<Item = Payment> {
-        let aside = (1..).zip(self.device.payments_aside());
-        aside.filter_map(|(count, (id, (block, standing)))| self.payment_aside(-count, id, block, standing))
-    }
-
-    fn payment_aside(&self, number: i64, id: BlockId, block: &Block, standing: Standing) -> Option<Payment> {
-        let Body::Send { to, amount, minute } = block.body else { return None };
-        let (lattice, is_hers) = (self.device.lattice(), id.account == self.device.identity().address());
-        let direction = if is_hers { Direction::Out } else { Direction::In };
-        let state = State {
-            standing,
-            saved: None,
-            // The snapshot has every send that is unclaimed.
-            claimed: standing.verdict == Verdict::Applied,
-            payer_forked: lattice.account(&id.account).is_some_and(|payer| lattice.is_forked(payer)),
-        };
-        Some(Payment {
-            id: id.to_string(),
-            number,
-            turn: if is_hers { id.seq } else { 0 },
-            direction: DIRECTIONS[direction as usize],
-            with: if is_hers { to } else { id.account }.to_string(),
-            amount: amount.cents(),
-            time: Some(u64::from(minute) * 60),
-            stage: STAGES[state.stage() as usize],
-            verdict: standing.verdict.name(),
-            can_flip: !standing.is_final,
-            saved: standing.is_final.then_some(true).or(self.device.is_saved(&id)),
-            claimed: state.claimed,
-            payer_forked: state.payer_forked,
-            advice: if standing.is_final { self.advice(direction, &state) } else { (!is_hers).then_some("wait") },
-        })
     }
 
     fn advice(&self, direction: Direction, state: &State) -> Option<&'static str> {

@@ -160,7 +160,6 @@ save-voucher = احفظها في ملف
 ## Errors
 
 problem-catching-up = يجب أن يلحق هذا الجهاز بالسجل أو بجهاز آخر أولًا. حاول بعد ثوانٍ.
-problem-pruned = حذف هذا الجهاز السجل القديم. شغّله على مجلد بيانات فارغ.
 problem-bad-key = هذا ليس مفتاحًا عامًا كاملًا. انسخه كله من جديد.
 problem-no-header = يجب أن يسمّي السطر الأول أعمدة الملف: address,cents
 problem-no-name = أعطه اسمًا.

@@ -152,7 +152,6 @@ save-voucher = Save as a file
 ## Errors
 
 problem-catching-up = This node must catch up with the ledger or a peer first. Try again in a few seconds.
-problem-pruned = This node has dropped old history. Start it on an empty data folder.
 problem-bad-key = That is not a whole public key. Copy all of it again.
 problem-no-header = The file’s first line must name its columns: address,cents
 problem-no-name = Give it a name.

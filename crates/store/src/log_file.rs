@@ -1,4 +1,4 @@
-//! One file of the log.
+//! The file that holds the log.
 //!
 //! Entries count in groups, each closed by a commit. Recovery keeps the groups before the first bad one, so what is
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
@@ -7,23 +7,21 @@
 use std::io;
 
 use kestrel_lattice::{Network, PublicKey};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::entry::{self, Entry, Tag, UNIT};
-use crate::index::{Index, List, Numbers};
 use crate::{Error, File};
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 /// How a commit ends, if it is whole and if it is partial.
 pub const COMMIT_MARKS: [[u8; 8]; 2] = [*b"kestrel\n", *b"kestrel+"];
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
-pub const SPILL: usize = 1 << 20;
+const SPILL: usize = 1 << 20;
 pub const ROT: &str = "the log of blocks was corrupted while in use; start again, and it is repaired from peers";
 
 /// Reads panic if the file changes underneath.
-pub struct Segment<F> {
+pub struct LogFile<F> {
     pub file: F,
-    pub head: Head,
     /// How much of the file is ours. One that is only being read may have rubbish after it.
     pub written: usize,
     /// What comes after that, and is not in the file yet.
@@ -33,91 +31,65 @@ pub struct Segment<F> {
     /// The same for the last that was not partial.
     pub whole: (usize, u32),
     pub synced: usize,
-    lists: [Index; List::ALL.len()],
+    /// For each [`List`], where its entries start, in units.
+    lists: [Vec<u32>; 4],
     pub caught_up: bool,
 }
 
-/// A segment's place in the log. The very first has the default, and does not say so.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Head {
-    pub id: u32,
-    /// How many ids after its own it has taken the place of.
-    pub merged: u32,
-    /// It lacks what the segments below this id make needless, so it is of no use without them.
-    pub relies_on: u32,
-    pub firsts: Numbers,
-    /// Past lengths of the lattice, a stretch apart, at which every head had its proof.
-    pub stretches: Vec<u32>,
+/// The kinds of entry that are numbered, each from 0.
+#[derive(Clone, Copy)]
+pub enum List {
+    Addresses,
+    Blocks,
+    Checkpoints,
+    Seals,
 }
 
-/// What an entry with [`Tag::Layout`] says.
-#[derive(Serialize, Deserialize)]
-enum Layout {
-    /// Follows the start.
-    Head(Head),
-    /// The list goes on at this number. Those between were given up.
-    Skip(List, u32),
-}
-
-impl Head {
-    pub fn is_swept(&self) -> bool {
-        self.relies_on > 0
-    }
-
-    /// The id of the segment that follows.
-    pub fn next_id(&self) -> u32 {
-        self.id + self.merged + 1
+impl List {
+    #[inline]
+    fn of(tag: Tag) -> Option<Self> {
+        match tag {
+            Tag::Address => Some(Self::Addresses),
+            Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => Some(Self::Blocks),
+            Tag::Checkpoint => Some(Self::Checkpoints),
+            Tag::Seal => Some(Self::Seals),
+            Tag::Start | Tag::Commit | Tag::CaughtUp | Tag::Proof | Tag::Whole => None,
+        }
     }
 }
 
-impl<F: File> Segment<F> {
+impl<F: File> LogFile<F> {
     /// Reads a file, and believes nothing past `end`.
     pub fn recover(file: F, end: usize) -> Self {
-        let (bytes, mut head, mut lists) = (file.bytes(), Head::default(), Numbers::default().map(Index::starting_at));
+        let (bytes, mut lists) = (file.bytes(), <[Vec<u32>; 4]>::default());
         let (mut at, mut committed, mut whole, mut caught_up) = (0, (0, 0), (0, 0), false);
-        let (mut ends, mut was_caught_up) = (Numbers::default(), false);
+        let (mut ends, mut was_caught_up) = ([0; 4], false);
         while let Some(entry) = Entry::at(&bytes[at..]).filter(|_| at < end) {
             match (entry.tag, List::of(entry.tag)) {
-                (_, Some(list)) if lists[list as usize].end < u32::MAX => lists[list as usize].push(units(at)),
+                (_, Some(list)) => lists[list as usize].push(units(at)),
                 (Tag::Commit, _) => {
                     let sum = crc(committed.1, &bytes[committed.0..at]);
                     let fits = |is_partial: &bool| entry.is_intact() && entry.array() == Some(commit(sum, *is_partial));
                     let Some(is_partial) = [false, true].into_iter().find(fits) else { break };
                     committed = (at + entry.bytes.len(), sum);
                     whole = if is_partial { whole } else { committed };
-                    (ends, was_caught_up) = (lists.each_ref().map(|list| list.end), caught_up);
+                    (ends, was_caught_up) = (lists.each_ref().map(Vec::len), caught_up);
                 }
                 (Tag::CaughtUp, _) => caught_up = entry.value() == Some(true),
-                (Tag::Layout, _) => match entry.value() {
-                    Some(Layout::Head(said)) if committed.0 == 0 => {
-                        (lists, head) = (said.firsts.map(Index::starting_at), said)
-                    }
-                    Some(Layout::Skip(list, to)) if to > lists[list as usize].end => lists[list as usize].end = to,
-                    _ => break,
-                },
-                (Tag::Start | Tag::Proof | Tag::Whole, _) => {}
-                _ => break,
+                _ => {}
             }
             at += entry.bytes.len();
         }
-        if committed.0 == 0 {
-            (head, lists) = Default::default();
-        }
-        lists.iter_mut().zip(ends).for_each(|(list, end)| list.cut(end));
+        lists.iter_mut().zip(ends).for_each(|(list, end)| list.truncate(end));
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         let (written, tail, synced, caught_up) = (committed.0, Vec::new(), 0, was_caught_up);
-        Self { file, head, written, tail, committed, whole, synced, lists, caught_up }
+        Self { file, written, tail, committed, whole, synced, lists, caught_up }
     }
 
     /// Begins in an empty file. Nothing is written yet.
-    pub fn start(file: F, network: &Network, head: Head, is_partial: bool) -> Self {
-        let mut segment = Self { lists: head.firsts.map(Index::starting_at), head, ..Self::recover(file, 0) };
-        entry::write_value(&mut segment.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
-        if segment.head != Head::default() {
-            entry::write_value(&mut segment.tail, Tag::Layout, &Layout::Head(segment.head.clone()));
-        }
-        segment.close_group(is_partial);
-        segment
+    pub fn start(&mut self, network: &Network) {
+        entry::write_value(&mut self.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
+        self.close_group(false);
     }
 
     pub fn network(&self) -> Result<Network, Error> {
@@ -142,19 +114,12 @@ impl<F: File> Segment<F> {
     }
 
     #[inline]
-    pub fn list(&self, list: List) -> &Index {
+    pub fn starts(&self, list: List) -> &[u32] {
         &self.lists[list as usize]
     }
 
-    /// The first numbers of the next segment.
-    pub fn ends(&self) -> Numbers {
-        self.lists.each_ref().map(|list| list.end)
-    }
-
-    /// How many blocks had been pushed before this place, but for any that were given up just after it.
-    pub fn blocks_before(&self, start: u32) -> u32 {
-        let blocks = self.list(List::Blocks);
-        blocks.number(blocks.starts.partition_point(|block| *block < start))
+    pub fn count(&self, list: List) -> u32 {
+        self.starts(list).len() as u32
     }
 
     /// Notes that the next entry of a list starts here, and returns where to write it.
@@ -174,13 +139,6 @@ impl<F: File> Segment<F> {
         entry::write_value(self.push(list), tag, value);
         if self.tail.len() >= SPILL {
             _ = self.write_tail();
-        }
-    }
-
-    /// Makes this the number of a list's next entry.
-    pub fn skip_to(&mut self, list: List, number: u32) {
-        if std::mem::replace(&mut self.lists[list as usize].end, number) != number {
-            entry::write_value(&mut self.tail, Tag::Layout, &Layout::Skip(list, number));
         }
     }
 
@@ -217,13 +175,6 @@ impl<F: File> Segment<F> {
         Ok(())
     }
 
-    /// It will not be written again.
-    pub fn close(&mut self) {
-        self.file.close();
-        self.tail.shrink_to_fit();
-        self.lists.iter_mut().for_each(Index::shrink);
-    }
-
     #[inline]
     pub fn entry(&self, start: u32) -> Entry<'_> {
         Entry::at(self.bytes_from(start as usize * UNIT)).filter(Entry::is_intact).expect(ROT)
@@ -257,17 +208,17 @@ impl<F: File> Segment<F> {
     }
 }
 
-pub fn units(bytes: usize) -> u32 {
-    u32::try_from(bytes / UNIT).expect("a segment is under 64 GiB")
+fn units(bytes: usize) -> u32 {
+    u32::try_from(bytes / UNIT).expect("a log is under 64 GiB")
 }
 
 /// Each CRC goes on from the last, so that a stale group left by a crash cannot pass for a new one.
-pub fn crc(before: u32, bytes: &[u8]) -> u32 {
+fn crc(before: u32, bytes: &[u8]) -> u32 {
     let mut hasher = crc32fast::Hasher::new_with_initial(before);
     hasher.update(bytes);
     hasher.finalize()
 }
 
-pub fn commit(crc: u32, is_partial: bool) -> [u8; 12] {
+fn commit(crc: u32, is_partial: bool) -> [u8; 12] {
     std::array::from_fn(|i| if i < 4 { crc.to_le_bytes()[i] } else { COMMIT_MARKS[usize::from(is_partial)][i - 4] })
 }
