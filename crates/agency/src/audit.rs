@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Read};
 
 use kestrel_lattice::{
-    Address, Block, BlockId, Chain, Domain, Hash, Inadmissible, Lattice, MemoryShelf, Network, Posting, Ref, Seal,
-    Shelf, Verdict, Warrant,
+    Address, Aggregate, Block, BlockId, BlockStore, Chain, Domain, Hash, Inadmissible, Lattice, MemoryStore, Network,
+    Posting, Proof, Ref, Verdict,
 };
 use rayon::prelude::*;
 
@@ -57,7 +57,7 @@ pub enum Finding {
 /// Evidence that has been proved, and all that follows from it.
 pub struct Audit {
     /// The rule's verdict on it.
-    pub lattice: Lattice<MemoryShelf>,
+    pub lattice: Lattice<MemoryStore>,
     /// Both branches of each are signed by the account's key, or anchored.
     pub double_spends: Vec<DoubleSpend>,
 }
@@ -78,8 +78,8 @@ pub struct Summary {
 impl Audit {
     /// Reads evidence, and checks every signature and voucher in it.
     pub fn of(network: &Network, mut file: impl Read) -> Result<Self, Finding> {
-        let mut lattice = Lattice::new(network.clone(), MemoryShelf::default());
-        let (mut checkpoints, mut chunk, mut warrants) = (Vec::new(), Vec::new(), Vec::new());
+        let mut lattice = Lattice::new(network.clone(), MemoryStore::default());
+        let (mut checkpoints, mut chunk, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
         evidence::read_magic(&mut file).then_some(()).ok_or(Finding::Garbled)?;
         loop {
             match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
@@ -87,21 +87,21 @@ impl Audit {
                     return Err(Finding::Forged(checkpoint.number));
                 }
                 Piece::Checkpoint(checkpoint) => checkpoints.push(checkpoint),
-                Piece::Block(block, warrant) => chunk.push((block, warrant)),
+                Piece::Block(block, proof) => chunk.push((block, proof)),
                 Piece::End if file.read(&mut [0]).is_ok_and(|more| more == 0) => break,
                 Piece::End => return Err(Finding::Garbled),
             }
             if chunk.len() == CHUNK {
-                insert(&mut lattice, &mut chunk, &mut warrants)?;
+                insert(&mut lattice, &mut chunk, &mut proofs)?;
             }
         }
-        insert(&mut lattice, &mut chunk, &mut warrants)?;
+        insert(&mut lattice, &mut chunk, &mut proofs)?;
 
         checkpoints.sort_by_key(|checkpoint| checkpoint.number);
         Chain::uncovered(network, &checkpoints).map_or(Ok(()), |number| Err(Finding::Forged(number)))?;
         let anchors = checkpoints.iter().flat_map(|checkpoint| &checkpoint.heads).filter_map(|head| lattice.find(head));
-        check_ancestry(&lattice, anchors.chain(warrants.iter().map(|(at, _)| *at)))?;
-        check_warrants(&lattice, &warrants)?;
+        check_ancestry(&lattice, anchors.chain(proofs.iter().map(|(at, _)| *at)))?;
+        check_proofs(&lattice, &proofs)?;
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
         lattice.update();
         lattice.schism().map_or(Ok(()), |number| Err(Finding::Schism(number)))?;
@@ -152,7 +152,7 @@ impl Audit {
     /// Its figures.
     pub fn summary(&self) -> Summary {
         let lattice = &self.lattice;
-        let rejected = (0..lattice.len()).map(Ref).filter(|at| lattice.standing(*at).verdict == Verdict::BadSource);
+        let rejected = (0..lattice.len()).map(Ref).filter(|at| lattice.status(*at).verdict == Verdict::BadSource);
         Summary {
             checkpoint: lattice.last_checkpoint(),
             uncounted: lattice.pending_checkpoints().count(),
@@ -163,22 +163,22 @@ impl Audit {
 }
 
 fn insert(
-    lattice: &mut Lattice<MemoryShelf>,
-    chunk: &mut Vec<(Block, Option<Box<Warrant>>)>,
-    warrants: &mut Vec<(Ref, Box<Warrant>)>,
+    lattice: &mut Lattice<MemoryStore>,
+    chunk: &mut Vec<(Block, Option<Box<Proof>>)>,
+    proofs: &mut Vec<(Ref, Box<Proof>)>,
 ) -> Result<(), Finding> {
     let network = lattice.network();
     let ids: Vec<_> = chunk.par_iter().map(|(block, _)| (network.id(block), network.admits(block))).collect();
-    for ((id, admitted), (block, warrant)) in ids.into_iter().zip(chunk.drain(..)) {
+    for ((id, admitted), (block, proof)) in ids.into_iter().zip(chunk.drain(..)) {
         admitted.map_err(|why| Finding::Inadmissible(id, why))?;
         let at = lattice.insert(&id, &block, None);
-        warrants.extend(warrant.map(|warrant| (at, warrant)));
+        proofs.extend(proof.map(|proof| (at, proof)));
     }
     Ok(())
 }
 
 /// Every block must be an `open`, which has its voucher, or lead up to one of `vouched`.
-fn check_ancestry(lattice: &Lattice<impl Shelf>, vouched: impl Iterator<Item = Ref>) -> Result<(), Finding> {
+fn check_ancestry(lattice: &Lattice<impl BlockStore>, vouched: impl Iterator<Item = Ref>) -> Result<(), Finding> {
     let mut proved = vec![false; lattice.len() as usize];
     for head in vouched {
         let mut next = Some(head);
@@ -190,22 +190,23 @@ fn check_ancestry(lattice: &Lattice<impl Shelf>, vouched: impl Iterator<Item = R
     unproved.map_or(Ok(()), |at| Err(Finding::Unproved(lattice.id(at))))
 }
 
-fn check_warrants(lattice: &Lattice<MemoryShelf>, warrants: &[(Ref, Box<Warrant>)]) -> Result<(), Finding> {
+fn check_proofs(lattice: &Lattice<MemoryStore>, proofs: &[(Ref, Box<Proof>)]) -> Result<(), Finding> {
     let key = |id: &BlockId| Some(lattice.enrolment(lattice.account(&id.account)?)?.key);
-    let holds =
-        |seal: &Seal| seal.heads.iter().map(key).collect::<Option<Vec<_>>>().is_some_and(|keys| seal.holds(&keys));
-    // A seal comes with each of its heads, and is dear to check.
-    let mut seals = BTreeSet::new();
-    let is_first = warrants.iter().map(|(_, warrant)| match &**warrant {
-        Warrant::Sealed(seal) => seals.insert((seal.sum.0, &seal.heads)),
-        Warrant::Signed(_) => true,
+    let holds = |aggregate: &Aggregate| {
+        aggregate.heads.iter().map(key).collect::<Option<Vec<_>>>().is_some_and(|keys| aggregate.holds(&keys))
+    };
+    // An aggregate comes with each of its heads, and is dear to check.
+    let mut aggregates = BTreeSet::new();
+    let is_first = proofs.iter().map(|(_, proof)| match &**proof {
+        Proof::Aggregated(aggregate) => aggregates.insert((aggregate.sum.0, &aggregate.heads)),
+        Proof::Signed(_) => true,
     });
     let is_first: Vec<bool> = is_first.collect();
-    let false_one = warrants.par_iter().zip(is_first).find_map_first(|((at, warrant), is_first)| {
+    let false_one = proofs.par_iter().zip(is_first).find_map_first(|((at, proof), is_first)| {
         let id = lattice.id(*at);
-        let is_true = match &**warrant {
-            Warrant::Signed(own) => key(&id).is_some_and(|key| key.signed(Domain::Block, &id.hash, &own.signature)),
-            Warrant::Sealed(seal) => seal.heads.contains(&id) && (!is_first || holds(seal)),
+        let is_true = match &**proof {
+            Proof::Signed(own) => key(&id).is_some_and(|key| key.signed(Domain::Block, &id.hash, &own.signature)),
+            Proof::Aggregated(aggregate) => aggregate.heads.contains(&id) && (!is_first || holds(aggregate)),
         };
         (!is_true).then_some(id)
     });

@@ -4,7 +4,7 @@
 
 use std::io::Read;
 
-use kestrel_lattice::{Acct, Block, Checkpoint, Lattice, Ref, Shelf, Warrant};
+use kestrel_lattice::{Acct, Block, BlockStore, Checkpoint, Lattice, Proof, Ref};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"kestrel evidence 1\n";
@@ -15,7 +15,7 @@ const LARGEST_PIECE: usize = 16 << 20;
 pub(crate) enum Piece {
     Checkpoint(Checkpoint),
     /// An anchored block needs no proof of its own, but one in a forked account keeps it.
-    Block(Block, Option<Box<Warrant>>),
+    Block(Block, Option<Box<Proof>>),
     /// So that a file that was cut short is noticed.
     End,
 }
@@ -32,17 +32,17 @@ pub struct Evidence {
 
 impl Evidence {
     /// Of what is held now.
-    pub fn start(lattice: &Lattice<impl Shelf>) -> Self {
+    pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         Self {
-            checkpoints: 0..lattice.shelf().checkpoints(),
+            checkpoints: 0..lattice.store().checkpoints(),
             blocks: 0..lattice.len(),
-            anchored: (0..lattice.shelf().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
+            anchored: (0..lattice.store().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
             unwritten: Some(MAGIC.to_vec()),
         }
     }
 
     /// About `most` more bytes of it.
-    pub fn step(&mut self, lattice: &Lattice<impl Shelf>, most: usize) -> Option<Vec<u8>> {
+    pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> Option<Vec<u8>> {
         let mut bytes = self.unwritten.take()?;
         while bytes.len() < most {
             let piece = self.next_piece(lattice);
@@ -56,19 +56,19 @@ impl Evidence {
         Some(bytes)
     }
 
-    fn next_piece(&mut self, lattice: &Lattice<impl Shelf>) -> Piece {
+    fn next_piece(&mut self, lattice: &Lattice<impl BlockStore>) -> Piece {
         if let Some(index) = self.checkpoints.next() {
-            return Piece::Checkpoint(lattice.shelf().checkpoint(index));
+            return Piece::Checkpoint(lattice.store().checkpoint(index));
         }
         let Some(at) = self.blocks.next().map(Ref) else { return Piece::End };
         let record = lattice.record(at);
         let needs_proof = record.seq >= self.anchored[record.account.0 as usize] || lattice.is_forked(record.account);
-        let mut warrant = needs_proof.then(|| lattice.warrant(at)).flatten();
-        if let Some(Warrant::Signed(signed)) = &mut warrant {
+        let mut proof = needs_proof.then(|| lattice.proof(at)).flatten();
+        if let Some(Proof::Signed(signed)) = &mut proof {
             // Nobody checks a share, and every byte of this file should be checked.
-            signed.share = None;
+            signed.bls = None;
         }
-        Piece::Block(lattice.block(at), warrant.map(Box::new))
+        Piece::Block(lattice.block(at), proof.map(Box::new))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where all the money is.
 
-use kestrel_lattice::{Acct, Lattice, Shelf};
+use kestrel_lattice::{Acct, BlockStore, Lattice};
 
 /// In cents. The last four add up to the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -19,11 +19,11 @@ pub struct Money {
 
 impl Money {
     /// Adds up the balances. It reads no block, so it can be done at one go and the parts always agree.
-    pub fn of(lattice: &Lattice<impl Shelf>) -> Self {
+    pub fn of(lattice: &Lattice<impl BlockStore>) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
         let reserve = agency.map_or(0, |agency| lattice.balance(agency));
         let mut money = Self { issued: lattice.minted(), reserve, ..Self::default() };
-        for account in (0..lattice.shelf().addresses()).map(Acct).filter(|account| Some(*account) != agency) {
+        for account in (0..lattice.store().addresses()).map(Acct).filter(|account| Some(*account) != agency) {
             let settled = lattice.final_balance(account).min(lattice.balance(account));
             money.settled += settled;
             money.provisional += lattice.balance(account) - settled;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Address, Lattice, Posting, Shelf};
+use kestrel_lattice::{Address, BlockStore, Lattice, Posting};
 
 /// Reads them one checkpoint at a time.
 pub struct Postings {
@@ -13,12 +13,12 @@ pub struct Postings {
 
 impl Postings {
     /// Those of the checkpoints that count now.
-    pub fn start(lattice: &Lattice<impl Shelf>) -> Self {
+    pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         Self { read: 0, through: lattice.last_checkpoint().0, heights: BTreeMap::new() }
     }
 
     /// The postings of the next checkpoint, in an order to apply them in.
-    pub fn step(&mut self, lattice: &Lattice<impl Shelf>) -> Option<Vec<Posting>> {
+    pub fn step(&mut self, lattice: &Lattice<impl BlockStore>) -> Option<Vec<Posting>> {
         let checkpoint = lattice.checkpoints_numbered(self.read + 1).next().filter(|_| self.read < self.through)?;
         self.read += 1;
         let mut anchored = Vec::new();

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_lattice::{Acct, Address, BlockId, Deed, Hash, Lattice, Record, Ref, Shelf, Verdict};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
 
 use crate::{DoubleSpend, Fate, Flow, losses};
 
@@ -49,8 +49,8 @@ struct Walk {
 
 impl Trail {
     /// Finds the forked accounts.
-    pub fn start(lattice: &Lattice<impl Shelf>) -> Self {
-        let forked = (0..lattice.shelf().addresses()).map(Acct).filter(|account| lattice.is_forked(*account));
+    pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
+        let forked = (0..lattice.store().addresses()).map(Acct).filter(|account| lattice.is_forked(*account));
         let queued: BTreeSet<Address> = forked.map(|account| lattice.address(account)).collect();
         let unpayable = queued.iter().copied().chain([lattice.network().agency().address()]).collect();
         let found = Found { unpayable, ..Found::default() };
@@ -58,7 +58,7 @@ impl Trail {
     }
 
     /// Reads about `most` more blocks. True once there are none left.
-    pub fn step(&mut self, lattice: &Lattice<impl Shelf>, most: usize) -> bool {
+    pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> bool {
         let mut read = 0;
         while let Some(address) = self.queue.front().filter(|_| read < most) {
             let account = lattice.account(address).into_iter();
@@ -82,15 +82,15 @@ impl Trail {
     }
 
     /// The whole search at one go.
-    pub fn whole(lattice: &Lattice<impl Shelf>) -> Vec<DoubleSpend> {
+    pub fn whole(lattice: &Lattice<impl BlockStore>) -> Vec<DoubleSpend> {
         let mut trail = Self::start(lattice);
         trail.step(lattice, usize::MAX);
         trail.finish()
     }
 
-    fn read(&mut self, lattice: &Lattice<impl Shelf>, at: Ref) {
-        let standing = lattice.standing(at);
-        let step = match standing.verdict {
+    fn read(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) {
+        let status = lattice.status(at);
+        let step = match status.verdict {
             Verdict::Waiting => None,
             Verdict::Lost => return self.read_loser(lattice, at, &lattice.record(at)),
             Verdict::Applied => {
@@ -101,7 +101,7 @@ impl Trail {
                 self.payment(lattice, at).map(|send| Step::Unfunded { send, balance: self.walk.balance })
             }
             Verdict::BadSource => {
-                let (block, is_final) = (lattice.block(at), standing.is_final);
+                let (block, is_final) = (lattice.block(at), status.is_final);
                 block.source_id().map(|source| Step::Claim { account: block.account, source, is_final })
             }
         };
@@ -109,18 +109,19 @@ impl Trail {
     }
 
     /// The rule never asks whether a lost send was funded. We must, or a cheat could sign its friends any loss it liked.
-    fn read_loser(&mut self, lattice: &Lattice<impl Shelf>, at: Ref, record: &Record) {
+    fn read_loser(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record) {
         let block = lattice.block(at);
         let (seq, mut balance) = self.walk.branches.get(&block.prev).copied().unwrap_or((block.seq, self.walk.balance));
         let mut payment = self.payment(lattice, at);
-        match (record.deed, &mut payment) {
+        match (record.body, &mut payment) {
             (_, Some(payment)) if payment.cents <= balance => {
                 (balance, payment.fate) = (balance - payment.cents, Fate::Unclaimed)
             }
-            (Deed::Mint { amount }, _) => balance = balance.saturating_add(amount.cents()),
-            (Deed::Receive { .. }, _) => {
+            (LocalBody::Mint { amount }, _) => balance = balance.saturating_add(amount.cents()),
+            (LocalBody::Receive { .. }, _) => {
                 let send = lattice.source(at, record).filter(|send| {
-                    let is_hers = matches!(lattice.record(*send).deed, Deed::Send { to, .. } if to == record.account);
+                    let is_hers =
+                        matches!(lattice.record(*send).body, LocalBody::Send { to, .. } if to == record.account);
                     let is_taken = |claim: Ref| lattice.change(claim) > 0 && lattice.record(claim).seq < seq;
                     is_hers && !lattice.claims(*send).any(is_taken) && self.walk.counted.insert(lattice.id(*send))
                 });
@@ -132,16 +133,16 @@ impl Trail {
         let fork = self.found.forks.entry((block.account, seq)).or_insert_with(|| DoubleSpend {
             account: block.account,
             seq,
-            is_final: lattice.standing(at).is_final,
+            is_final: lattice.status(at).is_final,
             flows: Vec::new(),
         });
         fork.flows.extend(payment);
     }
 
     /// If this is a send: its flow, as yet uncovered. Its payee will be read too.
-    fn payment(&mut self, lattice: &Lattice<impl Shelf>, at: Ref) -> Option<Flow> {
-        let Deed::Send { to, amount, .. } = lattice.record(at).deed else { return None };
-        let (id, to, is_final) = (lattice.id(at), lattice.address(to), lattice.standing(at).is_final);
+    fn payment(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Flow> {
+        let LocalBody::Send { to, amount, .. } = lattice.record(at).body else { return None };
+        let (id, to, is_final) = (lattice.id(at), lattice.address(to), lattice.status(at).is_final);
         if self.queued.insert(to) {
             self.queue.push_back(to);
         }

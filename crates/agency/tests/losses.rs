@@ -4,7 +4,7 @@
 use kestrel_agency::audit::{Audit, Finding};
 use kestrel_agency::{Evidence, Fate, Money, Postings, Trail, losses_csv};
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, MemoryShelf, Posting, Proof, SecretKey};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, MemoryStore, Posting, SecretKey, StoredProof};
 
 const CHEAT: usize = 1;
 
@@ -12,14 +12,14 @@ struct Town {
     fixture: Fixture,
     keys: Vec<SecretKey>,
     heads: Vec<BlockId>,
-    lattice: Lattice<MemoryShelf>,
+    lattice: Lattice<MemoryStore>,
 }
 
 impl Town {
     /// The cheat has 100 and account 3 has 50. She pays 2 the 100, which is anchored, and is about to sign again.
     fn new() -> Self {
         let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
         let opens: Vec<Block> = (0..7).map(|n| fixture.open(n)).collect();
         let heads: Vec<BlockId> = opens.iter().map(|open| fixture.network.id(open)).collect();
         heads.iter().zip(&opens).for_each(|(id, open)| _ = lattice.insert(id, open, None));
@@ -37,7 +37,7 @@ impl Town {
     fn sign(&mut self, account: usize, body: Body) -> BlockId {
         let block = Block::after(&self.heads[account], body);
         let id = self.fixture.network.id(&block);
-        self.lattice.insert(&id, &block, Some(&Proof::Signed(self.keys[account].sign_block(&id))));
+        self.lattice.insert(&id, &block, Some(&StoredProof::Signed(self.keys[account].sign_block(&id))));
         self.lattice.update();
         self.heads[account] = id;
         id

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-use kestrel_lattice::{Batch, Block, Deed, Domain, Lattice, Proof, Ref, Signature, Signed};
+use kestrel_lattice::{Batch, Block, Domain, Lattice, LocalBody, Ref, Signature, Signed, StoredProof};
 use kestrel_link::{Event, Gate, Lane, LinkId, Links};
 use kestrel_store::{Folder, Log, MappedFile};
 use negentropy::{Id, Negentropy, NegentropyStorageVector};
@@ -136,8 +136,8 @@ async fn main() -> Result<()> {
 /// Negentropy does best when the differences are together in time, so a receive takes its send's.
 fn minute(lattice: &Blocks, at: Ref) -> u32 {
     let record = lattice.record(at);
-    match lattice.source(at, &record).map_or(record, |send| lattice.record(send)).deed {
-        Deed::Send { minute, .. } => minute,
+    match lattice.source(at, &record).map_or(record, |send| lattice.record(send)).body {
+        LocalBody::Send { minute, .. } => minute,
         _ => 0,
     }
 }
@@ -150,11 +150,11 @@ fn admit(lattice: &mut Blocks, blocks: &[(Block, Signature)]) -> Result<()> {
     }
     ensure!(batch.holds(), "a bad signature");
     for (block, signature) in blocks {
-        let proof = Proof::Signed(Signed { signature: *signature, share: None });
+        let proof = StoredProof::Signed(Signed { signature: *signature, bls: None });
         lattice.insert(&lattice.network().id(block), block, Some(&proof));
     }
     lattice.update();
-    Ok(lattice.shelf_mut().commit()?)
+    Ok(lattice.store_mut().commit()?)
 }
 
 fn describe(lattice: &Blocks) -> String {

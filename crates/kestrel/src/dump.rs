@@ -4,7 +4,7 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, BlockId, Body, Lattice, MemoryShelf, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Body, Lattice, MemoryStore, Ref};
 use kestrel_ledger::{BooksError, Pace};
 use kestrel_store::{Folder, Log};
 
@@ -23,7 +23,7 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
         books => books?,
     };
     // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
-    let mut whole = Lattice::new(books.network().clone(), MemoryShelf::default());
+    let mut whole = Lattice::new(books.network().clone(), MemoryStore::default());
     match logged {
         Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged),
         Ok(logged) => copy(&logged, &mut whole),
@@ -34,16 +34,16 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     print(&whole)
 }
 
-fn copy(from: &Lattice<impl Shelf>, to: &mut Lattice<MemoryShelf>) {
+fn copy(from: &Lattice<impl BlockStore>, to: &mut Lattice<MemoryStore>) {
     (0..from.len()).map(Ref).for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
-    (0..from.shelf().checkpoints()).for_each(|index| _ = to.insert_checkpoint(&from.shelf().checkpoint(index)));
+    (0..from.store().checkpoints()).for_each(|index| _ = to.insert_checkpoint(&from.store().checkpoint(index)));
     to.update();
 }
 
-fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
+fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     let anchors = anchors(lattice);
     // An address's checksum is slow to compute, and each is printed many times.
-    let names: Vec<String> = (0..lattice.shelf().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
+    let names: Vec<String> = (0..lattice.store().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
     let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());
     let text =
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
@@ -51,7 +51,7 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final")?;
     for (at, anchor) in (0..).map(Ref).zip(anchors) {
-        let (id, block, standing) = (lattice.id(at), lattice.block(at), lattice.standing(at));
+        let (id, block, status) = (lattice.id(at), lattice.block(at), lattice.status(at));
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
@@ -60,18 +60,18 @@ fn print(lattice: &Lattice<impl Shelf>) -> Result<()> {
         };
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
-        let (account, seq, is_final) = (name(block.account), block.seq, u8::from(standing.is_final));
+        let (account, seq, is_final) = (name(block.account), block.seq, u8::from(status.is_final));
         writeln!(
             out,
             "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{},{is_final}",
-            standing.verdict
+            status.verdict
         )?;
     }
     Ok(out.flush()?)
 }
 
 /// For each held block, the number of the checkpoint that anchored it, or 0.
-fn anchors(lattice: &Lattice<impl Shelf>) -> Vec<u64> {
+fn anchors(lattice: &Lattice<impl BlockStore>) -> Vec<u64> {
     let mut anchors = vec![0; lattice.len() as usize];
     for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
     {

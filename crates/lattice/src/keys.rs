@@ -1,6 +1,6 @@
 //! Keys and signatures: Ed25519 under the ZIP-215 rules, which give one answer alone and in any batch.
 //!
-//! A key has a BLS half too, which only signs blocks. See [`crate::Seal`].
+//! A key has a BLS half too, which only signs blocks. See [`crate::Aggregate`].
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
@@ -9,7 +9,7 @@ use rand_chacha::rand_core::SeedableRng;
 use serde::{Deserialize, Serialize};
 use serde_big_array::BigArray;
 
-use crate::seal::{self, Sealer};
+use crate::aggregate::{self, BlsKey};
 use crate::{Address, BlockId, Hash, Signed};
 
 /// What a signature is for. Each has its own tag, so that none can pass for another.
@@ -79,7 +79,7 @@ impl PublicKey {
     /// False for a key of small order, under which anybody can sign.
     pub fn is_sound(&self) -> bool {
         CompressedEdwardsY(self.ed25519()).decompress().is_some_and(|point| !point.is_small_order())
-            && seal::is_sound(self.bls())
+            && aggregate::is_sound(self.bls())
     }
 
     /// Whether this key signed `subject` for that purpose.
@@ -103,17 +103,17 @@ impl PublicKey {
 pub struct SecretKey {
     seed: [u8; 32],
     signing: SigningKey,
-    sealer: Sealer,
+    bls: BlsKey,
     public: PublicKey,
 }
 
 impl SecretKey {
     /// The key that 32 secret bytes stand for.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let (signing, sealer, mut public) = (SigningKey::from(seed), Sealer::from_seed(&seed), PublicKey::default());
+        let (signing, bls, mut public) = (SigningKey::from(seed), BlsKey::from_seed(&seed), PublicKey::default());
         public.0[..32].copy_from_slice(VerificationKeyBytes::from(&signing).as_ref());
-        public.0[32..].copy_from_slice(&sealer.public());
-        Self { seed, signing, sealer, public }
+        public.0[32..].copy_from_slice(&bls.public());
+        Self { seed, signing, bls, public }
     }
 
     /// The bytes to keep.
@@ -133,7 +133,7 @@ impl SecretKey {
 
     /// Signs a block both ways. The same input gives the same bytes.
     pub fn sign_block(&self, id: &BlockId) -> Signed {
-        Signed { signature: self.sign(Domain::Block, &id.hash), share: Some(self.sealer.sign(id)) }
+        Signed { signature: self.sign(Domain::Block, &id.hash), bls: Some(self.bls.sign(id)) }
     }
 }
 

@@ -4,6 +4,7 @@
 //! date as the set grows, and [`plain`] recomputes it from nothing, as a check. Nothing here touches a socket, a
 //! file, a clock or a thread.
 
+mod aggregate;
 mod block;
 mod chain;
 mod checkpoint;
@@ -14,9 +15,9 @@ mod network;
 pub mod plain;
 mod posting;
 mod rule;
-mod seal;
-mod shelf;
+mod store;
 
+pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
 pub use block::{Block, Body, Certificate, Enrolment};
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;
@@ -24,6 +25,5 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::Posting;
-pub use rule::{Lattice, Proposal, RECENTLY_ANCHORED, Standing, Verdict};
-pub use seal::{Proof, Seal, Share, Signed, Warrant};
-pub use shelf::{Acct, Deed, MemoryShelf, Record, Ref, Shelf};
+pub use rule::{BlockStatus, Lattice, Proposal, RECENTLY_ANCHORED, Verdict};
+pub use store::{Acct, BlockStore, LocalBody, MemoryStore, Record, Ref};

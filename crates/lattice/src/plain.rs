@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Address, Amount, Block, BlockId, Body, Checkpoint, Lattice, Shelf, Standing, Verdict};
+use crate::{Address, Amount, Block, BlockId, BlockStatus, BlockStore, Body, Checkpoint, Lattice, Verdict};
 
 type Blocks = BTreeMap<BlockId, Block>;
 type Anchors = BTreeMap<(Address, u32), BlockId>;
@@ -13,18 +13,18 @@ pub struct Outcome {
     /// How many checkpoints count.
     pub counted: u64,
     /// Each block's verdict.
-    pub standings: BTreeMap<BlockId, Standing>,
+    pub statuses: BTreeMap<BlockId, BlockStatus>,
     /// The balance and final balance of each account that has a winner.
     pub balances: BTreeMap<Address, (u64, u64)>,
 }
 
 /// What a lattice says, and what it should say of the blocks and checkpoints that it holds.
-pub fn said_and_due<S: Shelf>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
+pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
     let held = || lattice.refs(0..lattice.len());
     let accounts = lattice.accounts_in(0..=u64::MAX).map(|(_, account)| account);
     let said = Outcome {
         counted: lattice.last_checkpoint().0,
-        standings: held().map(|at| (lattice.id(at), lattice.standing(at))).collect(),
+        statuses: held().map(|at| (lattice.id(at), lattice.status(at))).collect(),
         balances: accounts
             .filter(|account| !lattice.winners(*account).is_empty())
             .map(|account| (lattice.address(account), (lattice.balance(account), lattice.final_balance(account))))
@@ -46,8 +46,8 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
     let order = connected(blocks, &anchors);
     let is_dead = |id: &BlockId| is_dead(&anchors, id);
     let (mut claimed, mut minted) = (BTreeSet::new(), 0);
-    outcome.standings =
-        blocks.keys().map(|id| (*id, Standing { verdict: Verdict::Waiting, is_final: false })).collect();
+    outcome.statuses =
+        blocks.keys().map(|id| (*id, BlockStatus { verdict: Verdict::Waiting, is_final: false })).collect();
     let mut heirs = BTreeMap::new();
     for id in order.iter().filter(|id| !is_dead(id)) {
         let heir = heirs.entry((id.account, blocks[id].prev_id())).or_insert(id);
@@ -55,13 +55,13 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
     }
     for id in &order {
         let block = &blocks[id];
-        let before = block.prev_id().and_then(|prev| outcome.standings.get(&prev).copied());
-        let standing = if is_dead(id) || block.prev_id().is_some_and(|prev| is_dead(&prev)) {
-            Standing { verdict: Verdict::Lost, is_final: true }
+        let before = block.prev_id().and_then(|prev| outcome.statuses.get(&prev).copied());
+        let status = if is_dead(id) || block.prev_id().is_some_and(|prev| is_dead(&prev)) {
+            BlockStatus { verdict: Verdict::Lost, is_final: true }
         } else if let Some(lost) = before.filter(|before| before.verdict == Verdict::Lost) {
             lost
         } else if heirs[&(id.account, block.prev_id())] != id {
-            Standing { verdict: Verdict::Lost, is_final: false }
+            BlockStatus { verdict: Verdict::Lost, is_final: false }
         } else {
             let (balance, final_balance) = outcome.balances.entry(id.account).or_default();
             let verdict = match &block.body {
@@ -79,7 +79,7 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
                 Body::Receive { source } => match blocks.get(source).map(|send| &send.body) {
                     Some(Body::Send { to, amount, .. })
                         if *to == id.account
-                            && outcome.standings[source].verdict == Verdict::Applied
+                            && outcome.statuses[source].verdict == Verdict::Applied
                             && claimed.insert(*source) =>
                     {
                         *balance += amount.cents();
@@ -92,9 +92,9 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
             if is_final {
                 *final_balance = *balance;
             }
-            Standing { verdict, is_final }
+            BlockStatus { verdict, is_final }
         };
-        outcome.standings.insert(*id, standing);
+        outcome.statuses.insert(*id, status);
     }
     outcome
 }

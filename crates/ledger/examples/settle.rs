@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::Parser;
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, Enrolment, Lattice, MemoryShelf, PublicKey};
+use kestrel_lattice::{Block, BlockId, Body, Enrolment, Lattice, MemoryStore, PublicKey};
 use kestrel_ledger::{Books, Pace, Postgres, Replication, Settlement};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,14 +38,14 @@ struct Args {
 }
 
 struct Valley {
-    lattice: Lattice<MemoryShelf>,
+    lattice: Lattice<MemoryStore>,
     heads: Vec<BlockId>,
     rng: ChaCha8Rng,
 }
 
 impl Valley {
     fn new(fixture: &Fixture, accounts: usize) -> Self {
-        let lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
         let mut valley = Self { lattice, heads: Vec::new(), rng: ChaCha8Rng::from_os_rng() };
         // Settlement checks no voucher, so made-up keys cost it the same as real ones.
         let agency = fixture.enrolment(0);

@@ -1,7 +1,7 @@
 //! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
 
 use kestrel_lattice::{
-    Block, Checkpoint, Domain, Hash, Lattice, Network, Posting, SecretKey, Shelf, Signature, Warrant,
+    Block, BlockStore, Checkpoint, Domain, Hash, Lattice, Network, Posting, Proof, SecretKey, Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ pub(crate) struct Content {
     /// The blocks that it anchors, in the order applied, with what each does to its account's balance.
     pub anchored: Vec<(Block, i64)>,
     /// The losers that those claim, their past, and the signed descendants that prove them. Parents come first.
-    pub evidence: Vec<(Block, Option<Warrant>)>,
+    pub evidence: Vec<(Block, Option<Proof>)>,
 }
 
 impl Content {
@@ -66,11 +66,11 @@ impl Entry {
     }
 
     /// Gives its blocks to a lattice that has those of all earlier entries.
-    pub(crate) fn insert_blocks<S: Shelf>(&self, lattice: &mut Lattice<S>) {
+    pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>) {
         let anchored = self.content.anchored.iter().map(|(block, _)| (block, None));
-        let evidence = self.content.evidence.iter().map(|(block, warrant)| (block, warrant.as_ref()));
-        for (block, warrant) in anchored.chain(evidence) {
-            lattice.insert_warranted(&lattice.network().id(block), block, warrant);
+        let evidence = self.content.evidence.iter().map(|(block, proof)| (block, proof.as_ref()));
+        for (block, proof) in anchored.chain(evidence) {
+            lattice.insert_with_proof(&lattice.network().id(block), block, proof);
         }
     }
 

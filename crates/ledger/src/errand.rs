@@ -1,6 +1,6 @@
 //! The one step of settlement that touches the books.
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use crate::{Books, BooksError, Entry, Tip};
 
@@ -49,7 +49,11 @@ fn read(books: &mut dyn Books, after: u64, most: usize) -> Result<Done, BooksErr
 }
 
 /// Gives a lattice the next entries that it lacks, up to about `most` blocks. False if there were none to give.
-pub fn catch_up<S: Shelf>(books: &mut dyn Books, lattice: &mut Lattice<S>, most: usize) -> Result<bool, BooksError> {
+pub fn catch_up<S: BlockStore>(
+    books: &mut dyn Books,
+    lattice: &mut Lattice<S>,
+    most: usize,
+) -> Result<bool, BooksError> {
     let before = lattice.last_checkpoint().0;
     if let Done::Read(_, entries) = read(books, before, most)? {
         restore(lattice, &entries);
@@ -58,7 +62,7 @@ pub fn catch_up<S: Shelf>(books: &mut dyn Books, lattice: &mut Lattice<S>, most:
 }
 
 /// Gives a lattice entries that are safe in the books, stopping at any that it contradicts.
-pub(crate) fn restore<S: Shelf>(lattice: &mut Lattice<S>, entries: &[Entry]) {
+pub(crate) fn restore<S: BlockStore>(lattice: &mut Lattice<S>, entries: &[Entry]) {
     for entry in entries {
         if entry.tip(lattice.network()).is_contradicted_by(lattice) {
             return;

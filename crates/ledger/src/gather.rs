@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, Checkpoint, Deed, Lattice, Record, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, LocalBody, Record, Ref};
 
 use crate::entry::Content;
 
@@ -10,7 +10,7 @@ use crate::entry::Content;
 ///
 /// `anchored` lists what it anchors, in the order applied, with each change. `before` tells how many of an account's blocks earlier
 /// checkpoints anchor. Blocks that are `kept` in that way already are left out.
-pub fn gather<S: Shelf>(
+pub fn gather<S: BlockStore>(
     lattice: &Lattice<S>,
     checkpoint: Checkpoint,
     anchored: &[(Ref, i64)],
@@ -35,13 +35,13 @@ pub fn gather<S: Shelf>(
     let content = Content {
         checkpoint,
         anchored: anchored.iter().map(|(at, change)| (lattice.block(*at), *change)).collect(),
-        evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.warrant(at))).collect(),
+        evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))).collect(),
     };
     (content, past)
 }
 
 /// These blocks and what they need in order to connect, short of what is anchored.
-fn past_of<S: Shelf>(
+fn past_of<S: BlockStore>(
     lattice: &Lattice<S>,
     mut queue: Vec<Ref>,
     is_settled: impl Fn(&Record) -> bool,
@@ -56,7 +56,7 @@ fn past_of<S: Shelf>(
         }
         // The rule does not need a dead block, but a device takes no block without the one before it.
         queue.extend(lattice.prev(at, &record));
-        if matches!(record.deed, Deed::Receive { .. }) && !is_settled(&record) {
+        if matches!(record.body, LocalBody::Receive { .. }) && !is_settled(&record) {
             queue.extend(lattice.source(at, &record));
         }
     }
@@ -64,7 +64,7 @@ fn past_of<S: Shelf>(
 }
 
 /// What leads from each head of `past` to a signature, so that a device restored from the books can pass it on.
-fn proofs_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<Ref> {
+fn proofs_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<Ref> {
     let prev = |at: &Ref| lattice.prev(*at, &lattice.record(*at));
     let proof =
         |head: Ref| std::iter::successors(signed_descendant(lattice, head), prev).take_while(move |at| *at != head);
@@ -72,19 +72,19 @@ fn proofs_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<R
 }
 
 /// Whether there is such a signature for each.
-pub fn is_proved<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> bool {
+pub fn is_proved<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> bool {
     heads_of(lattice, past).all(|head| signed_descendant(lattice, head).is_some())
 }
 
-fn heads_of<S: Shelf>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> impl Iterator<Item = Ref> {
+fn heads_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> impl Iterator<Item = Ref> {
     let followed: BTreeSet<Ref> = past.iter().filter_map(|at| lattice.prev(*at, &lattice.record(*at))).collect();
     past.iter().copied().filter(move |at| !followed.contains(at))
 }
 
-fn signed_descendant<S: Shelf>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {
+fn signed_descendant<S: BlockStore>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {
     let mut queue = vec![of];
     while let Some(at) = queue.pop() {
-        if lattice.proof(at).is_some() {
+        if lattice.stored_proof(at).is_some() {
             return Some(at);
         }
         queue.extend(lattice.children(at));
@@ -101,7 +101,7 @@ pub struct Heights {
 
 impl Heights {
     /// Moves towards checkpoint `number`, which counts, by about `most` heads. True once it is there.
-    pub fn seek<S: Shelf>(&mut self, lattice: &Lattice<S>, number: u64, most: usize) -> bool {
+    pub fn seek<S: BlockStore>(&mut self, lattice: &Lattice<S>, number: u64, most: usize) -> bool {
         if self.through > number {
             *self = Self::default();
         }
@@ -121,7 +121,7 @@ impl Heights {
     }
 
     /// The next checkpoint, which counts, and the blocks that it anchored, in an order to apply them in.
-    pub fn next<S: Shelf>(&self, lattice: &Lattice<S>) -> (Checkpoint, Vec<(Ref, i64)>) {
+    pub fn next<S: BlockStore>(&self, lattice: &Lattice<S>) -> (Checkpoint, Vec<(Ref, i64)>) {
         let checkpoint = counted(lattice, self.through + 1);
         let mut anchored: Vec<Ref> = heads(lattice, &checkpoint)
             .flat_map(|(account, seq)| &lattice.winners(account)[self.of(account) as usize..=seq as usize])
@@ -132,10 +132,10 @@ impl Heights {
     }
 }
 
-fn counted<S: Shelf>(lattice: &Lattice<S>, number: u64) -> Checkpoint {
+fn counted<S: BlockStore>(lattice: &Lattice<S>, number: u64) -> Checkpoint {
     lattice.checkpoints_numbered(number).next().expect("a checkpoint that counts is held")
 }
 
-fn heads<S: Shelf>(lattice: &Lattice<S>, counted: &Checkpoint) -> impl Iterator<Item = (Acct, u32)> {
+fn heads<S: BlockStore>(lattice: &Lattice<S>, counted: &Checkpoint) -> impl Iterator<Item = (Acct, u32)> {
     counted.heads.iter().map(|head| (lattice.account(&head.account).expect("an anchored block is held"), head.seq))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{Checkpoint, Lattice, Ref, SecretKey, Shelf};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Ref, SecretKey};
 use kestrel_node::SettlementState as State;
 
 use crate::entry::Content;
@@ -88,7 +88,12 @@ impl Settlement {
     ///
     /// While the device `is_admitting` a bundle, a loser's proof may be in a slice to come. An entry is never written
     /// twice, so one that needs such a loser waits.
-    pub fn prepare<S: Shelf>(&mut self, lattice: &Lattice<S>, now: Duration, is_admitting: bool) -> Option<Errand> {
+    pub fn prepare<S: BlockStore>(
+        &mut self,
+        lattice: &Lattice<S>,
+        now: Duration,
+        is_admitting: bool,
+    ) -> Option<Errand> {
         if self.away.is_some() || now < self.due {
             return None;
         }
@@ -105,7 +110,7 @@ impl Settlement {
 
     /// Takes an errand's outcome, and puts the checkpoints that are now safe into the lattice. An error is only
     /// for the log: the next errand finds out what the books really hold.
-    pub fn release<S: Shelf>(&mut self, lattice: &mut Lattice<S>, outcome: Outcome) -> Result<(), BooksError> {
+    pub fn release<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, outcome: Outcome) -> Result<(), BooksError> {
         let away = self.away.take().expect("an outcome follows an errand");
         let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
         let hurry = match outcome.0 {
@@ -140,7 +145,7 @@ impl Settlement {
         Ok(())
     }
 
-    fn judge<S: Shelf>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
+    fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
         if let Some(number) = lattice.schism().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
             State::Schism(number)
@@ -155,14 +160,14 @@ impl Settlement {
         }
     }
 
-    fn read<S: Shelf>(&mut self, lattice: &Lattice<S>) -> Errand {
+    fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Errand {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
         self.away = Some(Away::default());
         Errand(Task::Read { after: self.counted_at_read, most: self.pace.most })
     }
 
-    fn sign<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
+    fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
         let proposal = lattice.propose(self.pace.most);
         if proposal.blocks.is_empty() {
@@ -175,7 +180,7 @@ impl Settlement {
     }
 
     /// Writes down a checkpoint that counts here and that the books have lost.
-    fn adopt<S: Shelf>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
+    fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
         if !self.heights.seek(lattice, tip.number, self.pace.most) {
             self.due = Duration::ZERO;
             return None;
@@ -185,7 +190,7 @@ impl Settlement {
         self.commit(lattice, gathered, true, is_admitting)
     }
 
-    fn commit<S: Shelf>(
+    fn commit<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
         (content, keeps): (Content, BTreeSet<Ref>),

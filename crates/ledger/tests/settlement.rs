@@ -58,7 +58,7 @@ fn two_processes_settle(seed: u64, books: &mut dyn Books) {
         match economy.rng.random_range(0..40) {
             0 => (*process, *errand, *outcome) = (Process::new(&fixture), None, None),
             1 => {
-                let lattice = Lattice::new(fixture.network.clone(), process.lattice.shelf().clone());
+                let lattice = Lattice::new(fixture.network.clone(), process.lattice.store().clone());
                 (*process, *errand, *outcome) = (Process { lattice, ..Process::new(&fixture) }, None, None);
             }
             2..8 => {
@@ -195,7 +195,7 @@ fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
         let mut add = |account: u64, after: BlockId, body| {
             let block = Block::after(&after, body);
             let id = fixture.network.id(&block);
-            process.lattice.insert(&id, &block, Some(&Proof::Signed(fixture.key(account).sign_block(&id))));
+            process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(account).sign_block(&id))));
             id
         };
         let to = |account| fixture.address(account);
@@ -218,7 +218,7 @@ fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
         add(2, heads[2], offer.body.clone());
         add(0, fork, claim(&offer).body);
         process.lattice.update();
-        assert_eq!(process.lattice.standing(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
+        assert_eq!(process.lattice.status(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
 
         process.finish(&mut books);
         let postings = books.postings(0, 1000).unwrap();
@@ -235,7 +235,7 @@ fn an_entry_waits_for_the_slice_that_proves_its_loser() {
     let (mut books, mut ledger) = (in_memory(&fixture.network), Process::new(&fixture));
     let insert = |ledger: &mut Process, block: Block, is_signed: bool| {
         let id = fixture.network.id(&block);
-        ledger.lattice.insert(&id, &block, is_signed.then(Proof::default).as_ref());
+        ledger.lattice.insert(&id, &block, is_signed.then(StoredProof::default).as_ref());
         ledger.lattice.update();
         id
     };
@@ -253,5 +253,5 @@ fn an_entry_waits_for_the_slice_that_proves_its_loser() {
     let mut restored = Process::new(&fixture);
     restored.finish(&mut books);
     let [loser, claim] = [loser, claim].map(|id| restored.lattice.find(&id).expect("the books have it"));
-    assert!(restored.lattice.standing(claim).is_final && restored.lattice.is_provable(loser));
+    assert!(restored.lattice.status(claim).is_final && restored.lattice.is_provable(loser));
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, BlockId, Checkpoint, Proof, Seal, Warrant};
+use kestrel_lattice::{Aggregate, Block, BlockId, Checkpoint, Proof, StoredProof};
 use kestrel_node::{Action, Device, Evidence, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, Run};
@@ -17,7 +17,7 @@ fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<M
     let mut device = Device::open(disk.clone(), &fixture.network, identity, [0; 32]).unwrap();
     device.admit(|lattice| {
         lattice.insert(&fixture.network.id(&fixture.open(other)), &fixture.open(other), None);
-        lattice.shelf_mut().set_caught_up(true);
+        lattice.store_mut().set_caught_up(true);
     });
     assert!(device.keep_all());
     device.link_up(LINK, fixture.key(other).public());
@@ -36,7 +36,7 @@ fn talk(from: &mut Device<MemoryDisk>, to: &mut Device<MemoryDisk>, seconds: u64
 
 #[test]
 fn blocks_that_only_a_full_disk_knew_of_outlive_its_power_cut() {
-    for is_sealed in [false, true] {
+    for is_aggregated in [false, true] {
         let (fixture, disk) = (Fixture::new(1), MemoryDisk::default());
         let (mut wallet, mut witness) = (start(&fixture, 1, &MemoryDisk::default(), 2), start(&fixture, 2, &disk, 1));
         disk.set_room(Some(0));
@@ -46,8 +46,9 @@ fn blocks_that_only_a_full_disk_knew_of_outlive_its_power_cut() {
                 let block = Block::after(&head, send(fixture.address(2), cents));
                 head = fixture.network.id(&block);
                 let signed = fixture.key(1).sign_block(&head);
-                let seal = Seal { heads: vec![head], sum: signed.share.unwrap() };
-                let proof = if is_sealed { lattice.insert_seal(&seal) } else { Proof::Signed(signed) };
+                let aggregate = Aggregate { heads: vec![head], sum: signed.bls.unwrap() };
+                let proof =
+                    if is_aggregated { lattice.insert_aggregate(&aggregate) } else { StoredProof::Signed(signed) };
                 lattice.insert(&head, &block, Some(&proof));
             }
         });
@@ -68,14 +69,15 @@ fn blocks_that_only_a_full_disk_knew_of_outlive_its_power_cut() {
 }
 
 #[test]
-fn a_false_seal_as_evidence_ends_the_link() {
+fn a_false_aggregate_as_evidence_ends_the_link() {
     let fixture = Fixture::new(1);
     let mut wallet = start(&fixture, 1, &MemoryDisk::default(), 2);
     let block = Block::after(&fixture.network.id(&fixture.open(1)), send(fixture.address(2), 1));
     let id @ BlockId { account, seq, .. } = fixture.network.id(&block);
-    let seal = Seal { heads: vec![id], sum: fixture.key(2).sign_block(&id).share.unwrap() };
-    let run = Run { account, seq, prev: block.prev, bodies: vec![block.body], warrant: Some(Warrant::Sealed(seal)) };
-    let evidence = Some(Evidence::Sealed(run, vec![fixture.key(1).public()]).into());
+    let aggregate = Aggregate { heads: vec![id], sum: fixture.key(2).sign_block(&id).bls.unwrap() };
+    let run =
+        Run { account, seq, prev: block.prev, bodies: vec![block.body], proof: Some(Proof::Aggregated(aggregate)) };
+    let evidence = Some(Evidence::Aggregated(run, vec![fixture.key(1).public()]).into());
     wallet.receive(LINK, &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
     assert!(wallet.flush(Duration::ZERO).unwrap().contains(&Action::Close(LINK)));
     assert_eq!(wallet.lattice().find(&id), None);

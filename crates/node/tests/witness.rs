@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, Warrant};
+use kestrel_lattice::{Block, Proof};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, Run};
@@ -15,8 +15,8 @@ fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
     let (network, payer, open) = (&fixture.network, fixture.key(1), fixture.open(1));
     let payment = Block::after(&network.id(&open), send(fixture.address(2), 5));
     let (id, bodies) = (network.id(&payment), vec![payment.body.clone()]);
-    let warrant = Some(Warrant::Signed(payer.sign_block(&id)));
-    let request = Message::Keep(Run { account: id.account, seq: 1, prev: payment.prev, bodies, warrant });
+    let proof = Some(Proof::Signed(payer.sign_block(&id)));
+    let request = Message::Keep(Run { account: id.account, seq: 1, prev: payment.prev, bodies, proof });
 
     for (held, is_kept) in [(vec![&open], true), (vec![&open, &payment], false)] {
         let identity = Identity { key: fixture.key(2), enrolment: Some(fixture.enrolment(2)) };

@@ -9,7 +9,7 @@ use std::error::Error;
 use std::time::Instant;
 
 use kestrel_lattice::fixture::{Fixture, mint};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, Proof, Ref, SecretKey};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, Ref, SecretKey, StoredProof};
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_sync::Lack;
 use kestrel_sync::bundle::{Checked, Decoded, Draft};
@@ -161,9 +161,9 @@ impl Economy {
         let prove = |&(account, id, _): &(usize, BlockId, Block)| {
             let mut signed = (signs && heads[account] == id).then(|| self.keys[account].sign_block(&id))?;
             if account % self.garble == self.garble - 1 {
-                signed.share = self.keys[0].sign_block(&id).share;
+                signed.bls = self.keys[0].sign_block(&id).bls;
             }
-            Some(Proof::Signed(signed))
+            Some(StoredProof::Signed(signed))
         };
         let proofs: Vec<_> = blocks.par_iter().with_min_len(256).map(prove).collect();
         blocks.iter().zip(proofs).for_each(|((_, id, block), proof)| _ = device.insert(id, block, proof.as_ref()));

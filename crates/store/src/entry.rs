@@ -4,7 +4,7 @@
 //! of units (20 bits), and a parity byte that makes all its bytes XOR to zero. Parity is checked on every read, so a
 //! bit that flips while the node runs stops it instead of changing a verdict.
 
-use kestrel_lattice::{Acct, Amount, Deed, Hash, Record, Ref};
+use kestrel_lattice::{Acct, Amount, Hash, LocalBody, Record, Ref};
 use serde::{Deserialize, Serialize};
 
 pub const UNIT: usize = 16;
@@ -28,16 +28,16 @@ pub enum Tag {
     Send,
     Receive,
     /// These two follow a block's record, when it has them.
-    Proof,
+    StoredProof,
     Whole,
     /// Comes before the blocks that it proves.
-    Seal,
+    Aggregate,
 }
 
 impl Tag {
     const ALL: [Self; 12] = {
         use Tag::*;
-        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, Proof, Whole, Seal]
+        [Start, Commit, CaughtUp, Address, Checkpoint, Open, Mint, Send, Receive, StoredProof, Whole, Aggregate]
     };
 }
 
@@ -77,24 +77,26 @@ impl<'a> Entry<'a> {
         let word = |at: usize| u32::from_le_bytes(std::array::from_fn(|i| bytes[at + i]));
         let held = |at: usize| Some(Ref(word(at))).filter(|held| held.0 != NONE);
         let cents = u64::from_le_bytes(std::array::from_fn(|i| bytes[24 + i]));
-        let deed = match self.tag {
-            Tag::Open => Deed::Open,
-            Tag::Mint => Deed::Mint { amount: Amount::try_from(cents).ok()? },
-            Tag::Send => Deed::Send { to: Acct(word(16)), amount: Amount::try_from(cents).ok()?, minute: word(20) },
-            Tag::Receive => Deed::Receive { source: held(16), offered: cents },
+        let body = match self.tag {
+            Tag::Open => LocalBody::Open,
+            Tag::Mint => LocalBody::Mint { amount: Amount::try_from(cents).ok()? },
+            Tag::Send => {
+                LocalBody::Send { to: Acct(word(16)), amount: Amount::try_from(cents).ok()?, minute: word(20) }
+            }
+            Tag::Receive => LocalBody::Receive { source: held(16), offered: cents },
             _ => return None,
         };
-        Some(Record { hash: Hash(*bytes.last_chunk()?), account: Acct(word(4)), seq: word(8), prev: held(12), deed })
+        Some(Record { hash: Hash(*bytes.last_chunk()?), account: Acct(word(4)), seq: word(8), prev: held(12), body })
     }
 }
 
 pub fn write_record(out: &mut Vec<u8>, record: &Record) {
     let number = |held: Option<Ref>| held.map_or(NONE, |held| held.0);
-    let (tag, other, minute, cents) = match record.deed {
-        Deed::Open => (Tag::Open, 0, 0, 0),
-        Deed::Mint { amount } => (Tag::Mint, 0, 0, amount.cents()),
-        Deed::Send { to, amount, minute } => (Tag::Send, to.0, minute, amount.cents()),
-        Deed::Receive { source, offered } => (Tag::Receive, number(source), 0, offered),
+    let (tag, other, minute, cents) = match record.body {
+        LocalBody::Open => (Tag::Open, 0, 0, 0),
+        LocalBody::Mint { amount } => (Tag::Mint, 0, 0, amount.cents()),
+        LocalBody::Send { to, amount, minute } => (Tag::Send, to.0, minute, amount.cents()),
+        LocalBody::Receive { source, offered } => (Tag::Receive, number(source), 0, offered),
     };
     let words = [record.account.0, record.seq, number(record.prev), other, minute].map(u32::to_le_bytes);
     write(out, tag, &[words.as_flattened(), &cents.to_le_bytes(), &record.hash.0]);

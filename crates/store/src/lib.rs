@@ -1,6 +1,6 @@
 //! What is durable, and recovery.
 //!
-//! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's shelf; peers can
+//! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's store; peers can
 //! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
 //! their way lie in a [`BundleFolder`] beside them.
 

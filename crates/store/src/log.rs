@@ -1,15 +1,15 @@
-//! The log of blocks: the lattice's shelf, on a disk.
+//! The log of blocks: the lattice's store, on a disk.
 
 use std::io;
 
-use kestrel_lattice::{Acct, Address, Block, Checkpoint, Network, Proof, Record, Ref, Seal, Shelf};
+use kestrel_lattice::{Acct, Address, Aggregate, Block, BlockStore, Checkpoint, Network, Record, Ref, StoredProof};
 
 use crate::entry::{self, Entry, RECORD, Tag, UNIT};
 use crate::log_file::{List, LogFile, ROT};
 use crate::recovery::{self, Found};
 use crate::{Disk, Error, File, rest};
 
-/// A [`Shelf`] that outlasts a crash. Reads panic if a file changes underneath.
+/// A [`BlockStore`] that outlasts a crash. Reads panic if a file changes underneath.
 pub struct Log<F> {
     file: LogFile<F>,
     /// Commits are partial for now.
@@ -124,16 +124,16 @@ impl<F: File> Log<F> {
     }
 }
 
-impl<F: File> Shelf for Log<F> {
+impl<F: File> BlockStore for Log<F> {
     fn push_address(&mut self, address: &Address) {
         entry::write(self.file.push(List::Addresses), Tag::Address, &[&address.0]);
     }
 
-    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&Proof>) {
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>) {
         let tail = self.file.push(List::Blocks);
         entry::write_record(tail, record);
         if let Some(proof) = proof {
-            entry::write_value(tail, Tag::Proof, proof);
+            entry::write_value(tail, Tag::StoredProof, proof);
         }
         if let Some(whole) = whole {
             entry::write_value(tail, Tag::Whole, whole);
@@ -144,9 +144,9 @@ impl<F: File> Shelf for Log<F> {
         self.file.push_value(List::Checkpoints, Tag::Checkpoint, checkpoint);
     }
 
-    fn push_seal(&mut self, seal: &Seal) -> u32 {
-        self.file.push_value(List::Seals, Tag::Seal, seal);
-        self.file.count(List::Seals) - 1
+    fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {
+        self.file.push_value(List::Aggregates, Tag::Aggregate, aggregate);
+        self.file.count(List::Aggregates) - 1
     }
 
     fn addresses(&self) -> u32 {
@@ -181,12 +181,12 @@ impl<F: File> Shelf for Log<F> {
         self.attachment(at, Tag::Whole).map(|entry| entry.value().expect(ROT))
     }
 
-    fn proof(&self, at: Ref) -> Option<Proof> {
-        self.attachment(at, Tag::Proof).map(|entry| entry.value().expect(ROT))
+    fn stored_proof(&self, at: Ref) -> Option<StoredProof> {
+        self.attachment(at, Tag::StoredProof).map(|entry| entry.value().expect(ROT))
     }
 
-    fn seal(&self, index: u32) -> Seal {
-        self.entry(List::Seals, index).value().expect(ROT)
+    fn aggregate(&self, index: u32) -> Aggregate {
+        self.entry(List::Aggregates, index).value().expect(ROT)
     }
 
     fn checkpoint(&self, index: u32) -> Checkpoint {

@@ -42,7 +42,7 @@ pub enum List {
     Addresses,
     Blocks,
     Checkpoints,
-    Seals,
+    Aggregates,
 }
 
 impl List {
@@ -52,8 +52,8 @@ impl List {
             Tag::Address => Some(Self::Addresses),
             Tag::Open | Tag::Mint | Tag::Send | Tag::Receive => Some(Self::Blocks),
             Tag::Checkpoint => Some(Self::Checkpoints),
-            Tag::Seal => Some(Self::Seals),
-            Tag::Start | Tag::Commit | Tag::CaughtUp | Tag::Proof | Tag::Whole => None,
+            Tag::Aggregate => Some(Self::Aggregates),
+            Tag::Start | Tag::Commit | Tag::CaughtUp | Tag::StoredProof | Tag::Whole => None,
         }
     }
 }
@@ -185,7 +185,7 @@ impl<F: File> LogFile<F> {
         let next = move |entry: &Entry| {
             start += units(entry.bytes.len());
             let next = (start < units(self.size())).then(|| self.entry(start));
-            next.filter(|next| matches!(next.tag, Tag::Proof | Tag::Whole))
+            next.filter(|next| matches!(next.tag, Tag::StoredProof | Tag::Whole))
         };
         std::iter::successors(Some(self.entry(start)), next).skip(1)
     }

@@ -94,10 +94,10 @@ fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 2] {
             (1..MERCHANT_BLOCKS / DEPENDENTS).for_each(|_| _ = town.pay(REGULAR, FENCE, 1));
         }
     }
-    town.lattice.shelf_mut().commit().unwrap();
+    town.lattice.store_mut().commit().unwrap();
 
     let all_are = |town: &Town, verdict| {
-        dependents.iter().all(|id| town.lattice.standing(town.lattice.find(id).unwrap()).verdict == verdict)
+        dependents.iter().all(|id| town.lattice.status(town.lattice.find(id).unwrap()).verdict == verdict)
     };
     let mut rivals = (1..).map(|cents| Block::after(&before, send(before.account, cents)));
     let rival = rivals.find(|rival| network.id(rival).hash < spend.hash).unwrap();

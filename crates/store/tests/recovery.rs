@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, Body, Checkpoint, Hash, Lattice, Ref, Seal, Warrant};
+use kestrel_lattice::{Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};
 use kestrel_store::{Diary, Disk, Error, Folder, Log, MemoryDisk};
 
 fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
@@ -16,19 +16,19 @@ fn fill(disk: &mut impl Disk, fixture: &Fixture) -> Vec<Hash> {
     let sent = Block::after(&id(&minted), send(fixture.address(1), 4));
     let received = Block::after(&id(&fixture.open(1)), Body::Receive { source: id(&sent) });
     let mut digests = vec![lattice.digest()];
-    lattice.shelf_mut().set_caught_up(true);
+    lattice.store_mut().set_caught_up(true);
     for block in [&fixture.open(0), &fixture.open(1), &received, &minted, &sent] {
         let signed = fixture.key(0).sign_block(&id(block));
-        let seal = Seal { heads: vec![id(block)], sum: signed.share.unwrap() };
-        let warrant = if block == &minted { Warrant::Sealed(seal) } else { Warrant::Signed(signed) };
-        let at = lattice.insert_warranted(&id(block), block, Some(&warrant));
+        let aggregate = Aggregate { heads: vec![id(block)], sum: signed.bls.unwrap() };
+        let proof = if block == &minted { Proof::Aggregated(aggregate) } else { Proof::Signed(signed) };
+        let at = lattice.insert_with_proof(&id(block), block, Some(&proof));
         if block == &sent {
             let heads = vec![id(&minted)];
             lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), heads));
         }
         lattice.update();
-        lattice.shelf_mut().commit().unwrap();
-        assert_eq!((&lattice.block(at), lattice.warrant(at)), (block, Some(warrant)));
+        lattice.store_mut().commit().unwrap();
+        assert_eq!((&lattice.block(at), lattice.proof(at)), (block, Some(proof)));
         digests.push(lattice.digest());
     }
     digests
@@ -64,8 +64,8 @@ fn any_flipped_bit_is_noticed() {
         let mut rotten = disk.copy();
         rotten.tamper(|_, bytes, _| bytes[bit / 8] ^= 1 << (bit % 8));
         let lattice = open(&mut rotten, &fixture);
-        assert!(digests[..digests.len() - 1].contains(&lattice.digest()) && lattice.shelf().dropped() > 0);
-        assert!(!lattice.shelf().is_caught_up() || bit / 8 >= size(&disk) - 8, "only the last mark looks like a tear");
+        assert!(digests[..digests.len() - 1].contains(&lattice.digest()) && lattice.store().dropped() > 0);
+        assert!(!lattice.store().is_caught_up() || bit / 8 >= size(&disk) - 8, "only the last mark looks like a tear");
     }
 }
 
@@ -75,9 +75,9 @@ fn a_crash_right_after_recovery_does_not_hide_that_the_log_was_corrupt() {
     fill(&mut disk, &fixture);
     let middle = size(&disk) / 2;
     disk.tamper(|_, bytes, _| bytes[middle] ^= 1);
-    assert!(!open(&mut disk, &fixture).shelf().is_caught_up());
+    assert!(!open(&mut disk, &fixture).store().is_caught_up());
     disk.tamper(|_, bytes, synced| bytes.truncate(synced));
-    assert!(!open(&mut disk, &fixture).shelf().is_caught_up());
+    assert!(!open(&mut disk, &fixture).store().is_caught_up());
 }
 
 #[test]
@@ -87,11 +87,11 @@ fn a_full_disk_keeps_blocks_in_memory_until_there_is_room() {
     disk.set_room(Some(0));
     for block in [fixture.open(0), fixture.open(1)] {
         lattice.insert(&fixture.network.id(&block), &block, None);
-        assert!(lattice.shelf_mut().commit().is_err());
+        assert!(lattice.store_mut().commit().is_err());
     }
     assert_eq!(lattice.block(Ref(1)), fixture.open(1));
     disk.set_room(None);
-    lattice.shelf_mut().commit().unwrap();
+    lattice.store_mut().commit().unwrap();
     assert_eq!(open(&mut disk, &fixture).len(), 2);
 }
 

@@ -11,14 +11,14 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryShelf, Ref};
+use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Ref};
 use kestrel_sync::difference::{Message, Round};
 use rand::Rng;
 
 const BYTES_A_SECOND: f64 = 20_000.0;
 const ONE_WAY_S: f64 = 0.15;
 
-type Device = Lattice<MemoryShelf>;
+type Device = Lattice<MemoryStore>;
 type Sides = BTreeMap<String, Vec<(BlockId, Block)>>;
 
 #[derive(Parser)]
@@ -127,7 +127,7 @@ fn device(sides: &Sides, parts: &str, args: &Args, fixture: &Fixture) -> Result<
             *arrives
         });
     }
-    let (mut lattice, body) = (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(0).body);
+    let (mut lattice, body) = (Lattice::new(fixture.network.clone(), MemoryStore::default()), fixture.open(0).body);
     for (id, block) in blocks {
         lattice.insert(id, block, None);
     }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{Acct, Address, Lattice, Proof, Ref, Shelf};
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref, StoredProof};
 
 use crate::Meter;
 
@@ -16,8 +16,8 @@ const BURST: u32 = 1 << 17;
 const REFILL: Duration = Duration::from_millis(250);
 /// Every round lists an account's branches, and nothing but a cheat or a restored backup makes one.
 const BRANCH: u64 = 256;
-/// A seal of one's own takes as much disk as this many blocks.
-const SEAL: u64 = 64;
+/// An aggregate of one's own takes as much disk as this many blocks.
+const AGGREGATE: u64 = 64;
 /// Lost and waiting blocks stay on the heap for good. Past this many, all of an account's blocks cost so much more.
 const CLUTTER: usize = 1 << 17;
 const CLUTTERED: u64 = 64;
@@ -55,7 +55,7 @@ impl Budgets {
     }
 
     /// Charges a key for those of its own blocks that have arrived since the lattice held `since`.
-    pub fn charge<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, key: Address, since: u32) {
+    pub fn charge<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, key: Address, since: u32) {
         let Some(account) = lattice.account(&key).filter(|_| since < lattice.len() && !is_agency(lattice, &key)) else {
             return;
         };
@@ -68,12 +68,12 @@ impl Budgets {
             let branches = lattice.is_forked(account)
                 && record.prev.is_some_and(|prev| prev.0 < since || !followed.insert(prev))
                 && lattice.at_seq(account, record.seq).any(is_rival);
-            let is_sealed = matches!(lattice.proof(at), Some(Proof::Sealed(_)));
+            let is_aggregated = matches!(lattice.stored_proof(at), Some(StoredProof::Aggregated(_)));
             // The payer has paid for it. Otherwise a cheat could use up the budget of whoever it pays.
             let is_claim = !lattice.is_forked(account)
                 && lattice.change(at) > 0
                 && lattice.source(at, &record).is_some_and(|send| lattice.record(send).account != account);
-            cost += u64::from(!is_claim) + u64::from(branches) * BRANCH + u64::from(is_sealed) * SEAL;
+            cost += u64::from(!is_claim) + u64::from(branches) * BRANCH + u64::from(is_aggregated) * AGGREGATE;
         }
         if cost > 0 {
             self.blocks.spend(now, key, cost * price(lattice, account));
@@ -81,17 +81,23 @@ impl Budgets {
     }
 
     /// Whether a key can pay for this much of its own account.
-    pub(crate) fn affords<S: Shelf>(&self, now: Duration, lattice: &Lattice<S>, key: &Address, load: Load) -> bool {
+    pub(crate) fn affords<S: BlockStore>(
+        &self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        key: &Address,
+        load: Load,
+    ) -> bool {
         let price = lattice.account(key).map_or(1, |account| price(lattice, account));
         is_agency(lattice, key) || (load.blocks + load.branches * BRANCH) * price <= self.blocks.left(now, key)
     }
 }
 
 /// It pays every grant, and is trusted with far more than this.
-fn is_agency<S: Shelf>(lattice: &Lattice<S>, key: &Address) -> bool {
+fn is_agency<S: BlockStore>(lattice: &Lattice<S>, key: &Address) -> bool {
     lattice.network().agency().address() == *key
 }
 
-fn price<S: Shelf>(lattice: &Lattice<S>, account: Acct) -> u64 {
+fn price<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> u64 {
     if lattice.others(account).nth(CLUTTER).is_some() { CLUTTERED } else { 1 }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{self, Draft};
@@ -122,7 +122,7 @@ impl Feed {
     }
 
     /// Handles a peer's message. Whatever is new and authentic in it is inserted.
-    pub fn receive(&mut self, now: Duration, lattice: &mut Lattice<impl Shelf>, peer: Peer, message: Message) {
+    pub fn receive(&mut self, now: Duration, lattice: &mut Lattice<impl BlockStore>, peer: Peer, message: Message) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         match message {
             Message::Counted(number) => neighbour.counted = neighbour.counted.max(number),
@@ -150,7 +150,7 @@ impl Feed {
     pub fn poll(
         &mut self,
         now: Duration,
-        lattice: &Lattice<impl Shelf>,
+        lattice: &Lattice<impl BlockStore>,
         withholds: impl Fn(Ref) -> bool,
     ) -> Vec<(Peer, Message)> {
         if now >= self.marks.later_at + HEARD {
@@ -179,7 +179,7 @@ impl Feed {
         self.source.as_ref().filter(|_| self.is_flowing(now)).map(|source| source.peer)
     }
 
-    fn tell_count(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer) {
+    fn tell_count(&mut self, lattice: &Lattice<impl BlockStore>, peer: Peer) {
         let counted = lattice.last_checkpoint().0;
         if let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| neighbour.told < counted) {
             neighbour.told = counted;
@@ -187,7 +187,7 @@ impl Feed {
         }
     }
 
-    fn push(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, withholds: impl Fn(Ref) -> bool) {
+    fn push(&mut self, lattice: &Lattice<impl BlockStore>, peer: Peer, withholds: impl Fn(Ref) -> bool) {
         let Some(Neighbour { counted: theirs, follows: Some((form, sent)), left_at, .. }) = self.peers.get_mut(&peer)
         else {
             return;
@@ -250,7 +250,7 @@ impl Feed {
 }
 
 /// Drops each account's blocks up to the last that came live and `was_told`, since its signature carried them all.
-fn unheard(lattice: &Lattice<impl Shelf>, mut blocks: Vec<Ref>, was_told: impl Fn(Ref) -> bool) -> Vec<Ref> {
+fn unheard(lattice: &Lattice<impl BlockStore>, mut blocks: Vec<Ref>, was_told: impl Fn(Ref) -> bool) -> Vec<Ref> {
     let heard = blocks.iter().filter(|at| was_told(**at) && lattice.signed(**at).is_some());
     // An account's blocks come in order, so its last one stays in the map.
     let heads: BTreeMap<_, _> = heard.map(|at| (lattice.record(*at).account, *at)).collect();

@@ -12,7 +12,7 @@ pub struct Policy {
     /// It fetches any checkpoint that it hears of, and does not leave those ahead to the feed.
     pub chases_checkpoints: bool,
     /// It has a use for the share that comes beside a signature.
-    pub seals: bool,
+    pub aggregates: bool,
     /// It decides when each peer may talk, and has even a small bundle described first, to compare it with others'.
     pub keeps_desk: bool,
     /// It gives all the heights in a round, so that its peer sends little.
@@ -34,7 +34,7 @@ impl Policy {
     pub const MESH: Self = Self {
         relays_blocks: true,
         chases_checkpoints: false,
-        seals: true,
+        aggregates: true,
         keeps_desk: false,
         answers_all: false,
         advertises: true,
@@ -48,7 +48,7 @@ impl Policy {
     pub const LEDGER: Self = Self {
         relays_blocks: false,
         chases_checkpoints: true,
-        seals: false,
+        aggregates: false,
         keeps_desk: true,
         answers_all: true,
         advertises: false,

@@ -16,8 +16,8 @@ pub struct Scale {
     pub slice: usize,
     /// A large bundle holds about this many blocks at most.
     pub bundle: usize,
-    /// How many heads go under one seal, or twice as many in a large bundle.
-    pub seal: usize,
+    /// How many heads go under one aggregate, or twice as many in a large bundle.
+    pub aggregate: usize,
 }
 
 impl Scale {
@@ -29,6 +29,6 @@ impl Scale {
         few: 256,
         slice: 25_000,
         bundle: crate::bundle::MOST_BLOCKS,
-        seal: 64,
+        aggregate: 64,
     };
 }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::Fixture;
-use kestrel_lattice::{Checkpoint, Lattice, MemoryShelf};
+use kestrel_lattice::{Checkpoint, Lattice, MemoryStore};
 use kestrel_sync::feed::{Feed, Form, Message};
 use kestrel_sync::{Peer, Policy};
 
 /// Whether a follower is pushed a checkpoint of so many enrolments, and whether it is left to a merge.
 fn fate_of(enrolments: u64) -> (bool, bool) {
     let (fixture, follower) = (Fixture::new(1), Peer(0));
-    let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+    let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
     for open in (0..enrolments).map(|account| fixture.open(account)) {
         lattice.insert(&fixture.network.id(&open), &open, None);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, Lattice, MemoryShelf, Ref};
+use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
 use kestrel_sync::gossip::{Gossip, Item, Message};
 use kestrel_sync::{Peer, Policy};
 
@@ -13,7 +13,7 @@ const OTHER: Peer = Peer(2);
 
 struct Phone {
     fixture: Fixture,
-    lattice: Lattice<MemoryShelf>,
+    lattice: Lattice<MemoryStore>,
     gossip: Gossip,
 }
 
@@ -23,7 +23,7 @@ impl Phone {
         let (fixture, mut gossip) = (Fixture::new(1), Gossip::new(Policy::MESH));
         [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.link_up(peer, Policy::MESH));
         let mut phone =
-            Self { lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture, gossip };
+            Self { lattice: Lattice::new(fixture.network.clone(), MemoryStore::default()), fixture, gossip };
         let open = phone.fixture.open(1);
         phone.lattice.insert(&phone.fixture.network.id(&open), &open, None);
         let mut block = phone.fixture.open(2);

@@ -2,16 +2,16 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, Body, Inadmissible, Lattice, MemoryShelf, Proof, Ref};
+use kestrel_lattice::{Block, Body, Inadmissible, Lattice, MemoryStore, Ref, StoredProof};
 use kestrel_sync::{BadRun, Run};
 
 /// An account's open and three more blocks, under the signature of account `signer`.
 fn run(fixture: &Fixture, account: u64, signer: u64, body: &Body) -> Run {
     let (mut lattice, mut block) =
-        (Lattice::new(fixture.network.clone(), MemoryShelf::default()), fixture.open(account));
+        (Lattice::new(fixture.network.clone(), MemoryStore::default()), fixture.open(account));
     for _ in 0..4 {
         let id = fixture.network.id(&block);
-        lattice.insert(&id, &block, Some(&Proof::Signed(fixture.key(signer).sign_block(&id))));
+        lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(signer).sign_block(&id))));
         block = Block::after(&id, body.clone());
     }
     Run::towards(&lattice, Ref(3), 0).unwrap()
@@ -27,13 +27,13 @@ fn a_bad_run_changes_nothing_and_does_not_spoil_its_batch() {
     for (bad, why) in [
         (altered, BadRun::Signature),
         (run(&ours, 2, 3, &pay), BadRun::Signature),
-        (Run { warrant: None, ..run(&ours, 2, 2, &pay) }, BadRun::Signature),
+        (Run { proof: None, ..run(&ours, 2, 2, &pay) }, BadRun::Signature),
         (run(&theirs, 2, 2, &pay), Inadmissible::NotEnrolled.into()),
         (run(&ours, 2, 2, &mint(5)), Inadmissible::NotAgency.into()),
         (Run { seq: 9, bodies: vec![pay.clone()], ..good.clone() }, BadRun::Unrooted),
         (Run { bodies: Vec::new(), ..good.clone() }, BadRun::Length),
     ] {
-        let mut lattice = Lattice::new(ours.network.clone(), MemoryShelf::default());
+        let mut lattice = Lattice::new(ours.network.clone(), MemoryStore::default());
         assert_eq!(Run::admit(&mut lattice, [&bad, &good].into_iter()), [Err(why), Ok(Ref(3))]);
         assert_eq!(lattice.len(), 4);
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, Lattice, MemoryShelf, Ref};
+use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
 use kestrel_sync::swarm::{Message, Name, PIECE, Parcel, Sample, Swarm};
 use kestrel_sync::{Peer, Policy};
 
@@ -16,7 +16,7 @@ const PIECES: usize = 200;
 const ALONE: f64 = (PIECES * PIECE) as f64 / SLOW.0;
 
 struct Phone {
-    lattice: Lattice<MemoryShelf>,
+    lattice: Lattice<MemoryStore>,
     swarm: Swarm<BTreeMap<Name, Vec<u8>>>,
     unpacked: Vec<Name>,
 }
@@ -49,7 +49,7 @@ impl Mesh {
     fn new(phones: usize) -> Self {
         let fixture = Fixture::new(1);
         let phone = |seed| {
-            let lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+            let lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
             Phone {
                 swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, Policy::MESH),
                 lattice,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Deed, Domain, Hash, Lattice, Proof, PublicKey, Ref, SecretKey, Shelf,
-    Signed, Verdict,
+    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Domain, Hash, Lattice, LocalBody, PublicKey, Ref,
+    SecretKey, Signed, StoredProof, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -119,20 +119,20 @@ impl Wallet {
     }
 
     /// Proposes the send for an order that is not paid already.
-    pub fn pay(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+    pub fn pay(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
         Ok(self.sign(lattice, self.send(lattice, order)?, Some(order.request)))
     }
 
     /// [`Wallet::pay`] without the BLS share, which is most of the work. A share saves bytes only where many accounts
     /// have a head to prove, and all grants are in one.
-    pub fn grant(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+    pub fn grant(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
         let block = self.send(lattice, order)?;
         let signature = self.key.sign(Domain::Block, &lattice.network().id(&block).hash);
-        Ok(Note::Signed { block, signature: Signed { signature, share: None }, request: Some(order.request) })
+        Ok(Note::Signed { block, signature: Signed { signature, bls: None }, request: Some(order.request) })
     }
 
     /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
-    pub fn mint(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Note, Refusal> {
+    pub fn mint(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
         assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
         let block = Block::after(&self.head(lattice).ok_or(Refusal::NotReady)?, Body::Mint { amount: order.amount });
         assert!(order.to == block.account && lattice.network().admits(&block).is_ok(), "only the agency mints");
@@ -142,7 +142,7 @@ impl Wallet {
         Ok(self.sign(lattice, block, Some(order.request)))
     }
 
-    fn send(&self, lattice: &Lattice<impl Shelf>, order: &Order) -> Result<Block, Refusal> {
+    fn send(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Block, Refusal> {
         assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
         let head = self.head(lattice).ok_or(Refusal::NotReady)?;
         if lattice.enrolled(&order.to).is_none() {
@@ -156,7 +156,11 @@ impl Wallet {
     }
 
     /// Proposes a receive for the next send that this account can claim, from a payer that `has_turn`.
-    pub fn claim(&mut self, lattice: &Lattice<impl Shelf>, mut has_turn: impl FnMut(Address) -> bool) -> Option<Note> {
+    pub fn claim(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        mut has_turn: impl FnMut(Address) -> bool,
+    ) -> Option<Note> {
         self.scan(lattice);
         let mut first = Acct(0);
         loop {
@@ -173,7 +177,7 @@ impl Wallet {
     }
 
     /// Takes in a note that is on the disk. Returns the payments that it saves.
-    pub fn record(&mut self, lattice: &mut Lattice<impl Shelf>, note: Note) -> Vec<BlockId> {
+    pub fn record(&mut self, lattice: &mut Lattice<impl BlockStore>, note: Note) -> Vec<BlockId> {
         match note {
             Note::Signed { block, signature, request } => {
                 let id = lattice.network().id(&block);
@@ -203,11 +207,11 @@ impl Wallet {
     }
 
     /// Puts back into the lattice the own blocks whose predecessor is there.
-    pub fn place(&mut self, lattice: &mut Lattice<impl Shelf>) {
+    pub fn place(&mut self, lattice: &mut Lattice<impl BlockStore>) {
         self.unplaced.retain(|id, (block, signature)| {
             let rooted = block.prev_id().is_some_and(|prev| lattice.find(&prev).is_some());
             if rooted {
-                lattice.insert(id, block, Some(&Proof::Signed(*signature)));
+                lattice.insert(id, block, Some(&StoredProof::Signed(*signature)));
             }
             !rooted
         });
@@ -224,31 +228,31 @@ impl Wallet {
     }
 
     /// The block to sign after, unless this account is known to have a later one: signing then would be a fork.
-    pub fn head(&self, lattice: &Lattice<impl Shelf>) -> Option<BlockId> {
+    pub fn head(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
         let head = lattice.id(*lattice.winners(self.account).last()?);
         let mut later = lattice.others(self.account).rev().take_while(|at| lattice.record(*at).seq > head.seq);
         let follows_head =
-            |at: Ref| lattice.standing(at).verdict == Verdict::Waiting && lattice.block(at).prev == head.hash;
+            |at: Ref| lattice.status(at).verdict == Verdict::Waiting && lattice.block(at).prev == head.hash;
         (self.unplaced.is_empty() && !later.any(follows_head)).then_some(head)
     }
 
-    fn sign(&self, lattice: &Lattice<impl Shelf>, block: Block, request: Option<Hash>) -> Note {
+    fn sign(&self, lattice: &Lattice<impl BlockStore>, block: Block, request: Option<Hash>) -> Note {
         Note::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request }
     }
 
-    fn scan(&mut self, lattice: &Lattice<impl Shelf>) {
+    fn scan(&mut self, lattice: &Lattice<impl BlockStore>) {
         if self.revisions != lattice.revisions() {
             self.revisions = lattice.revisions();
-            let done = |send: Ref| match lattice.standing(send) {
-                standing if standing.verdict != Verdict::Applied => standing.is_final,
-                _ => !lattice.is_claimable(send) && lattice.claims(send).all(|claim| lattice.standing(claim).is_final),
+            let done = |send: Ref| match lattice.status(send) {
+                status if status.verdict != Verdict::Applied => status.is_final,
+                _ => !lattice.is_claimable(send) && lattice.claims(send).all(|claim| lattice.status(claim).is_final),
             };
             self.incoming.retain(|(_, send)| !done(*send));
             self.due = self.incoming.iter().copied().filter(|(_, send)| lattice.is_claimable(*send)).collect();
         }
         for at in lattice.refs(self.scanned..lattice.len()) {
             let record = lattice.record(at);
-            if matches!(record.deed, Deed::Send { to, .. } if to == self.account) {
+            if matches!(record.body, LocalBody::Send { to, .. } if to == self.account) {
                 self.incoming.push((record.account, at));
                 self.due.insert((record.account, at));
             }

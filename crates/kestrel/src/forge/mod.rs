@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
-use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, Proof, SecretKey};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, SecretKey, StoredProof};
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log, MappedFile};
 use kestrel_wallet::Identity;
@@ -126,7 +126,7 @@ impl Forge<'_> {
             self.sign(&mut side)?;
             self.progress.inc(chunk.len() as u64);
         }
-        side.lattice.shelf_mut().sync()?;
+        side.lattice.store_mut().sync()?;
         Ok(side.heads)
     }
 
@@ -139,13 +139,13 @@ impl Forge<'_> {
     }
 
     fn sign(&self, side: &mut Side) -> Result<()> {
-        let sign = |(place, id, _): &(usize, BlockId, Block)| Proof::Signed(self.keys[*place].sign_block(id));
+        let sign = |(place, id, _): &(usize, BlockId, Block)| StoredProof::Signed(self.keys[*place].sign_block(id));
         let signatures: Vec<_> = side.unsigned.par_iter().map(sign).collect();
         for ((_, id, block), signature) in side.unsigned.drain(..).zip(signatures) {
             side.lattice.insert(&id, &block, Some(&signature));
         }
         self.ledger.into_iter().for_each(|key| anchor(&mut side.lattice, key));
-        Ok(side.lattice.shelf_mut().commit()?)
+        Ok(side.lattice.store_mut().commit()?)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, Checkpoint, Hash, Ref, Shelf};
+use crate::{Acct, BlockId, BlockStore, Checkpoint, Hash, Ref};
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
 pub(super) struct Attempt {
@@ -27,7 +27,7 @@ enum Obstacle {
 /// For each account that a checkpoint advances, the blocks that it would newly anchor, in order.
 type Paths = BTreeMap<Acct, Vec<Ref>>;
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// What the checkpoint would anchor, once nothing stands in its way.
     pub(super) fn try_again(&self, attempt: &mut Attempt) -> Option<Paths> {
         let heads = &attempt.checkpoint.heads;
@@ -96,8 +96,8 @@ impl<S: Shelf> Lattice<S> {
         for (&account, path) in paths {
             for &at in path {
                 let record = self.record(at);
-                assert!(!matches!(self.standing(at).verdict, Verdict::Waiting | Verdict::Lost), "an anchor wins");
-                self.standings.set_final(at, &record.hash);
+                assert!(!matches!(self.status(at).verdict, Verdict::Waiting | Verdict::Lost), "an anchor wins");
+                self.statuses.set_final(at, &record.hash);
                 let balance = self.of(account).final_balance.saturating_add_signed(self.change(at));
                 self.of_mut(account).final_balance = balance;
             }

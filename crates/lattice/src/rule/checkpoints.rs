@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Lattice;
 use super::anchor::Attempt;
-use crate::{Acct, Chain, Checkpoint, Hash, Ref, Shelf};
+use crate::{Acct, BlockStore, Chain, Checkpoint, Hash, Ref};
 
 /// The blocks of the latest checkpoints are remembered, up to this many.
 pub const RECENTLY_ANCHORED: usize = 1 << 14;
@@ -13,7 +13,7 @@ const RECENT_CHECKPOINTS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Checkpoints {
-    /// Where on the shelf those that count are.
+    /// Where in the store those that count are.
     counted: Vec<u32>,
     last_hash: Hash,
     /// Those that are held and do not count, by number and hash.
@@ -41,14 +41,14 @@ impl Recent {
     }
 }
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Holds a checkpoint. False if it was held already.
     pub fn insert_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
         if self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network)) {
             return false;
         }
-        self.shelf.push_checkpoint(checkpoint);
-        self.note_checkpoint(checkpoint, self.shelf.checkpoints() - 1);
+        self.store.push_checkpoint(checkpoint);
+        self.note_checkpoint(checkpoint, self.store.checkpoints() - 1);
         true
     }
 
@@ -62,10 +62,10 @@ impl<S: Shelf> Lattice<S> {
         let index = number.checked_sub(1);
         let counted = index.and_then(|index| self.checkpoints.counted.get(usize::try_from(index).ok()?));
         let pending = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX));
-        counted.into_iter().chain(pending.map(|(_, index)| index)).map(|index| self.shelf.checkpoint(*index))
+        counted.into_iter().chain(pending.map(|(_, index)| index)).map(|index| self.store.checkpoint(*index))
     }
 
-    /// Where on the shelf the checkpoints after `number` are, those that count first, each kind in order.
+    /// Where in the store the checkpoints after `number` are, those that count first, each kind in order.
     pub fn checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
         let Checkpoints { counted, pending, schism, .. } = &self.checkpoints;
         // Only both sides of a schism show it to a device that has counted one of them.
@@ -120,7 +120,7 @@ impl<S: Shelf> Lattice<S> {
         let number = self.last_checkpoint().0 + 1;
         let next = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX)).next();
         let Some((&(_, hash), &index)) = next.filter(|_| self.schism().is_none()) else { return false };
-        let mut attempt = self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.shelf.checkpoint(index)));
+        let mut attempt = self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.store.checkpoint(index)));
         if attempt.checkpoint.prev != self.checkpoints.last_hash {
             self.note_schism(number - 1);
             return false;

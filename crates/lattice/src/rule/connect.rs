@@ -1,9 +1,9 @@
 //! Step 1. A block is connected when it is dead, or when each id that it names is dead, or held and connected.
 
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, Deed, Hash, Record, Ref, Shelf};
+use crate::{Acct, BlockId, BlockStore, Hash, LocalBody, Record, Ref};
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Connects a block that has just arrived, and all that waited for it, or else leaves it waiting.
     pub(super) fn connect_or_wait(&mut self, at: Ref, record: &Record) {
         match self.missing(at, record) {
@@ -43,7 +43,7 @@ impl<S: Shelf> Lattice<S> {
     }
 
     pub(super) fn is_connected(&self, at: Ref) -> bool {
-        self.standing(at).verdict != Verdict::Waiting
+        self.status(at).verdict != Verdict::Waiting
     }
 
     /// Whether that place is anchored to another block.
@@ -59,9 +59,9 @@ impl<S: Shelf> Lattice<S> {
     /// An id that keeps this block from connecting.
     fn missing(&self, at: Ref, record: &Record) -> Option<BlockId> {
         let connected = |held: Option<Ref>| held.is_some_and(|held| self.is_connected(held));
-        let plainly_ready = match record.deed {
-            Deed::Open => true,
-            Deed::Receive { source, .. } => connected(record.prev) && connected(source),
+        let plainly_ready = match record.body {
+            LocalBody::Open => true,
+            LocalBody::Receive { source, .. } => connected(record.prev) && connected(source),
             _ => connected(record.prev),
         };
         if plainly_ready || self.is_dead_in(record.account, record.seq, &record.hash) {

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use super::{Lattice, Verdict};
-use crate::{Acct, Amount, Deed, Record, Ref, Shelf};
+use crate::{Acct, Amount, BlockStore, LocalBody, Record, Ref};
 
 /// For each send, the connected receives in its payee's account that name it. There is nearly always just one.
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl Claims {
     }
 }
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Plays every stale account forward to its head.
     pub(super) fn take_effect(&mut self) {
         let mut turns = BinaryHeap::new();
@@ -62,12 +62,12 @@ impl<S: Shelf> Lattice<S> {
     /// Decides the winner that is next in its account, and moves its money.
     pub(super) fn apply(&mut self, at: Ref, record: &Record) {
         self.visits += 1;
-        let verdict = match record.deed {
-            Deed::Mint { amount } if amount.cents() > Amount::MOST - self.minted => Verdict::Unfunded,
-            Deed::Send { amount, .. } if u128::from(amount.cents()) > self.of(record.account).balance => {
+        let verdict = match record.body {
+            LocalBody::Mint { amount } if amount.cents() > Amount::MOST - self.minted => Verdict::Unfunded,
+            LocalBody::Send { amount, .. } if u128::from(amount.cents()) > self.of(record.account).balance => {
                 Verdict::Unfunded
             }
-            Deed::Receive { .. } if !self.offer(at, record).is_some_and(|(send, _)| self.is_claimable(send)) => {
+            LocalBody::Receive { .. } if !self.offer(at, record).is_some_and(|(send, _)| self.is_claimable(send)) => {
                 Verdict::BadSource
             }
             _ => Verdict::Applied,
@@ -88,7 +88,7 @@ impl<S: Shelf> Lattice<S> {
         for seq in (seq..self.of(account).effected).rev() {
             self.visits += 1;
             let at = self.of(account).at(seq).expect("what took effect is a winner");
-            if self.standing(at).verdict == Verdict::Applied {
+            if self.status(at).verdict == Verdict::Applied {
                 self.move_money(at, &self.record(at), false);
             }
         }
@@ -98,8 +98,8 @@ impl<S: Shelf> Lattice<S> {
 
     /// Records a verdict. If a send starts or stops being applied, whoever claims it must be played again.
     pub(super) fn judge(&mut self, at: Ref, record: &Record, verdict: Verdict) {
-        let was_applied = self.standing(at).verdict == Verdict::Applied;
-        self.standings.set_verdict(at, &record.hash, verdict);
+        let was_applied = self.status(at).verdict == Verdict::Applied;
+        self.statuses.set_verdict(at, &record.hash, verdict);
         if was_applied != (verdict == Verdict::Applied) {
             for claim in self.claims.on(at).collect::<Vec<_>>() {
                 let Record { account, seq, .. } = self.record(claim);
@@ -110,15 +110,15 @@ impl<S: Shelf> Lattice<S> {
         }
     }
 
-    /// The deed of a receive in `account` that names `source`.
-    pub(super) fn claim_of(&self, account: Acct, source: Option<Ref>) -> Deed {
-        Deed::Receive { source, offered: source.map_or(0, |source| self.sent_to(account, source)) }
+    /// The body of a receive in `account` that names `source`.
+    pub(super) fn claim_of(&self, account: Acct, source: Option<Ref>) -> LocalBody {
+        LocalBody::Receive { source, offered: source.map_or(0, |source| self.sent_to(account, source)) }
     }
 
     /// If this is a receive of a held send to its own account: that send, and its amount.
     pub(super) fn offer(&self, at: Ref, record: &Record) -> Option<(Ref, u64)> {
-        let (send, offered) = match record.deed {
-            Deed::Receive { source: Some(send), offered } => (send, offered),
+        let (send, offered) = match record.body {
+            LocalBody::Receive { source: Some(send), offered } => (send, offered),
             _ => self.source(at, record).map(|send| (send, self.sent_to(record.account, send)))?,
         };
         (offered > 0).then_some((send, offered))
@@ -126,33 +126,33 @@ impl<S: Shelf> Lattice<S> {
 
     /// What a block does to its account's balance if it is applied.
     pub(super) fn worth(&self, at: Ref, record: &Record) -> i64 {
-        match record.deed {
-            Deed::Open => 0,
-            Deed::Mint { amount } => amount.cents() as i64,
-            Deed::Send { amount, .. } => -(amount.cents() as i64),
-            Deed::Receive { .. } => self.offer(at, record).map_or(0, |(_, cents)| cents as i64),
+        match record.body {
+            LocalBody::Open => 0,
+            LocalBody::Mint { amount } => amount.cents() as i64,
+            LocalBody::Send { amount, .. } => -(amount.cents() as i64),
+            LocalBody::Receive { .. } => self.offer(at, record).map_or(0, |(_, cents)| cents as i64),
         }
     }
 
     /// Whether this send is applied, and no winning receive has taken it.
     pub fn is_claimable(&self, send: Ref) -> bool {
-        self.standing(send).verdict == Verdict::Applied && !self.standings.is_claimed(send)
+        self.status(send).verdict == Verdict::Applied && !self.statuses.is_claimed(send)
     }
 
     fn move_money(&mut self, at: Ref, record: &Record, forward: bool) {
         let change = if forward { self.worth(at, record) } else { -self.worth(at, record) };
         let balance = &mut self.of_mut(record.account).balance;
         *balance = balance.checked_add_signed(change.into()).expect("no balance goes negative");
-        if let Deed::Mint { .. } = record.deed {
+        if let LocalBody::Mint { .. } = record.body {
             self.minted = self.minted.checked_add_signed(change).expect("only what was minted is taken back");
         } else if let Some((send, _)) = self.offer(at, record) {
-            self.standings.set_claimed(send, forward);
+            self.statuses.set_claimed(send, forward);
         }
     }
 
     fn sent_to(&self, account: Acct, send: Ref) -> u64 {
-        match self.record(send).deed {
-            Deed::Send { to, amount, .. } if to == account => amount.cents(),
+        match self.record(send).body {
+            LocalBody::Send { to, amount, .. } if to == account => amount.cents(),
             _ => 0,
         }
     }

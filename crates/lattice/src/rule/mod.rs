@@ -9,7 +9,7 @@ mod connect;
 mod effect;
 mod propose;
 mod read;
-mod standing;
+mod status;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,10 +18,13 @@ use std::hint::black_box;
 use checkpoints::Checkpoints;
 pub use checkpoints::RECENTLY_ANCHORED;
 pub use propose::Proposal;
-use standing::Standings;
-pub use standing::{Standing, Verdict};
+use status::Statuses;
+pub use status::{BlockStatus, Verdict};
 
-use crate::{Acct, Address, Block, BlockId, Body, Deed, Hash, Network, Proof, Record, Ref, Seal, Shelf, Warrant};
+use crate::{
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Body, Hash, LocalBody, Network, Proof, Record, Ref,
+    StoredProof,
+};
 
 const REPLAYED_AT_ONCE: usize = 64;
 
@@ -30,10 +33,10 @@ const REPLAYED_AT_ONCE: usize = 64;
 /// It believes what it is given: the caller checks signatures and [`Network::admits`] first.
 pub struct Lattice<S> {
     network: Network,
-    shelf: S,
+    store: S,
     accounts: Vec<Account>,
     by_prefix: BTreeSet<(u64, Acct)>,
-    standings: Standings,
+    statuses: Statuses,
     /// Every held block that is not in its account's `chain`: those that lost, and those that wait.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
     /// Each waiting block and one id that it waits for, indexed both ways.
@@ -79,22 +82,22 @@ impl Account {
     }
 }
 
-impl<S: Shelf> Lattice<S> {
-    /// The lattice of everything on `shelf`, with its verdicts up to date.
-    pub fn new(network: Network, shelf: S) -> Self {
-        let mut lattice = Self::unread(network, shelf);
+impl<S: BlockStore> Lattice<S> {
+    /// The lattice of everything in `store`, with its verdicts up to date.
+    pub fn new(network: Network, store: S) -> Self {
+        let mut lattice = Self::unread(network, store);
         lattice.replay();
         lattice
     }
 
-    fn unread(network: Network, shelf: S) -> Self {
-        let addresses = shelf.addresses();
+    fn unread(network: Network, store: S) -> Self {
+        let addresses = store.addresses();
         Self {
             network,
             accounts: (0..addresses).map(|_| Account::default()).collect(),
-            by_prefix: (0..addresses).map(Acct).map(|account| (shelf.address(account).prefix(), account)).collect(),
-            shelf,
-            standings: Standings::default(),
+            by_prefix: (0..addresses).map(Acct).map(|account| (store.address(account).prefix(), account)).collect(),
+            store,
+            statuses: Statuses::default(),
             others: BTreeMap::new(),
             waiting: BTreeMap::new(),
             awaited: BTreeSet::new(),
@@ -111,70 +114,70 @@ impl<S: Shelf> Lattice<S> {
     }
 
     fn replay(&mut self) {
-        for index in 0..self.shelf.checkpoints() {
-            self.replay_to(self.shelf.blocks_before(index));
-            self.note_checkpoint(&self.shelf.checkpoint(index), index);
+        for index in 0..self.store.checkpoints() {
+            self.replay_to(self.store.blocks_before(index));
+            self.note_checkpoint(&self.store.checkpoint(index), index);
             self.update();
         }
-        self.replay_to(self.shelf.blocks());
+        self.replay_to(self.store.blocks());
         self.update();
     }
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
-    pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
+    pub fn insert(&mut self, id: &BlockId, block: &Block, proof: Option<&StoredProof>) -> Ref {
         let account = self.intern(&id.account);
         if let Some(held) = self.find_in(account, id.seq, &id.hash) {
             self.repeats += 1;
             return held;
         }
         let prev = block.prev_id().and_then(|prev| self.find_in(account, prev.seq, &prev.hash));
-        let deed = match block.body {
-            Body::Open(_) => Deed::Open,
-            Body::Mint { amount } => Deed::Mint { amount },
-            Body::Send { to, amount, minute } => Deed::Send { to: self.intern(&to), amount, minute },
+        let body = match block.body {
+            Body::Open(_) => LocalBody::Open,
+            Body::Mint { amount } => LocalBody::Mint { amount },
+            Body::Send { to, amount, minute } => LocalBody::Send { to: self.intern(&to), amount, minute },
             Body::Receive { source } => self.claim_of(account, self.find(&source)),
         };
-        let record = Record { hash: id.hash, account, seq: id.seq, prev, deed };
-        let rebuildable = prev.is_some() && !matches!(deed, Deed::Receive { source: None, .. });
-        self.shelf.push_block(&record, (!rebuildable).then_some(block), proof);
+        let record = Record { hash: id.hash, account, seq: id.seq, prev, body };
+        let rebuildable = prev.is_some() && !matches!(body, LocalBody::Receive { source: None, .. });
+        self.store.push_block(&record, (!rebuildable).then_some(block), proof);
         self.arrive(&record)
     }
 
     /// [`Lattice::insert`] without the look-ups, for a caller that knows where the blocks that this one names are
     /// held. A receive's `offered` is filled in here.
-    pub fn insert_after(&mut self, prev: Ref, hash: Hash, deed: Deed, proof: Option<&Proof>) -> Ref {
+    pub fn insert_after(&mut self, prev: Ref, hash: Hash, body: LocalBody, proof: Option<&StoredProof>) -> Ref {
         let Record { account, seq, .. } = self.record(prev);
         if let Some(held) = self.find_in(account, seq + 1, &hash) {
             self.repeats += 1;
             return held;
         }
-        let deed = match deed {
-            Deed::Open | Deed::Receive { source: None, .. } => panic!("{deed:?} needs its whole block"),
-            Deed::Receive { source, .. } => self.claim_of(account, source),
+        let body = match body {
+            LocalBody::Open | LocalBody::Receive { source: None, .. } => panic!("{body:?} needs its whole block"),
+            LocalBody::Receive { source, .. } => self.claim_of(account, source),
             other => other,
         };
-        let record = Record { hash, account, seq: seq + 1, prev: Some(prev), deed };
-        self.shelf.push_block(&record, None, proof);
+        let record = Record { hash, account, seq: seq + 1, prev: Some(prev), body };
+        self.store.push_block(&record, None, proof);
         self.arrive(&record)
     }
 
-    /// Keeps a seal, and returns the proof to insert its heads with.
-    pub fn insert_seal(&mut self, seal: &Seal) -> Proof {
-        Proof::Sealed(self.shelf.push_seal(seal))
+    /// Keeps an aggregate, and returns the proof to insert its heads with.
+    pub fn insert_aggregate(&mut self, aggregate: &Aggregate) -> StoredProof {
+        StoredProof::Aggregated(self.store.push_aggregate(aggregate))
     }
 
     /// [`Lattice::insert`], with a proof that came from elsewhere.
-    pub fn insert_warranted(&mut self, id: &BlockId, block: &Block, warrant: Option<&Warrant>) -> Ref {
+    pub fn insert_with_proof(&mut self, id: &BlockId, block: &Block, proof: Option<&Proof>) -> Ref {
         self.find(id).unwrap_or_else(|| {
-            let proof = warrant.map(|warrant| self.keep_warrant(warrant));
+            let proof = proof.map(|proof| self.store_proof(proof));
             self.insert(id, block, proof.as_ref())
         })
     }
 
-    fn keep_warrant(&mut self, warrant: &Warrant) -> Proof {
-        match warrant {
-            Warrant::Signed(signed) => Proof::Signed(*signed),
-            Warrant::Sealed(seal) => self.insert_seal(seal),
+    fn store_proof(&mut self, proof: &Proof) -> StoredProof {
+        match proof {
+            Proof::Signed(signed) => StoredProof::Signed(*signed),
+            Proof::Aggregated(aggregate) => self.insert_aggregate(aggregate),
         }
     }
 
@@ -182,7 +185,7 @@ impl<S: Shelf> Lattice<S> {
     pub fn intern(&mut self, address: &Address) -> Acct {
         self.account(address).unwrap_or_else(|| {
             let account = Acct(self.accounts.len() as u32);
-            self.shelf.push_address(address);
+            self.store.push_address(address);
             self.accounts.push(Account::default());
             self.by_prefix.insert((address.prefix(), account));
             account
@@ -195,15 +198,15 @@ impl<S: Shelf> Lattice<S> {
         self.take_effect();
     }
 
-    /// The shelf, for its owner to flush. Pushing to it would corrupt the lattice.
-    pub fn shelf_mut(&mut self) -> &mut S {
-        &mut self.shelf
+    /// The store, for its owner to flush. Pushing to it would corrupt the lattice.
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.store
     }
 
     fn replay_to(&mut self, end: u32) {
         let mut batch = Vec::new();
         while self.len() < end {
-            batch.extend((self.len()..end).take(REPLAYED_AT_ONCE).map(|at| self.shelf.record(Ref(at))));
+            batch.extend((self.len()..end).take(REPLAYED_AT_ONCE).map(|at| self.store.record(Ref(at))));
             // Each of these two loops waits for many reads from memory at once. `arrive` would wait for each in turn.
             let accounts = || batch.iter().map(|record| self.of(record.account));
             black_box(
@@ -219,7 +222,7 @@ impl<S: Shelf> Lattice<S> {
     fn arrive(&mut self, record: &Record) -> Ref {
         let at = Ref(self.len());
         assert!(at.0 < u32::MAX, "a folder lasts four billion blocks");
-        self.standings.push(&record.hash);
+        self.statuses.push(&record.hash);
         self.claims.grow();
         if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;

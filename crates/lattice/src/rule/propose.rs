@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
 use super::{Lattice, Verdict};
-use crate::{Acct, Amount, BlockId, Deed, Ref, Shelf};
+use crate::{Acct, Amount, BlockId, BlockStore, LocalBody, Ref};
 
 /// The content of a checkpoint that would count at once, and after which none of its blocks could flip.
 #[derive(Debug, Default)]
@@ -32,7 +32,7 @@ struct Choice {
 /// More blocks wait on each other than one checkpoint should hold.
 struct TooLarge;
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Proposes about `most` winners that are not anchored yet: the oldest, and before each what makes it final.
     ///
     /// There are more only if they end in a knot, where each block needs all the others, and never over three
@@ -121,21 +121,21 @@ impl<S: Shelf> Lattice<S> {
     /// been had the ledger kept up.
     fn cut_knot(&self, claim: Ref) -> Proposal {
         let mut at = claim;
-        while let Some(source) = self.source(at, &self.record(at)).filter(|source| !self.standing(*source).is_final) {
+        while let Some(source) = self.source(at, &self.record(at)).filter(|source| !self.status(*source).is_final) {
             at = self.branch_of(source);
         }
         let record = self.record(at);
         assert!(at != claim && record.seq == self.of(record.account).anchored, "all older winners are anchored");
-        let is_applied = match record.deed {
-            Deed::Open => true,
-            Deed::Mint { amount } => {
+        let is_applied = match record.body {
+            LocalBody::Open => true,
+            LocalBody::Mint { amount } => {
                 let unanchored = self.winners_from(record.account, record.seq).iter();
-                let mints = unanchored.filter(|at| matches!(self.record(**at).deed, Deed::Mint { .. }));
+                let mints = unanchored.filter(|at| matches!(self.record(**at).body, LocalBody::Mint { .. }));
                 amount.cents() <= Amount::MOST - self.minted + mints.map(|at| self.change(*at) as u64).sum::<u64>()
             }
-            Deed::Send { amount, .. } => amount.cents() <= self.of(record.account).final_balance,
-            Deed::Receive { .. } => self.offer(at, &record).is_some_and(|(send, _)| {
-                let stands = |at| self.standing(at).is_final && self.standing(at).verdict == Verdict::Applied;
+            LocalBody::Send { amount, .. } => amount.cents() <= self.of(record.account).final_balance,
+            LocalBody::Receive { .. } => self.offer(at, &record).is_some_and(|(send, _)| {
+                let stands = |at| self.status(at).is_final && self.status(at).verdict == Verdict::Applied;
                 stands(send) && !self.claims(send).any(stands)
             }),
         };
@@ -145,14 +145,14 @@ impl<S: Shelf> Lattice<S> {
 
     /// The place that must be anchored for this connected block to be final: its own, or that of the fork it lost.
     fn what_decides(&self, at: Ref) -> Option<Place> {
-        let decider = (!self.standing(at).is_final).then(|| self.record(self.branch_of(at)))?;
+        let decider = (!self.status(at).is_final).then(|| self.record(self.branch_of(at)))?;
         Some((decider.account, decider.seq))
     }
 
     /// The first block of the lost branch that this one is on, or the block itself if it is a winner.
     fn branch_of(&self, mut at: Ref) -> Ref {
         while let Some(prev) = self.prev(at, &self.record(at))
-            && self.standing(prev).verdict == Verdict::Lost
+            && self.status(prev).verdict == Verdict::Lost
         {
             at = prev;
         }

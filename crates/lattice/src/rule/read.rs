@@ -3,27 +3,27 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use super::{Lattice, Standing, Verdict};
+use super::{BlockStatus, Lattice, Verdict};
 use crate::{
-    Acct, Address, Block, BlockId, Body, Deed, Enrolment, Hash, Network, Proof, PublicKey, Record, Ref, Shelf, Signed,
-    Warrant,
+    Acct, Address, Block, BlockId, BlockStore, Body, Enrolment, Hash, LocalBody, Network, Proof, PublicKey, Record,
+    Ref, Signed, StoredProof,
 };
 
 /// About the whole set.
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// The network that its blocks belong to.
     pub fn network(&self) -> &Network {
         &self.network
     }
 
-    /// The shelf.
-    pub fn shelf(&self) -> &S {
-        &self.shelf
+    /// The store.
+    pub fn store(&self) -> &S {
+        &self.store
     }
 
     /// How many blocks are held, which is the number of the next.
     pub fn len(&self) -> u32 {
-        self.standings.len()
+        self.statuses.len()
     }
 
     /// The blocks held among these numbers, in order of arrival.
@@ -38,7 +38,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// How many blocks are not final.
     pub fn provisional(&self) -> u32 {
-        self.standings.provisional
+        self.statuses.provisional
     }
 
     /// The blocks that are waiting, in order of arrival.
@@ -50,13 +50,13 @@ impl<S: Shelf> Lattice<S> {
     ///
     /// It is built on a sum, which a determined cheat can make collide: show it, and take it as a hint, no more.
     pub fn digest(&self) -> Hash {
-        let sum = self.standings.sum.map(u64::to_le_bytes);
+        let sum = self.statuses.sum.map(u64::to_le_bytes);
         Hash(self.network.hasher(b'd').update(&self.last_checkpoint().1.0).update(sum.as_flattened()).finalize().into())
     }
 
     /// Covers the blocks that have lost for good, of which the digest says nothing. Also only a hint.
     pub fn dead_checksum(&self) -> u32 {
-        self.standings.dead
+        self.statuses.dead
     }
 
     /// All the money there is.
@@ -66,7 +66,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// Grows whenever a block's verdict changes after its arrival.
     pub fn revisions(&self) -> u64 {
-        self.standings.revisions
+        self.statuses.revisions
     }
 
     /// How many times a block was inserted that was held already.
@@ -81,7 +81,7 @@ impl<S: Shelf> Lattice<S> {
 }
 
 /// About accounts.
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// The number of an address that some held block mentions.
     pub fn account(&self, address: &Address) -> Option<Acct> {
         let prefix = address.prefix();
@@ -108,12 +108,12 @@ impl<S: Shelf> Lattice<S> {
 
     /// An account's address.
     pub fn address(&self, account: Acct) -> Address {
-        self.shelf.address(account)
+        self.store.address(account)
     }
 
     /// An account's key and voucher, if its `open` is held.
     pub fn enrolment(&self, account: Acct) -> Option<Enrolment> {
-        match self.shelf.whole(self.winner(account, 0)?)?.body {
+        match self.store.whole(self.winner(account, 0)?)?.body {
             Body::Open(enrolment) => Some(*enrolment),
             _ => None,
         }
@@ -203,7 +203,7 @@ impl<S: Shelf> Lattice<S> {
 }
 
 /// About blocks.
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Where a block is held.
     pub fn find(&self, id: &BlockId) -> Option<Ref> {
         self.find_in(self.account(&id.account)?, id.seq, &id.hash)
@@ -218,46 +218,46 @@ impl<S: Shelf> Lattice<S> {
     /// A held block in local numbers.
     #[inline]
     pub fn record(&self, at: Ref) -> Record {
-        self.shelf.record(at)
+        self.store.record(at)
     }
 
     /// A block's id.
     pub fn id(&self, at: Ref) -> BlockId {
-        let Record { account, seq, hash, .. } = self.shelf.record(at);
+        let Record { account, seq, hash, .. } = self.store.record(at);
         BlockId { account: self.address(account), seq, hash }
     }
 
     /// A block as it was signed.
     pub fn block(&self, at: Ref) -> Block {
-        let record = self.shelf.record(at);
-        let body = match record.deed {
-            Deed::Mint { amount } => Some(Body::Mint { amount }),
-            Deed::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
-            Deed::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
-            Deed::Open => None,
+        let record = self.store.record(at);
+        let body = match record.body {
+            LocalBody::Mint { amount } => Some(Body::Mint { amount }),
+            LocalBody::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
+            LocalBody::Receive { source, .. } => source.map(|source| Body::Receive { source: self.id(source) }),
+            LocalBody::Open => None,
         };
         match record.prev.zip(body) {
             Some((prev, body)) => Block::after(&self.id(prev), body),
-            None => self.shelf.whole(at).expect("a block that its record cannot rebuild is kept whole"),
+            None => self.store.whole(at).expect("a block that its record cannot rebuild is kept whole"),
         }
     }
 
     /// A block's own proof. One without is vouched for by a descendant or a checkpoint.
-    pub fn proof(&self, at: Ref) -> Option<Proof> {
-        self.shelf.proof(at)
+    pub fn stored_proof(&self, at: Ref) -> Option<StoredProof> {
+        self.store.stored_proof(at)
     }
 
     /// A block's own proof, in a form that stands alone.
-    pub fn warrant(&self, at: Ref) -> Option<Warrant> {
-        Some(match self.proof(at)? {
-            Proof::Signed(signed) => Warrant::Signed(signed),
-            Proof::Sealed(index) => Warrant::Sealed(self.shelf.seal(index)),
+    pub fn proof(&self, at: Ref) -> Option<Proof> {
+        Some(match self.stored_proof(at)? {
+            StoredProof::Signed(signed) => Proof::Signed(signed),
+            StoredProof::Aggregated(index) => Proof::Aggregated(self.store.aggregate(index)),
         })
     }
 
     /// A block's own signatures, if those are its proof.
     pub fn signed(&self, at: Ref) -> Option<Signed> {
-        if let Proof::Signed(signed) = self.proof(at)? { Some(signed) } else { None }
+        if let StoredProof::Signed(signed) = self.stored_proof(at)? { Some(signed) } else { None }
     }
 
     /// Whether a peer could be shown that a block is authentic: by a voucher, a checkpoint, or a proof of it or of a
@@ -265,8 +265,9 @@ impl<S: Shelf> Lattice<S> {
     pub fn is_provable(&self, at: Ref) -> bool {
         let mut queue = vec![at];
         while let Some(at) = queue.pop() {
-            let (record, standing) = (self.record(at), self.standing(at));
-            if record.seq == 0 || standing.is_final && standing.verdict != Verdict::Lost || self.proof(at).is_some() {
+            let (record, status) = (self.record(at), self.status(at));
+            if record.seq == 0 || status.is_final && status.verdict != Verdict::Lost || self.stored_proof(at).is_some()
+            {
                 return true;
             }
             queue.extend(self.children(at));
@@ -292,7 +293,7 @@ impl<S: Shelf> Lattice<S> {
 
     /// The block that this receive claims, if it is held. `record` is that of `at`.
     pub fn source(&self, at: Ref, record: &Record) -> Option<Ref> {
-        let Deed::Receive { source, .. } = record.deed else { return None };
+        let LocalBody::Receive { source, .. } = record.body else { return None };
         source.or_else(|| self.find(&self.block(at).source_id()?))
     }
 
@@ -302,12 +303,12 @@ impl<S: Shelf> Lattice<S> {
     }
 
     /// A block's verdict, and whether it is final.
-    pub fn standing(&self, at: Ref) -> Standing {
-        self.standings.get(at)
+    pub fn status(&self, at: Ref) -> BlockStatus {
+        self.statuses.get(at)
     }
 
     /// What a block does to its own account's balance.
     pub fn change(&self, at: Ref) -> i64 {
-        if self.standing(at).verdict == Verdict::Applied { self.worth(at, &self.record(at)) } else { 0 }
+        if self.status(at).verdict == Verdict::Applied { self.worth(at, &self.record(at)) } else { 0 }
     }
 }

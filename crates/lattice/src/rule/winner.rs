@@ -1,9 +1,9 @@
 //! Step 2. Among a winner's connected children the lowest hash wins, unless a checkpoint has chosen another.
 
 use super::{Lattice, Verdict};
-use crate::{Acct, Hash, Record, Ref, Shelf};
+use crate::{Acct, BlockStore, Hash, Record, Ref};
 
-impl<S: Shelf> Lattice<S> {
+impl<S: BlockStore> Lattice<S> {
     /// Finds the place of a block that has just connected. It has no connected children yet.
     pub(super) fn compete(&mut self, at: Ref, record: &Record) {
         let (account, seq) = (self.of(record.account), record.seq);
@@ -76,11 +76,11 @@ impl<S: Shelf> Lattice<S> {
     /// Step 4 for a lost block: it is final if it is dead, or follows a dead one.
     pub(super) fn finalise_loser(&mut self, at: Ref, record: &Record) {
         let follows_dead = match self.prev(at, record) {
-            Some(prev) => self.standing(prev).verdict == Verdict::Lost && self.standing(prev).is_final,
+            Some(prev) => self.status(prev).verdict == Verdict::Lost && self.status(prev).is_final,
             None => true, // or it would not be connected
         };
         if follows_dead || record.seq < self.of(record.account).anchored {
-            self.standings.set_final(at, &record.hash);
+            self.statuses.set_final(at, &record.hash);
         }
     }
 
@@ -92,6 +92,6 @@ impl<S: Shelf> Lattice<S> {
 
     /// Gives a new winner a verdict that moves no money, until its account's turn comes in `take_effect`.
     fn suspend(&mut self, at: Ref, record: &Record) {
-        self.standings.set_verdict(at, &record.hash, Verdict::Unfunded);
+        self.statuses.set_verdict(at, &record.hash, Verdict::Unfunded);
     }
 }

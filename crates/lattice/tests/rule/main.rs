@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryShelf, Verdict, plain};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryStore, Verdict, plain};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
@@ -12,11 +12,11 @@ enum Item {
     Checkpoint(Checkpoint),
 }
 
-fn empty(fixture: &Fixture) -> Lattice<MemoryShelf> {
-    Lattice::new(fixture.network.clone(), MemoryShelf::default())
+fn empty(fixture: &Fixture) -> Lattice<MemoryStore> {
+    Lattice::new(fixture.network.clone(), MemoryStore::default())
 }
 
-fn insert(lattice: &mut Lattice<MemoryShelf>, item: &Item) {
+fn insert(lattice: &mut Lattice<MemoryStore>, item: &Item) {
     match item {
         Item::Block(block) => _ = lattice.insert(&lattice.network().id(block), block, None),
         Item::Checkpoint(checkpoint) => _ = lattice.insert_checkpoint(checkpoint),
@@ -69,7 +69,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
             let most = if rng.random() { rng.random_range(1..30) } else { 1 };
             let proposal = ledger.propose(most);
             assert!(proposal.blocks.len() <= 3 * most);
-            let verdicts: Vec<_> = proposal.blocks.iter().map(|at| ledger.standing(*at).verdict).collect();
+            let verdicts: Vec<_> = proposal.blocks.iter().map(|at| ledger.status(*at).verdict).collect();
             let (number, prev) = ledger.last_checkpoint();
             checkpoints.push(Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, proposal.heads));
             ledger.insert_checkpoint(checkpoints.last().unwrap());
@@ -77,9 +77,9 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
             assert_eq!(ledger.last_checkpoint().0, number + 1);
             for ((at, verdict), change) in proposal.blocks.iter().zip(verdicts).zip(proposal.changes) {
                 let cuts_a_knot = verdict == Verdict::Lost && proposal.blocks.len() == 1;
-                assert!(ledger.standing(*at).is_final && (ledger.standing(*at).verdict == verdict || cuts_a_knot));
+                assert!(ledger.status(*at).is_final && (ledger.status(*at).verdict == verdict || cuts_a_knot));
                 assert_eq!(ledger.change(*at), change);
-                assert!(ledger.source(*at, &ledger.record(*at)).is_none_or(|source| ledger.standing(source).is_final));
+                assert!(ledger.source(*at, &ledger.record(*at)).is_none_or(|source| ledger.status(source).is_final));
             }
         }
     }
@@ -103,18 +103,18 @@ proptest! {
         let mut arrivals: Vec<&Item> = items.iter().chain(items.choose_multiple(&mut rng, 5)).collect();
         let disorder = rng.random_range(1..=arrivals.len());
         arrivals.chunks_mut(disorder).for_each(|chunk| chunk.shuffle(&mut rng));
-        let (mut shuffled, mut finals) = (empty(&fixture), plain::Outcome::default().standings);
+        let (mut shuffled, mut finals) = (empty(&fixture), plain::Outcome::default().statuses);
         for batch in arrivals.chunks(rng.random_range(1..8)) {
             batch.iter().for_each(|item| insert(&mut shuffled, item));
             shuffled.update();
             let (said, due) = plain::said_and_due(&shuffled);
             prop_assert_eq!(&said, &due);
-            prop_assert!(finals.iter().all(|(id, standing)| said.standings[id] == *standing), "final is for ever");
-            finals = said.standings.into_iter().filter(|(_, standing)| standing.is_final).collect();
+            prop_assert!(finals.iter().all(|(id, status)| said.statuses[id] == *status), "final is for ever");
+            finals = said.statuses.into_iter().filter(|(_, status)| status.is_final).collect();
             prop_assert_eq!(shuffled.provisional() as usize, shuffled.len() as usize - finals.len());
         }
 
-        let restarted = Lattice::new(fixture.network.clone(), shuffled.shelf().clone());
+        let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
         for other in [&in_order, &restarted] {
             prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);
             prop_assert_eq!(other.digest(), shuffled.digest());
@@ -123,7 +123,7 @@ proptest! {
 }
 
 /// The agency's open, and two mints that compete to follow it, the lower hash first.
-fn fork(fixture: &Fixture) -> (Lattice<MemoryShelf>, [BlockId; 2]) {
+fn fork(fixture: &Fixture) -> (Lattice<MemoryStore>, [BlockId; 2]) {
     let (mut lattice, open) = (empty(fixture), fixture.open(0));
     let blocks = [1, 2].map(|cents| Block::after(&fixture.network.id(&open), mint(cents)));
     let mut ids = blocks.each_ref().map(|block| fixture.network.id(block));
@@ -137,7 +137,7 @@ fn fork(fixture: &Fixture) -> (Lattice<MemoryShelf>, [BlockId; 2]) {
 fn an_anchor_outranks_a_lower_hash() {
     let fixture = Fixture::new(1);
     let (mut lattice, ids @ [_, high]) = fork(&fixture);
-    let verdicts = |lattice: &Lattice<_>| ids.map(|id| lattice.standing(lattice.find(&id).unwrap()).verdict);
+    let verdicts = |lattice: &Lattice<_>| ids.map(|id| lattice.status(lattice.find(&id).unwrap()).verdict);
     assert_eq!(verdicts(&lattice), [Verdict::Applied, Verdict::Lost]);
     lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, Hash::default(), vec![high]));
     lattice.update();
@@ -177,7 +177,7 @@ fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
         assert!(lattice.insert_checkpoint(checkpoint));
         lattice.update();
     }
-    for lattice in [&lattice, &Lattice::new(fixture.network.clone(), lattice.shelf().clone())] {
+    for lattice in [&lattice, &Lattice::new(fixture.network.clone(), lattice.store().clone())] {
         assert_eq!((lattice.schism(), lattice.last_checkpoint().0), (Some(1), 1));
         assert_eq!(lattice.checkpoints_numbered(1).count(), 2);
     }
@@ -198,7 +198,7 @@ fn a_receive_of_a_send_that_nobody_holds_stops_its_account_until_the_owner_forks
         let ((number, prev), heads) = (lattice.last_checkpoint(), lattice.propose(100).heads);
         lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads));
         lattice.update();
-        [&stuck, &rival].map(|block| lattice.find(&id(block)).map(|at| lattice.standing(at).verdict))
+        [&stuck, &rival].map(|block| lattice.find(&id(block)).map(|at| lattice.status(at).verdict))
     };
     let held = [&fixture.open(0), &fixture.open(1), &funded, &claim, &stuck];
     assert_eq!(verdicts_after(&held), [Some(Verdict::Waiting), None]);

@@ -7,7 +7,7 @@ mod primary;
 mod sqlite;
 
 pub use folder::{create, open};
-use kestrel_lattice::{Hash, Lattice, Network, Posting, Shelf};
+use kestrel_lattice::{BlockStore, Hash, Lattice, Network, Posting};
 pub use mirrored::Mirrored;
 pub use postgres::{Postgres, Replication};
 pub use sqlite::Sqlite;
@@ -46,7 +46,7 @@ pub struct Tip {
 
 impl Tip {
     /// Whether the lattice holds another checkpoint with this number.
-    pub(crate) fn is_contradicted_by<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+    pub(crate) fn is_contradicted_by<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
         !lattice.holds_checkpoint(self.number, &self.hash) && lattice.checkpoints_numbered(self.number).next().is_some()
     }
 }

@@ -25,7 +25,7 @@ static KEYS: LazyLock<Vec<(SecretKey, Address)>> = LazyLock::new(|| {
 pub struct Economy {
     pub fixture: Fixture,
     pub rng: ChaCha8Rng,
-    pub blocks: Vec<(BlockId, Block, Option<Proof>)>,
+    pub blocks: Vec<(BlockId, Block, Option<StoredProof>)>,
 }
 
 impl Economy {
@@ -65,7 +65,7 @@ impl Economy {
 
     fn add(&mut self, account: u64, block: Block, signed: bool) -> BlockId {
         let id = self.fixture.network.id(&block);
-        let signature = signed.then(|| Proof::Signed(KEYS[account as usize].0.sign_block(&id)));
+        let signature = signed.then(|| StoredProof::Signed(KEYS[account as usize].0.sign_block(&id)));
         match self.blocks.iter_mut().find(|held| held.0 == id) {
             Some(held) => assert_eq!(held.1, block),
             None => self.blocks.push((id, block, signature)),
@@ -73,7 +73,7 @@ impl Economy {
         id
     }
 
-    pub fn show(&self, lattice: &mut Lattice<MemoryShelf>) {
+    pub fn show(&self, lattice: &mut Lattice<MemoryStore>) {
         for (id, block, signature) in &self.blocks {
             lattice.insert(id, block, signature.as_ref());
         }
@@ -83,7 +83,7 @@ impl Economy {
 
 /// One ledger process, apart from its books.
 pub struct Process {
-    pub lattice: Lattice<MemoryShelf>,
+    pub lattice: Lattice<MemoryStore>,
     pub settlement: Settlement,
     pub now: Duration,
     pub is_admitting: bool,
@@ -92,7 +92,7 @@ pub struct Process {
 impl Process {
     pub fn new(fixture: &Fixture) -> Self {
         Self {
-            lattice: Lattice::new(fixture.network.clone(), MemoryShelf::default()),
+            lattice: Lattice::new(fixture.network.clone(), MemoryStore::default()),
             settlement: Settlement::new(fixture.ledger.clone(), PACE, Duration::ZERO),
             now: Duration::ZERO,
             is_admitting: false,
@@ -120,12 +120,12 @@ impl Process {
     }
 
     pub fn checkpoints(&self) -> Vec<Checkpoint> {
-        (0..self.lattice.shelf().checkpoints()).map(|index| self.lattice.shelf().checkpoint(index)).collect()
+        (0..self.lattice.store().checkpoints()).map(|index| self.lattice.store().checkpoint(index)).collect()
     }
 }
 
 /// The books post exactly what `lattice` anchors, and suffice to rebuild it.
-pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
+pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryStore>) {
     let mut postings = Vec::new();
     while let page @ [_, ..] = &books.postings(postings.len() as u64, 50).unwrap()[..] {
         postings.extend_from_slice(page);
@@ -133,8 +133,8 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
     let mut accounts = BTreeMap::<Address, (u32, i64)>::new();
     for Posting { id, change, .. } in &postings {
         let at = lattice.find(id).unwrap();
-        assert!(lattice.standing(at).is_final && lattice.change(at) == *change);
-        if let (Some(source), Verdict::Applied) = (lattice.block(at).source_id(), lattice.standing(at).verdict) {
+        assert!(lattice.status(at).is_final && lattice.change(at) == *change);
+        if let (Some(source), Verdict::Applied) = (lattice.block(at).source_id(), lattice.status(at).verdict) {
             assert!(accounts[&source.account].0 > source.seq, "a receive is posted after its send");
         }
         let (height, balance) = accounts.entry(id.account).or_default();
@@ -146,7 +146,7 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
         assert_eq!(posted, (lattice.anchored(account), lattice.final_balance(account) as i64));
     }
 
-    let mut rebuilt = Lattice::new(lattice.network().clone(), MemoryShelf::default());
+    let mut rebuilt = Lattice::new(lattice.network().clone(), MemoryStore::default());
     for number in 1..=lattice.last_checkpoint().0 {
         assert!(catch_up(books, &mut rebuilt, 1).unwrap(), "checkpoint {number} counts on the books alone");
     }
@@ -157,7 +157,7 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryShelf>) {
     for (_, account) in rebuilt.accounts_in(0..=u64::MAX) {
         for head in rebuilt.heads(account, rebuilt.len()) {
             let anchored = rebuilt.winners(account)[..rebuilt.anchored(account) as usize].contains(&head);
-            let provable = |at| rebuilt.proof(at).is_some();
+            let provable = |at| rebuilt.stored_proof(at).is_some();
             assert!(anchored || provable(head), "a head is anchored or signed");
         }
     }

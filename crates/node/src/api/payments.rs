@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use kestrel_lattice::{BadText, BlockId, Deed, Hash, Standing, Verdict};
+use kestrel_lattice::{BadText, BlockId, BlockStatus, Hash, LocalBody, Verdict};
 use kestrel_store::Folder;
 use kestrel_wallet::Order;
 use serde::{Deserialize, Serialize};
@@ -81,7 +81,7 @@ pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Re
     let id: BlockId = id.parse()?;
     let payment = handle.with(move |device| {
         let lattice = device.lattice();
-        let is_send = |at| matches!(lattice.record(at).deed, Deed::Send { .. });
+        let is_send = |at| matches!(lattice.record(at).body, LocalBody::Send { .. });
         lattice.find(&id).is_some_and(is_send).then(|| describe(device, &id))
     });
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
@@ -117,8 +117,8 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
-    let unplaced = Standing { verdict: Verdict::Waiting, is_final: false };
-    let held = device.lattice().find(id).map(|at| device.lattice().standing(at));
-    let Standing { verdict, is_final } = held.unwrap_or(unplaced);
+    let unplaced = BlockStatus { verdict: Verdict::Waiting, is_final: false };
+    let held = device.lattice().find(id).map(|at| device.lattice().status(at));
+    let BlockStatus { verdict, is_final } = held.unwrap_or(unplaced);
     Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final }
 }

@@ -77,12 +77,12 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             waiting: lattice.waiting().len(),
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
-            log_bytes: lattice.shelf().size(),
+            log_bytes: lattice.store().size(),
             peers: device.peers().len(),
             caught_up: device.is_caught_up(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
-            dropped_bytes: lattice.shelf().dropped(),
+            dropped_bytes: lattice.store().dropped(),
             schism: lattice.schism(),
             heard_bytes: device.heard().clone(),
             repeats: lattice.repeats(),
@@ -108,7 +108,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
     let address: Address = address.parse()?;
     let account = handle.with(move |device| {
         let lattice = device.lattice();
-        if !lattice.shelf().is_caught_up() {
+        if !lattice.store().is_caught_up() {
             return Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "this device has not yet caught up with another",

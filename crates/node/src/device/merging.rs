@@ -11,12 +11,12 @@ use super::{Device, Message};
 
 /// Finishes the large bundle that a crash left partly in the log, if it left one.
 pub(super) fn resume(lattice: &mut Lattice<Log<impl File>>) {
-    let Some(rest) = lattice.shelf_mut().take_rest() else { return };
+    let Some(rest) = lattice.store_mut().take_rest() else { return };
     match Admission::resume(lattice, &rest) {
         Ok(new) => tracing::info!(new.blocks, new.checkpoints, "finished a merge that was cut short"),
         Err(error) => tracing::error!("cannot finish a merge that another version began: {error}"),
     }
-    lattice.shelf_mut().end_parts();
+    lattice.store_mut().end_parts();
 }
 
 impl<D: Disk> Device<D> {
@@ -33,7 +33,7 @@ impl<D: Disk> Device<D> {
             self.failure.is_none() && log.begin_parts(&mut self.disk, rest).is_ok()
         });
         if !self.merge.is_admitting() {
-            self.lattice.shelf_mut().end_parts();
+            self.lattice.store_mut().end_parts();
         }
     }
 
@@ -44,7 +44,7 @@ impl<D: Disk> Device<D> {
 
     /// Whether it has once had all that a peer had.
     pub fn is_caught_up(&self) -> bool {
-        self.lattice.shelf().is_caught_up()
+        self.lattice.store().is_caught_up()
     }
 
     /// How far a large merge has got, if one is under way.
@@ -57,7 +57,7 @@ impl<D: Disk> Device<D> {
         self.sync_log();
         if !self.storage_full && self.failure.is_none() {
             self.merge.synced();
-            self.lattice.shelf().forget_rest(&mut self.disk);
+            self.lattice.store().forget_rest(&mut self.disk);
         }
     }
 
@@ -71,7 +71,7 @@ impl<D: Disk> Device<D> {
             self.finish(job.run());
         }
         let health = Health {
-            caught_up: self.lattice.shelf().is_caught_up(),
+            caught_up: self.lattice.store().is_caught_up(),
             vouches: self.vouches(),
             has_room: !self.storage_full,
             is_fed: self.feed.is_flowing(self.now),
@@ -82,7 +82,7 @@ impl<D: Disk> Device<D> {
         self.jobs = self.merge.take_jobs();
         for event in self.merge.take_events() {
             match event {
-                Event::CaughtUp => self.lattice.shelf_mut().set_caught_up(true),
+                Event::CaughtUp => self.lattice.store_mut().set_caught_up(true),
                 Event::Compared { peer, giving, getting } if giving > 1000 || getting > 1000 => {
                     tracing::info!(link = peer.0, giving, getting, "compared blocks with a peer");
                 }

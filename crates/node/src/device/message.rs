@@ -49,8 +49,8 @@ pub enum Evidence {
     /// A checkpoint that names it, since settled blocks travel without their signatures; and those after that as far as
     /// one that is signed.
     Anchored(Vec<Checkpoint>),
-    /// The same under a seal, and the keys in that seal, which a wallet with an empty disk does not know.
-    Sealed(Run, Vec<PublicKey>),
+    /// The same under an aggregate, and the keys in that aggregate, which a wallet with an empty disk does not know.
+    Aggregated(Run, Vec<PublicKey>),
 }
 
 impl Message {

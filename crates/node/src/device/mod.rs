@@ -108,7 +108,7 @@ impl<D: Disk> Device<D> {
                 wallet.record(&mut lattice, note);
             }
             lattice.update();
-            let memory = recall::Memory::new(lattice.shelf().is_caught_up());
+            let memory = recall::Memory::new(lattice.store().is_caught_up());
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
@@ -207,7 +207,7 @@ impl<D: Disk> Device<D> {
 
     /// Makes durable all that has been written.
     pub fn sync(&mut self) -> io::Result<()> {
-        self.lattice.shelf_mut().sync()?;
+        self.lattice.store_mut().sync()?;
         self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
     }
 
@@ -308,7 +308,7 @@ impl<D: Disk> Device<D> {
         if self.failure.is_some() {
             return;
         }
-        let failure = self.lattice.shelf_mut().commit().err();
+        let failure = self.lattice.store_mut().commit().err();
         if let Some(error) = failure.as_ref().filter(|_| !self.storage_full) {
             tracing::error!("cannot write the log, so taking no more blocks for now: {error}");
         }
@@ -316,7 +316,7 @@ impl<D: Disk> Device<D> {
     }
 
     fn sync_log(&mut self) {
-        self.failure = self.failure.take().or(self.lattice.shelf_mut().sync().err());
+        self.failure = self.failure.take().or(self.lattice.store_mut().sync().err());
         if !self.storage_full {
             self.grounded = self.lattice.len();
         }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Chain, Domain, Lattice, PublicKey, Ref, Seal, Shelf, Warrant};
+use kestrel_lattice::{Aggregate, BlockId, BlockStore, Chain, Domain, Lattice, Proof, PublicKey, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::Item;
 use kestrel_sync::{Peer, Run};
@@ -82,7 +82,7 @@ impl<D: Disk> Device<D> {
         let talks = || self.neighbours.values().map(|neighbour| &neighbour.recall);
         let agrees =
             |talk: &Conversation| talk.has_answered && talk.head.is_none_or(|head| head.is_held(&self.lattice));
-        if self.lattice.shelf().is_caught_up() && talks().any(|talk| talk.is_caught_up && agrees(talk)) {
+        if self.lattice.store().is_caught_up() && talks().any(|talk| talk.is_caught_up && agrees(talk)) {
             owner.memory.confirmed_at.get_or_insert(now);
         }
         let unanimous = talks().all(agrees);
@@ -108,7 +108,7 @@ impl<D: Disk> Device<D> {
         // The wallet will wait until it has that block, so a power cut here must not lose the last copy.
         if evidence.is_some()
             && !self.keep_all()
-            && let Some(Evidence::Signed(run) | Evidence::Sealed(run, _)) = &mut evidence
+            && let Some(Evidence::Signed(run) | Evidence::Aggregated(run, _)) = &mut evidence
         {
             *run = self.with_unkept_past(run);
         }
@@ -137,13 +137,13 @@ impl<D: Disk> Device<D> {
     }
 
     /// Answers can overtake each other, and one that comes late may know more. Only news is checked, and false news is
-    /// an offence, since a seal takes long to check.
+    /// an offence, since an aggregate takes long to check.
     fn weigh(&mut self, evidence: Evidence) -> Result<(), Offence> {
         let Some(owner) = &mut self.owner else { return Ok(()) };
         let (memory, network, me) = (&mut owner.memory, self.lattice.network(), self.identity.address());
         let (run, keys) = match evidence {
             Evidence::Signed(run) => (run, Vec::new()),
-            Evidence::Sealed(run, keys) => (run, keys),
+            Evidence::Aggregated(run, keys) => (run, keys),
             Evidence::Anchored(chain) => {
                 let head = chain.first().and_then(|anchor| anchor.heads.iter().find(|head| head.account == me));
                 let is_authentic = chain.len() as u64 <= Chain::SIGNED_EVERY
@@ -155,16 +155,16 @@ impl<D: Disk> Device<D> {
         };
         let id = run.last_id(&self.lattice).filter(|id| id.account == me).ok_or(Offence::Evidence)?;
         if Some(id) > memory.proven {
-            let is_proved = match run.warrant.as_ref().ok_or(Offence::Evidence)? {
-                Warrant::Signed(own) => self.identity.key.public().signed(Domain::Block, &id.hash, &own.signature),
-                Warrant::Sealed(seal) => {
-                    let is_named = seal.heads.contains(&id) && keys.len() <= Seal::MOST_HEADS;
-                    is_named && keys.iter().all(PublicKey::is_sound) && seal.holds(&keys)
+            let is_proved = match run.proof.as_ref().ok_or(Offence::Evidence)? {
+                Proof::Signed(own) => self.identity.key.public().signed(Domain::Block, &id.hash, &own.signature),
+                Proof::Aggregated(aggregate) => {
+                    let is_named = aggregate.heads.contains(&id) && keys.len() <= Aggregate::MOST_HEADS;
+                    is_named && keys.iter().all(PublicKey::is_sound) && aggregate.holds(&keys)
                 }
             };
             memory.proven = Some(is_proved.then_some(id).ok_or(Offence::Evidence)?);
-            // The keys of a seal may never be held here, and the wallet can sign its own block again.
-            memory.returned = Some(Run { warrant: Some(Warrant::Signed(self.identity.key.sign_block(&id))), ..run });
+            // The keys of an aggregate may never be held here, and the wallet can sign its own block again.
+            memory.returned = Some(Run { proof: Some(Proof::Signed(self.identity.key.sign_block(&id))), ..run });
         }
         Ok(())
     }
@@ -191,17 +191,17 @@ impl<D: Disk> Device<D> {
 
 /// What shows that an account's chain towards `head` reaches `height` at least. The head itself has no proof while a
 /// large bundle is on its way in.
-fn evidence(lattice: &Lattice<impl Shelf>, head: Ref, height: u32) -> Option<Evidence> {
+fn evidence(lattice: &Lattice<impl BlockStore>, head: Ref, height: u32) -> Option<Evidence> {
     let account = lattice.record(head).account;
     let chain = lattice.lineage(head);
     let news =
         chain.take_while(|at| lattice.record(*at).seq >= height.max(lattice.anchored(account).saturating_sub(1)));
-    let Some(proved) = news.take(LOOK_BACK).find(|at| lattice.proof(*at).is_some()) else {
+    let Some(proved) = news.take(LOOK_BACK).find(|at| lattice.stored_proof(*at).is_some()) else {
         let chain = (lattice.anchored(account) > height).then(|| lattice.last_anchor(account))??;
         return (chain[0].heads.len() <= MOST_HEADS).then_some(Evidence::Anchored(chain));
     };
     let run = Run::towards(lattice, proved, u32::MAX)?;
-    let Some(Warrant::Sealed(seal)) = &run.warrant else { return Some(Evidence::Signed(run)) };
-    let keys = seal.heads.iter().map(|head| lattice.key(lattice.account(&head.account)?));
-    keys.collect::<Option<_>>().map(|keys| Evidence::Sealed(run, keys))
+    let Some(Proof::Aggregated(aggregate)) = &run.proof else { return Some(Evidence::Signed(run)) };
+    let keys = aggregate.heads.iter().map(|head| lattice.key(lattice.account(&head.account)?));
+    keys.collect::<Option<_>>().map(|keys| Evidence::Aggregated(run, keys))
 }

@@ -57,12 +57,12 @@ impl<D: Disk> Device<D> {
         books.state = state;
         books.are_read |= matches!(state, SettlementState::Signing | SettlementState::Schism(_));
         if state == SettlementState::Signing {
-            self.lattice.shelf_mut().set_caught_up(true);
+            self.lattice.store_mut().set_caught_up(true);
         }
     }
 
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn vouches(&self) -> bool {
-        self.lattice.shelf().is_caught_up() && self.books.as_ref().is_none_or(|books| books.are_read)
+        self.lattice.store().is_caught_up() && self.books.as_ref().is_none_or(|books| books.are_read)
     }
 }

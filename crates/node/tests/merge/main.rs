@@ -146,7 +146,7 @@ fn part_of_a_bundle_is_dropped_if_the_disk_has_spoiled_the_rest() {
     mesh.disks[0].tamper(|name, bytes, _| bytes.iter_mut().filter(|_| name == "admitting").for_each(|byte| *byte ^= 1));
     mesh.restart(0);
     let lattice = mesh.phones[0].lattice();
-    assert_eq!((lattice.len() as usize, lattice.shelf().is_caught_up()), (SHARED.blocks.len(), false));
+    assert_eq!((lattice.len() as usize, lattice.store().is_caught_up()), (SHARED.blocks.len(), false));
 }
 
 #[test]
@@ -182,7 +182,7 @@ fn an_empty_phone_is_caught_up_only_when_it_has_all_of_a_peer_that_is() {
     mesh.until(|mesh| {
         for phone in &mesh.phones {
             let is_whole = phone.lattice().len() as usize == VALLEYS[0].blocks.len();
-            assert!(is_whole || !phone.lattice().shelf().is_caught_up() && !phone.may_sign());
+            assert!(is_whole || !phone.lattice().store().is_caught_up() && !phone.may_sign());
         }
         mesh.phones.iter().all(|phone| phone.may_sign())
     });
@@ -233,7 +233,7 @@ fn blocks_that_an_empty_phone_is_sent_again_do_not_make_up_for_one_that_was_left
     mesh.join(0, 1, FAST);
     mesh.until(|mesh| mesh.now.as_secs() > 60);
     let lattice = mesh.phones[0].lattice();
-    assert!(lattice.find(&last).is_some() && lattice.find(&id).is_none() && !lattice.shelf().is_caught_up());
+    assert!(lattice.find(&last).is_some() && lattice.find(&id).is_none() && !lattice.store().is_caught_up());
 }
 
 #[test]

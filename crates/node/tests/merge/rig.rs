@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Domain, Hash, Proof, SecretKey, Share, Signed};
+use kestrel_lattice::{Amount, Block, BlockId, BlsSignature, Body, Domain, Hash, SecretKey, Signed, StoredProof};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
@@ -51,9 +51,9 @@ impl History {
         history
     }
 
-    fn share(&self, who: u64, id: &BlockId, keys: &[SecretKey]) -> Option<Share> {
+    fn share(&self, who: u64, id: &BlockId, keys: &[SecretKey]) -> Option<BlsSignature> {
         let garbled = self.garbled.as_ref().filter(|_| self.heads[&who] == *id)?;
-        keys[if garbled.contains(&who) { 0 } else { who as usize }].sign_block(id).share
+        keys[if garbled.contains(&who) { 0 } else { who as usize }].sign_block(id).bls
     }
 
     fn pay(&mut self, payer: u64, payee: u64, cents: u64) {
@@ -119,13 +119,13 @@ impl Mesh {
                     lattice.insert(
                         id,
                         block,
-                        Some(&Proof::Signed(Signed {
+                        Some(&StoredProof::Signed(Signed {
                             signature,
-                            share: history.and_then(|history| history.share(*who, id, &keys)),
+                            bls: history.and_then(|history| history.share(*who, id, &keys)),
                         })),
                     );
                 }
-                lattice.shelf_mut().set_caught_up(history.is_some());
+                lattice.store_mut().set_caught_up(history.is_some());
             });
             device.flush(AWAKE).unwrap();
             device

@@ -148,7 +148,7 @@ fn on_a_busy_uplink_a_round_begins_only_when_a_block_does_not_become_final() {
     let id = mesh.pay(2).unwrap();
     busy_until(&mut mesh, 160);
     let lattice = mesh.phones[2].lattice();
-    assert!(lattice.standing(lattice.find(&id).unwrap()).is_final);
+    assert!(lattice.status(lattice.find(&id).unwrap()).is_final);
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn a_ledger_that_has_not_read_its_books_tells_nobody_that_it_is_caught_up() {
     for (state, seconds) in [(SettlementState::Restoring, 20), (SettlementState::Unavailable, 40)] {
         mesh.phones[LEDGER].set_settlement(state);
         mesh.until(|mesh| mesh.now.as_secs() > seconds);
-        assert!(mesh.agrees() && !mesh.phones[1].may_sign() && !mesh.phones[2].lattice().shelf().is_caught_up());
+        assert!(mesh.agrees() && !mesh.phones[1].may_sign() && !mesh.phones[2].lattice().store().is_caught_up());
     }
     mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
     assert!(mesh.until(|mesh| mesh.phones[1].may_sign() && mesh.phones[2].may_sign()) < 50.0);

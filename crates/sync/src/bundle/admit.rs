@@ -1,7 +1,7 @@
 //! From a verified bundle into the lattice.
 
 use kestrel_coder::Step;
-use kestrel_lattice::{Amount, Block, Deed, Hash, Lattice, Proof, Ref, Shelf};
+use kestrel_lattice::{Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
 
 use super::contents::NONE;
 use super::graph::{Hashed, Target};
@@ -34,26 +34,26 @@ pub struct Admission {
 
 impl Verified {
     /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one.
-    pub fn admit<S: Shelf>(self, lattice: &mut Lattice<S>) -> Admitted {
+    pub fn admit<S: BlockStore>(self, lattice: &mut Lattice<S>) -> Admitted {
         self.begin(lattice).complete(lattice)
     }
 
     /// [`Verified::admit`], in slices.
-    pub fn begin<S: Shelf>(mut self, lattice: &mut Lattice<S>) -> Admission {
+    pub fn begin<S: BlockStore>(mut self, lattice: &mut Lattice<S>) -> Admission {
         let proofs = self.keep_proofs(lattice);
         Admission::new(self.hashed, self.starts, proofs)
     }
 
-    /// Shelves the seals that are news, and makes the proofs name them there. Returns each lane's proof, or [`NONE`].
-    fn keep_proofs<S: Shelf>(&mut self, lattice: &mut Lattice<S>) -> Vec<u32> {
+    /// Stores the aggregates that are news, and makes the proofs name them there. Returns each lane's proof, or [`NONE`].
+    fn keep_proofs<S: BlockStore>(&mut self, lattice: &mut Lattice<S>) -> Vec<u32> {
         for (index, uses) in self.uses.iter().enumerate() {
             let is_new = |proof: &usize| lattice.find(&self.hashed.id(Target::Step(self.heads[*proof]))).is_none();
             if uses.iter().any(is_new) {
-                let sealed = lattice.insert_seal(&self.seal(index));
-                uses.iter().for_each(|proof| self.hashed.graph.proofs[*proof] = sealed);
+                let aggregated = lattice.insert_aggregate(&self.aggregate(index));
+                uses.iter().for_each(|proof| self.hashed.graph.proofs[*proof] = aggregated);
             }
         }
-        // Neighbours mostly share a seal, so few proofs are left.
+        // Neighbours mostly share an aggregate, so few proofs are left.
         let (mut proofs, mut kept) = (vec![NONE; self.hashed.lanes.len()], Vec::new());
         for (step, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
             if kept.last() != Some(proof) {
@@ -74,7 +74,7 @@ impl Admission {
     }
 
     /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
-    /// been mended, and the seals are on the shelf by now.
+    /// been mended, and the aggregates are in the store by now.
     pub fn rest(&self, bundle: &[u8]) -> Vec<u8> {
         let mut rest =
             postcard::to_stdvec(&(&self.proofs, &self.hashed.graph.proofs)).expect("plain data always serialises");
@@ -84,8 +84,8 @@ impl Admission {
     }
 
     /// Inserts all that a crash left out. `rest` must be this device's own, since its proofs are not checked again.
-    pub fn resume<S: Shelf>(lattice: &mut Lattice<S>, rest: &[u8]) -> Result<Admitted, Error> {
-        let ((proofs, kept), bundle): ((_, Vec<Proof>), _) =
+    pub fn resume<S: BlockStore>(lattice: &mut Lattice<S>, rest: &[u8]) -> Result<Admitted, Error> {
+        let ((proofs, kept), bundle): ((_, Vec<StoredProof>), _) =
             postcard::take_from_bytes(rest).map_err(|_| Error::Corrupt)?;
         let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
         hashed.graph.proofs = kept;
@@ -94,12 +94,12 @@ impl Admission {
     }
 
     /// Inserts all that is left, and settles.
-    pub fn complete<S: Shelf>(&mut self, lattice: &mut Lattice<S>) -> Admitted {
+    pub fn complete<S: BlockStore>(&mut self, lattice: &mut Lattice<S>) -> Admitted {
         self.advance(lattice, usize::MAX).expect("that slice has room for everything")
     }
 
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
-    pub fn advance<S: Shelf>(&mut self, lattice: &mut Lattice<S>, mut slice: usize) -> Option<Admitted> {
+    pub fn advance<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, mut slice: usize) -> Option<Admitted> {
         let before = lattice.len();
         while slice > 0 {
             let [opens, steps, checkpoints] = &mut self.done;
@@ -122,7 +122,7 @@ impl Admission {
         (slice > 0).then_some(self.admitted)
     }
 
-    fn insert_step<S: Shelf>(&mut self, lattice: &mut Lattice<S>, lane: usize) {
+    fn insert_step<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, lane: usize) {
         let Self { hashed, proofs, refs, .. } = self;
         let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
         let cursor = &hashed.lanes[lane];
@@ -134,20 +134,20 @@ impl Admission {
             }
         };
         let prev = locate(cursor.prev(hashed.graph.bases[lane]));
-        let deed = match hashed.graph.bodies.steps[step] {
-            Step::Mint { amount: cents } => Deed::Mint { amount: amount(cents) },
+        let body = match hashed.graph.bodies.steps[step] {
+            Step::Mint { amount: cents } => LocalBody::Mint { amount: amount(cents) },
             Step::Send { to, amount: cents, minute } => {
                 let payee = &mut hashed.graph.accounts[to as usize];
                 let to = *payee.here.get_or_insert_with(|| lattice.intern(&payee.address));
-                Deed::Send { to, amount: amount(cents), minute }
+                LocalBody::Send { to, amount: amount(cents), minute }
             }
             Step::Receive { .. } | Step::ReceiveOutside => {
-                Deed::Receive { source: cursor.source(&hashed.graph).and_then(locate), offered: 0 }
+                LocalBody::Receive { source: cursor.source(&hashed.graph).and_then(locate), offered: 0 }
             }
         };
         let proof = (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[lane] as usize)).flatten();
-        refs[step] = match prev.filter(|_| !matches!(deed, Deed::Receive { source: None, .. })) {
-            Some(prev) => lattice.insert_after(prev, hashed.hashes[step], deed, proof),
+        refs[step] = match prev.filter(|_| !matches!(body, LocalBody::Receive { source: None, .. })) {
+            Some(prev) => lattice.insert_after(prev, hashed.hashes[step], body, proof),
             None => {
                 let block = hashed.next_block(lane).expect("it was built before");
                 lattice.insert(&hashed.id(Target::Step(step as u32)), &block, proof)

@@ -1,7 +1,7 @@
 //! What a bundle says, in its own numbers: accounts by their place in its roster, blocks by their place in its bodies.
 
 use kestrel_coder::Bodies;
-use kestrel_lattice::{Hash, Proof, Share, Signature};
+use kestrel_lattice::{BlsSignature, Hash, Signature, StoredProof};
 
 use super::roster::Roster;
 
@@ -10,7 +10,7 @@ pub(super) const NONE: u32 = u32::MAX;
 /// The work of unpacking a bundle is counted in *items*. A step is one. These are for an account, a pointer or a
 /// checkpoint.
 pub(super) const ITEMS_A_NAME: usize = 2;
-/// A sealed head takes little memory, but much time to check.
+/// An aggregated head takes little memory, but much time to check.
 pub(super) const ITEMS_A_PAIRING: usize = 8;
 
 #[derive(Debug, Default)]
@@ -26,17 +26,17 @@ pub(super) struct Contents {
     /// This gives checkpoints most of their heads. Empty if there are no checkpoints.
     pub anchors: Vec<u32>,
     /// One for each lane whose last step is not anchored.
-    pub proofs: Vec<Proof>,
+    pub proofs: Vec<StoredProof>,
     /// In the order in which `proofs` first names them.
-    pub seals: Vec<SealStub>,
+    pub aggregates: Vec<AggregateStub>,
 }
 
-/// A seal without the heads that it is the proof of.
+/// An aggregate without the heads that it is the proof of.
 #[derive(Debug, Clone, Default)]
-pub(super) struct SealStub<P = Pointer> {
-    /// In order of account. A seal has these when it is passed on to a peer that has some of it, or after it was overtaken.
+pub(super) struct AggregateStub<P = Pointer> {
+    /// In order of account. An aggregate has these when it is passed on to a peer that has some of it, or after it was overtaken.
     pub other_heads: Vec<P>,
-    pub sum: Share,
+    pub sum: BlsSignature,
 }
 
 /// A checkpoint without the heads that [`Contents::anchors`] gives it.
@@ -105,10 +105,11 @@ impl Contents {
     /// What it takes to unpack.
     pub fn items(&self) -> usize {
         let heads: usize = self.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
-        let other_sealed: usize = self.seals.iter().map(|stub| stub.other_heads.len()).sum();
-        let sealed = other_sealed + self.proofs.iter().filter(|proof| matches!(proof, Proof::Sealed(_))).count();
-        let pointers = self.bases.len() + self.sources.len() + heads + other_sealed;
-        self.bodies.steps.len() + (self.roster.len() + pointers) * ITEMS_A_NAME + sealed * ITEMS_A_PAIRING
+        let other_aggregated: usize = self.aggregates.iter().map(|stub| stub.other_heads.len()).sum();
+        let aggregated =
+            other_aggregated + self.proofs.iter().filter(|proof| matches!(proof, StoredProof::Aggregated(_))).count();
+        let pointers = self.bases.len() + self.sources.len() + heads + other_aggregated;
+        self.bodies.steps.len() + (self.roster.len() + pointers) * ITEMS_A_NAME + aggregated * ITEMS_A_PAIRING
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Acct, Checkpoint, Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockStore, Checkpoint, Hash, Lattice, Ref};
 
 use crate::Lack;
 
@@ -16,7 +16,7 @@ impl Lack {
     ///
     /// A wiped phone has its own chain back, and some live news, before its first round ends. A bundle that built on
     /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
-    pub fn widen<S: Shelf>(&self, lattice: &Lattice<S>) -> Option<Self> {
+    pub fn widen<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
         if held > self.blocks.len() / TRIFLE {
             return None;
@@ -31,10 +31,10 @@ impl Lack {
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
     /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
-    pub fn cut<S: Shelf>(&self, lattice: &Lattice<S>, most: usize) -> Self {
+    pub fn cut<S: BlockStore>(&self, lattice: &Lattice<S>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most {
-            let shelf = lattice.shelf();
+            let store = lattice.store();
             let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
             checkpoints.sort_unstable();
             let (mut checkpoints, mut unproved) = (checkpoints.into_iter().peekable(), BTreeSet::new());
@@ -43,8 +43,8 @@ impl Lack {
                 if count > most && kept < self.blocks.len() {
                     break;
                 }
-                while let Some(index) = checkpoints.next_if(|index| shelf.blocks_before(*index) <= at.0) {
-                    let checkpoint = shelf.checkpoint(index);
+                while let Some(index) = checkpoints.next_if(|index| store.blocks_before(*index) <= at.0) {
+                    let checkpoint = store.checkpoint(index);
                     unsigned.see(&checkpoint, checkpoint.hash(lattice.network()));
                     for head in checkpoint.heads.iter().filter_map(|head| lattice.find(head)) {
                         if !unproved.remove(&head) && head >= at {
@@ -57,7 +57,7 @@ impl Lack {
                 }
                 if let Some(prev) = lattice.record(at).prev {
                     unproved.remove(&prev);
-                    if !named_early.remove(&at) && lattice.proof(at).is_none() {
+                    if !named_early.remove(&at) && lattice.stored_proof(at).is_none() {
                         unproved.insert(at);
                     }
                 }

@@ -1,11 +1,11 @@
 //! A bundle before it is coded, and the copying of one out of the lattice, at once or a slice at a time.
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::contents::Contents;
 use super::extract::{Copied, Packer, Pass};
 use super::names::Mentioned;
-use super::{MOST_BLOCKS, MOST_HEAP, format, heap, sealing, thinning};
+use super::{MOST_BLOCKS, MOST_HEAP, aggregation, format, heap, thinning};
 use crate::Lack;
 
 /// A bundle that is not coded yet.
@@ -32,11 +32,11 @@ pub struct Extraction {
 
 impl Extraction {
     /// Starts on what the peer lacks, or the older part of that if it is more than one bundle holds.
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, lack: Lack) -> Self {
+    pub fn new<S: BlockStore>(lattice: &Lattice<S>, lack: Lack) -> Self {
         Self::within(lattice, lack, heap::AIM, MOST_BLOCKS)
     }
 
-    fn within<S: Shelf>(lattice: &Lattice<S>, lack: Lack, aim: usize, most_blocks: usize) -> Self {
+    fn within<S: BlockStore>(lattice: &Lattice<S>, lack: Lack, aim: usize, most_blocks: usize) -> Self {
         let mut lack = if lack.blocks.len() > most_blocks { lack.cut(lattice, most_blocks) } else { lack };
         lack.strangers.sort_unstable();
         let (mentioned, copied) = Default::default();
@@ -49,7 +49,7 @@ impl Extraction {
     }
 
     /// Does about as much work as reading so many blocks. Returns the draft when that is all.
-    pub fn advance<S: Shelf>(&mut self, lattice: &Lattice<S>, mut slice: usize) -> Option<Draft> {
+    pub fn advance<S: BlockStore>(&mut self, lattice: &Lattice<S>, mut slice: usize) -> Option<Draft> {
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.lack, &mut self.mentioned, &mut self.copied);
             if let Some(&pass) = Pass::ALL.get(self.pass) {
@@ -77,7 +77,7 @@ impl Draft {
     /// An [`Extraction`] in one slice.
     ///
     /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
-    pub fn extract<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> Self {
+    pub fn extract<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack) -> Self {
         Extraction::new(lattice, lack.clone()).advance(lattice, usize::MAX).expect("that slice has room for everything")
     }
 
@@ -111,9 +111,9 @@ impl Draft {
         self.encode_at(crate::Scale::REAL)
     }
 
-    /// The bytes, with seals of another size.
+    /// The bytes, with aggregates of another size.
     pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
-        sealing::seal(&mut self.contents, scale.seal);
+        aggregation::aggregate(&mut self.contents, scale.aggregate);
         thinning::thin(&mut self.contents);
         format::encode(self.contents)
     }
@@ -122,18 +122,18 @@ impl Draft {
 #[cfg(test)]
 mod tests {
     use kestrel_lattice::fixture::Fixture;
-    use kestrel_lattice::{Block, BlockId, Body, Hash, MemoryShelf, Proof};
+    use kestrel_lattice::{Block, BlockId, Body, Hash, MemoryStore, StoredProof};
 
     use super::*;
 
     #[test]
     fn a_packer_cuts_what_a_reader_has_no_memory_for() {
         let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
         let mut block = fixture.open(0);
         for _ in 0..10_000 {
             let id = fixture.network.id(&block);
-            lattice.insert(&id, &block, Some(&Proof::default()));
+            lattice.insert(&id, &block, Some(&StoredProof::default()));
             block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
         }
         let lack = Lack { mark: 10_000, blocks: (0..10_000).map(Ref).collect(), ..Lack::default() };

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use kestrel_coder::{Lane, Step};
-use kestrel_lattice::{BlockId, Chain, Deed, Hash, Lattice, Proof, Ref, Shelf, Signed};
+use kestrel_lattice::{BlockId, BlockStore, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
 
-use super::contents::{CheckpointStub, Contents, NONE, Pointer, SealStub, first_steps, spans};
+use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Pointer, first_steps, spans};
 use super::names::{Entry, Mentioned, Names};
 use crate::Lack;
 
@@ -48,7 +48,7 @@ pub(super) struct Copied {
     sources: Vec<(u32, Pointer)>,
     /// The step and the block of each head that needs a proof, and the proof.
     heads: Vec<(u32, Ref)>,
-    proofs: Vec<Option<Proof>>,
+    proofs: Vec<Option<StoredProof>>,
     contents: Contents,
 }
 
@@ -66,7 +66,7 @@ pub(super) struct Packer<'a, S> {
     copied: &'a mut Copied,
 }
 
-impl<'a, S: Shelf> Packer<'a, S> {
+impl<'a, S: BlockStore> Packer<'a, S> {
     pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack, mentioned: &'a mut Mentioned, copied: &'a mut Copied) -> Self {
         Self { lattice, lack, names: Names::new(lattice, lack, mentioned), copied }
     }
@@ -99,13 +99,13 @@ impl<'a, S: Shelf> Packer<'a, S> {
 
     /// Stops short of `most` checkpoints and heads, but not of the first signature, without which no block is proved.
     fn copy_checkpoints(&mut self, most: usize) {
-        let (shelf, mark) = (self.lattice.shelf(), self.lack.mark);
+        let (store, mark) = (self.lattice.store(), self.lack.mark);
         let (mut last, mut size) = (None, 0);
         // How many checkpoints and heads had been copied when all of them last led up to a signature.
         let (mut chain, mut closed) = (Chain::default(), (0, 0));
-        for index in self.lattice.checkpoints_after(self.lack.checkpoint).filter(|at| shelf.blocks_before(*at) <= mark)
+        for index in self.lattice.checkpoints_after(self.lack.checkpoint).filter(|at| store.blocks_before(*at) <= mark)
         {
-            let checkpoint = shelf.checkpoint(index);
+            let checkpoint = store.checkpoint(index);
             size += 1 + checkpoint.heads.len();
             if size > most && closed.0 > 0 {
                 break;
@@ -145,7 +145,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
         };
         let parent = self.index(prev);
         let Copied { proved, heirs, .. } = self.copied;
-        proved[index] = proved[index] || lattice.proof(blocks[index]).is_some();
+        proved[index] = proved[index] || lattice.stored_proof(blocks[index]).is_some();
         if let Some(parent) = parent.filter(|_| proved[index] && record.seq > 1) {
             proved[parent] = true;
             if heirs[parent] == NONE || record.hash < lattice.record(blocks[heirs[parent] as usize]).hash {
@@ -208,13 +208,13 @@ impl<'a, S: Shelf> Packer<'a, S> {
             return;
         }
         let record = self.lattice.record(at);
-        self.copied.contents.bodies.steps[step as usize] = match record.deed {
-            Deed::Open => unreachable!("an open follows nothing"),
-            Deed::Mint { amount } => Step::Mint { amount: amount.cents() },
-            Deed::Send { to, amount, minute } => {
+        self.copied.contents.bodies.steps[step as usize] = match record.body {
+            LocalBody::Open => unreachable!("an open follows nothing"),
+            LocalBody::Mint { amount } => Step::Mint { amount: amount.cents() },
+            LocalBody::Send { to, amount, minute } => {
                 Step::Send { to: self.names.account(to), amount: amount.cents(), minute }
             }
-            Deed::Receive { .. } => {
+            LocalBody::Receive { .. } => {
                 let source = match self.lattice.source(at, &record) {
                     Some(source) => self.point_at(source),
                     None => self.names.whole(&self.source_id(at)),
@@ -257,21 +257,21 @@ impl<'a, S: Shelf> Packer<'a, S> {
             return;
         }
         let (_, head) = self.copied.heads[index];
-        match self.lattice.proof(head).expect("a lane ends at a block with a proof") {
-            Proof::Signed(signed) => {
-                // Without its share it is never sealed, so the proof of the fork stays small.
-                let share = signed.share.filter(|_| !self.is_forked(head));
-                self.copied.proofs[index] = Some(Proof::Signed(Signed { share, ..signed }));
+        match self.lattice.stored_proof(head).expect("a lane ends at a block with a proof") {
+            StoredProof::Signed(signed) => {
+                // Without its share it is never aggregated, so the proof of the fork stays small.
+                let share = signed.bls.filter(|_| !self.is_forked(head));
+                self.copied.proofs[index] = Some(StoredProof::Signed(Signed { bls: share, ..signed }));
             }
-            Proof::Sealed(seal) => self.copy_seal(seal),
+            StoredProof::Aggregated(aggregate) => self.copy_aggregate(aggregate),
         }
     }
 
-    /// Passes a seal on whole, as the proof of the heads that need it.
-    fn copy_seal(&mut self, index: u32) {
-        let seal = self.lattice.shelf().seal(index);
-        let mut stub = SealStub { other_heads: Vec::new(), sum: seal.sum };
-        for id in &seal.heads {
+    /// Passes an aggregate on whole, as the proof of the heads that need it.
+    fn copy_aggregate(&mut self, index: u32) {
+        let aggregate = self.lattice.store().aggregate(index);
+        let mut stub = AggregateStub { other_heads: Vec::new(), sum: aggregate.sum };
+        for id in &aggregate.heads {
             let pointer = match self.lattice.find(id) {
                 Some(at) => self.point_at(at),
                 None => self.names.whole(id),
@@ -283,11 +283,11 @@ impl<'a, S: Shelf> Packer<'a, S> {
                 None
             };
             match head.filter(|head| proofs[*head].is_none() && self.lattice.signed(heads[*head].1).is_none()) {
-                Some(head) => proofs[head] = Some(Proof::Sealed(contents.seals.len() as u32)),
+                Some(head) => proofs[head] = Some(StoredProof::Aggregated(contents.aggregates.len() as u32)),
                 None => stub.other_heads.push(pointer),
             }
         }
-        self.copied.contents.seals.push(stub);
+        self.copied.contents.aggregates.push(stub);
     }
 
     fn is_forked(&self, head: Ref) -> bool {
@@ -302,7 +302,7 @@ impl<'a, S: Shelf> Packer<'a, S> {
         let Copied { mut sources, proofs, contents, .. } = std::mem::take(self.copied);
         sources.sort_unstable_by_key(|(step, _)| *step);
         let sources = sources.into_iter().map(|(_, source)| source).collect();
-        let proofs = proofs.into_iter().map(|proof| proof.expect("a seal names the heads it proves")).collect();
+        let proofs = proofs.into_iter().map(|proof| proof.expect("an aggregate names the heads it proves")).collect();
         let mut contents = Contents { roster, sources, proofs, ..contents };
         let renumber = |account: &mut u32| *account = places[*account as usize];
         contents.bodies.accounts = places.len() as u32;
@@ -318,8 +318,8 @@ impl<'a, S: Shelf> Packer<'a, S> {
         renumber_all(&mut contents.bases);
         renumber_all(&mut contents.sources);
         let first_steps = first_steps(&contents.bodies);
-        let sealed = contents.seals.iter_mut().map(|stub| &mut stub.other_heads);
-        for heads in contents.checkpoints.iter_mut().map(|stub| &mut stub.other_heads).chain(sealed) {
+        let aggregated = contents.aggregates.iter_mut().map(|stub| &mut stub.other_heads);
+        for heads in contents.checkpoints.iter_mut().map(|stub| &mut stub.other_heads).chain(aggregated) {
             renumber_all(heads);
             heads.sort_by_cached_key(|head| head.account(&first_steps));
         }

@@ -1,9 +1,11 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
-use kestrel_lattice::{Proof, Signature, Signed};
+use kestrel_lattice::{Signature, Signed, StoredProof};
 
-use super::contents::{CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, SealStub, spans, unanchored_heads};
+use super::contents::{
+    AggregateStub, CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, spans, unanchored_heads,
+};
 use super::pointers::Pointers;
 use super::{Error, anchors, heap};
 
@@ -42,7 +44,7 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
 
 /// Everything but the bodies, which both ends know by now.
 fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> Result<(), Error> {
-    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, seals } = contents;
+    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, aggregates } = contents;
     roster.code(coder, &mut budget)?;
     if roster.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
@@ -89,40 +91,40 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
         model.code(coder, &mut budget, proof)
     })?;
     pointers.change_purpose();
-    each(coder, seals, model.seals as usize, |coder, SealStub { other_heads, sum }| {
+    each(coder, aggregates, model.aggregates as usize, |coder, AggregateStub { other_heads, sum }| {
         bytes(coder, &mut sum.0);
-        pointers.heads(coder, &mut budget, other_heads, heap::SEALED_POINTER)?;
-        budget.spend(other_heads.len() * ITEMS_A_PAIRING, heap::SEAL)
+        pointers.heads(coder, &mut budget, other_heads, heap::AGGREGATED_POINTER)?;
+        budget.spend(other_heads.len() * ITEMS_A_PAIRING, heap::AGGREGATE)
     })?;
     Ok(coder.check()?)
 }
 
 #[derive(Default)]
 struct Proofs {
-    is_sealed: Bit,
+    is_aggregated: Bit,
     has_share: Bit,
-    /// How many seals have been named. The next head's is one of the last few, or else the next.
-    seals: u32,
+    /// How many aggregates have been named. The next head's is one of the last few, or else the next.
+    aggregates: u32,
     ages: Number,
 }
 
 impl Proofs {
-    fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, proof: &mut Proof) -> Result<(), Error> {
-        let (mut signed, seal) = match *proof {
-            Proof::Signed(signed) => (signed, None),
-            Proof::Sealed(seal) => (Signed::default(), Some(seal)),
+    fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget, proof: &mut StoredProof) -> Result<(), Error> {
+        let (mut signed, aggregate) = match *proof {
+            StoredProof::Signed(signed) => (signed, None),
+            StoredProof::Aggregated(aggregate) => (Signed::default(), Some(aggregate)),
         };
-        if self.is_sealed.code(coder, seal.is_some()) {
-            let age = self.ages.code(coder, (self.seals - seal.unwrap_or(0)).into());
-            *proof = Proof::Sealed(u64::from(self.seals).checked_sub(age).ok_or(Error::Corrupt)? as u32);
-            self.seals += u32::from(age == 0);
+        if self.is_aggregated.code(coder, aggregate.is_some()) {
+            let age = self.ages.code(coder, (self.aggregates - aggregate.unwrap_or(0)).into());
+            *proof = StoredProof::Aggregated(u64::from(self.aggregates).checked_sub(age).ok_or(Error::Corrupt)? as u32);
+            self.aggregates += u32::from(age == 0);
             return budget.spend(ITEMS_A_PAIRING, 0);
         }
         bytes(coder, &mut signed.signature.0);
-        if self.has_share.code(coder, signed.share.is_some()) {
-            bytes(coder, &mut signed.share.get_or_insert_default().0);
+        if self.has_share.code(coder, signed.bls.is_some()) {
+            bytes(coder, &mut signed.bls.get_or_insert_default().0);
         }
-        *proof = Proof::Signed(signed);
+        *proof = StoredProof::Signed(signed);
         Ok(())
     }
 }

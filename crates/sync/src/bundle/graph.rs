@@ -2,11 +2,11 @@
 
 use kestrel_coder::{Bodies, Step};
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, Proof, PublicKey, Ref,
+    Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, StoredProof,
 };
 
 use super::Error;
-use super::contents::{CheckpointStub, NONE, Place, SealStub, spans};
+use super::contents::{AggregateStub, CheckpointStub, NONE, Place, spans};
 use crate::budget::Load;
 
 /// [`super::contents::Contents`], with every name resolved.
@@ -21,8 +21,8 @@ pub(super) struct Graph {
     pub sources: Vec<Target>,
     pub checkpoints: Vec<CheckpointStub<Target>>,
     pub anchors: Vec<u32>,
-    pub proofs: Vec<Proof>,
-    pub seals: Vec<SealStub<Target>>,
+    pub proofs: Vec<StoredProof>,
+    pub aggregates: Vec<AggregateStub<Target>>,
 }
 
 #[derive(Debug)]

@@ -3,7 +3,7 @@
 //! A reader reckons it as it reads, and stops at the limit. A packer reckons the same, and packs no more.
 
 use kestrel_coder::Step;
-use kestrel_lattice::Proof;
+use kestrel_lattice::StoredProof;
 
 use super::contents::Contents;
 
@@ -26,33 +26,33 @@ pub(super) const SPELT: usize = 96;
 pub(super) const OPEN: usize = 608;
 pub(super) const POINTER: usize = 128;
 /// With its owner's key.
-pub(super) const SEALED_POINTER: usize = POINTER + 144;
+pub(super) const AGGREGATED_POINTER: usize = POINTER + 144;
 pub(super) const CHECKPOINT: usize = 288;
-pub(super) const SEAL: usize = 160;
+pub(super) const AGGREGATE: usize = 160;
 
 impl Contents {
-    /// No less than a reader will reckon, whichever heads are sealed.
+    /// No less than a reader will reckon, whichever heads are aggregated.
     pub fn heap(&self) -> usize {
-        let Self { roster, bodies, sources, checkpoints, anchors, proofs, seals, .. } = self;
+        let Self { roster, bodies, sources, checkpoints, anchors, proofs, aggregates, .. } = self;
         let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
-        let sealed: usize = seals.iter().map(|stub| stub.other_heads.len()).sum();
-        let shares = proofs.iter().filter(|proof| matches!(proof, Proof::Signed(signed) if signed.share.is_some()));
+        let aggregated: usize = aggregates.iter().map(|stub| stub.other_heads.len()).sum();
+        let shares = proofs.iter().filter(|proof| matches!(proof, StoredProof::Signed(signed) if signed.bls.is_some()));
         let (steps, lanes, opens) = (bodies.steps.len(), bodies.lanes.len(), roster.opens.len());
         let (known, spelt) = (roster.known.len(), roster.spelt.len());
-        let seals = seals.len() + shares.count().div_ceil(16);
+        let aggregates = aggregates.len() + shares.count().div_ceil(16);
         let sends = bodies.steps.iter().filter(|step| matches!(step, Step::Send { .. } | Step::Mint { .. })).count();
 
         // What these come to when nothing compresses.
-        let bytes = steps * 4 + sends * 12 + (lanes + checkpoints.len()) * 136 + opens * 200 + seals * 50;
-        let bytes = bytes + spelt * 34 + known * 10 + (pointers + sealed) * 40;
+        let bytes = steps * 4 + sends * 12 + (lanes + checkpoints.len()) * 136 + opens * 200 + aggregates * 50;
+        let bytes = bytes + spelt * 34 + known * 10 + (pointers + aggregated) * 40;
 
         let names = lanes * LANE
             + known * ACCOUNT
             + spelt * SPELT
             + opens * OPEN
             + pointers * POINTER
-            + sealed * SEALED_POINTER;
-        let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + seals * SEAL;
+            + aggregated * AGGREGATED_POINTER;
+        let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + aggregates * AGGREGATE;
         FIXED + (steps * STEP + (steps * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
     }
 }

@@ -1,33 +1,33 @@
-//! What happens when a seal does not hold.
+//! What happens when an aggregate does not hold.
 //!
-//! Shares travel unchecked, so an honest packer may seal a garbled one. The reader keeps the bundle, and pleads with
-//! whoever gave it. The giver finds the garbled shares by halving, seals the rest again, and sends those heads' Ed25519
+//! Shares travel unchecked, so an honest packer may aggregate a garbled one. The reader keeps the bundle, and pleads with
+//! whoever gave it. The giver finds the garbled shares by halving, aggregates the rest again, and sends those heads' Ed25519
 //! signatures. It needs only its lattice for that, so a relay or another phone of the same valley can answer too.
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kestrel_lattice::{BlockId, Lattice, Proof, PublicKey, Ref, Seal, Share, Shelf, Signed};
+use kestrel_lattice::{Aggregate, BlockId, BlockStore, BlsSignature, Lattice, PublicKey, Ref, Signed, StoredProof};
 use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use super::contents::SealStub;
+use super::contents::AggregateStub;
 use super::graph::Target;
 use super::{Checked, Error, Verified};
 use crate::bounded::{AtMost, at_most};
 
 /// Bounds a plea's size, and the work that it asks for. More doubts take more pleas.
 const MOST_DOUBTS: usize = 32;
-/// Enough to find four garbled shares in a seal. Where there are more, looking further would save few bytes.
+/// Enough to find four garbled shares in an aggregate. Where there are more, looking further would save few bytes.
 const PAIRINGS_A_HEAD: usize = 4;
 
-/// A bundle that is sound but for some seals.
+/// A bundle that is sound but for some aggregates.
 #[derive(Debug)]
 pub struct Doubted {
     pub(super) bundle: Verified,
-    pub(super) seals: Vec<usize>,
+    pub(super) aggregates: Vec<usize>,
 }
 
-/// Asks for other proofs of the heads of some seals.
+/// Asks for other proofs of the heads of some aggregates.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plea(Vec<Doubt>);
 
@@ -41,47 +41,48 @@ struct Doubt {
 
 /// The answer to a [`Plea`], before its shares are checked.
 #[derive(Debug)]
-pub struct Inquiry(Vec<(Vec<Suspect>, Vec<Share>)>);
+pub struct Inquiry(Vec<(Vec<Suspect>, Vec<BlsSignature>)>);
 
 #[derive(Debug)]
 struct Suspect {
     id: BlockId,
     key: PublicKey,
-    proof: Proof,
+    proof: StoredProof,
 }
 
-/// The answer to a [`Plea`]: for each doubt, a proof for each head, and the sums of the seals that those name.
+/// The answer to a [`Plea`]: for each doubt, a proof for each head, and the sums of the aggregates that those name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mend(#[serde(deserialize_with = "remedies")] Vec<Remedy>);
 
-type Remedy = (Vec<Proof>, Vec<Share>);
+type Remedy = (Vec<StoredProof>, Vec<BlsSignature>);
 
 fn remedies<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Remedy>, D::Error> {
-    let remedies = at_most::<_, (AtMost<Proof, { Seal::MOST_HEADS }>, Vec<Share>), MOST_DOUBTS>(input)?;
+    let remedies =
+        at_most::<_, (AtMost<StoredProof, { Aggregate::MOST_HEADS }>, Vec<BlsSignature>), MOST_DOUBTS>(input)?;
     Ok(remedies.into_iter().map(|(proofs, sums)| (proofs.0, sums)).collect())
 }
 
 impl Doubted {
     /// What to ask of a device that holds the bundle's blocks.
     pub fn plea(&self) -> Plea {
-        let doubt = |seal: &usize| {
+        let doubt = |aggregate: &usize| {
             let id = |proof: &usize| self.bundle.hashed.id(Target::Step(self.bundle.heads[*proof]));
-            let ids: Vec<BlockId> = self.bundle.uses[*seal].iter().map(id).collect();
+            let ids: Vec<BlockId> = self.bundle.uses[*aggregate].iter().map(id).collect();
             Doubt {
                 heads: ids.iter().map(|id| (std::array::from_fn(|i| id.account.0[i]), id.seq)).collect(),
                 digest: digest(&ids),
             }
         };
-        Plea(self.seals.iter().take(MOST_DOUBTS).map(doubt).collect())
+        Plea(self.aggregates.iter().take(MOST_DOUBTS).map(doubt).collect())
     }
 
     /// Checks an answer to [`Doubted::plea`], which is heavy. A false one changes nothing, so another may be sought.
     pub fn mend(&mut self, mend: Mend) -> Result<(), Error> {
-        let asked = &self.seals[..self.seals.len().min(MOST_DOUBTS)];
+        let asked = &self.aggregates[..self.aggregates.len().min(MOST_DOUBTS)];
         let (bundle, count) = (&mut self.bundle, asked.len());
-        let fits = |(seal, (proofs, sums)): (&usize, &Remedy)| {
-            let in_range = |proof: &Proof| !matches!(proof, Proof::Sealed(seal) if *seal as usize >= sums.len());
-            proofs.len() == bundle.uses[*seal].len() && sums.len() <= proofs.len() && proofs.iter().all(in_range)
+        let fits = |(aggregate, (proofs, sums)): (&usize, &Remedy)| {
+            let in_range = |proof: &StoredProof| !matches!(proof, StoredProof::Aggregated(aggregate) if *aggregate as usize >= sums.len());
+            proofs.len() == bundle.uses[*aggregate].len() && sums.len() <= proofs.len() && proofs.iter().all(in_range)
         };
         if mend.0.len() != count || !asked.iter().zip(&mend.0).all(fits) {
             return Err(Error::Corrupt);
@@ -89,44 +90,46 @@ impl Doubted {
 
         // The doubted proofs are overwritten either way: nothing reads them again.
         let (graph, mut replaced) = (&mut bundle.hashed.graph, Vec::new());
-        let first_new = graph.seals.len();
-        for (seal, (proofs, sums)) in asked.iter().zip(mend.0) {
-            for (&index, proof) in bundle.uses[*seal].iter().zip(proofs) {
+        let first_new = graph.aggregates.len();
+        for (aggregate, (proofs, sums)) in asked.iter().zip(mend.0) {
+            for (&index, proof) in bundle.uses[*aggregate].iter().zip(proofs) {
                 graph.proofs[index] = match proof {
-                    Proof::Sealed(seal) => Proof::Sealed(graph.seals.len() as u32 + seal),
+                    StoredProof::Aggregated(aggregate) => {
+                        StoredProof::Aggregated(graph.aggregates.len() as u32 + aggregate)
+                    }
                     signed => signed,
                 };
                 replaced.push(index);
             }
-            graph.seals.extend(sums.into_iter().map(|sum| SealStub { other_heads: Vec::new(), sum }));
+            graph.aggregates.extend(sums.into_iter().map(|sum| AggregateStub { other_heads: Vec::new(), sum }));
         }
-        let new_seals = first_new..graph.seals.len();
-        if !bundle.check_proofs(replaced, new_seals).is_ok_and(|doubts| doubts.is_empty()) {
-            bundle.hashed.graph.seals.truncate(first_new);
+        let new_aggregates = first_new..graph.aggregates.len();
+        if !bundle.check_proofs(replaced, new_aggregates).is_ok_and(|doubts| doubts.is_empty()) {
+            bundle.hashed.graph.aggregates.truncate(first_new);
             bundle.uses.truncate(first_new);
             return Err(Error::Unproved);
         }
-        self.seals.drain(..count).for_each(|seal| bundle.uses[seal].clear());
+        self.aggregates.drain(..count).for_each(|aggregate| bundle.uses[aggregate].clear());
         Ok(())
     }
 
     /// What it has come to. If it is still doubted after a good answer, it has a new plea.
     pub fn review(self) -> Checked {
-        if self.seals.is_empty() { Checked::Verified(self.bundle) } else { Checked::Doubted(self) }
+        if self.aggregates.is_empty() { Checked::Verified(self.bundle) } else { Checked::Doubted(self) }
     }
 }
 
 impl Plea {
     /// Copies out the proofs held here. None if they cannot answer it: the asker should then start a new round.
-    pub fn inquire<S: Shelf>(&self, lattice: &Lattice<S>) -> Option<Inquiry> {
+    pub fn inquire<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<Inquiry> {
         let is_bounded =
-            self.0.len() <= MOST_DOUBTS && self.0.iter().all(|doubt| doubt.heads.len() <= Seal::MOST_HEADS);
+            self.0.len() <= MOST_DOUBTS && self.0.iter().all(|doubt| doubt.heads.len() <= Aggregate::MOST_HEADS);
         is_bounded.then(|| self.0.iter().map(|doubt| doubt.inquire(lattice)).collect::<Option<_>>().map(Inquiry))?
     }
 }
 
 impl Doubt {
-    fn inquire<S: Shelf>(&self, lattice: &Lattice<S>) -> Option<(Vec<Suspect>, Vec<Share>)> {
+    fn inquire<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<(Vec<Suspect>, Vec<BlsSignature>)> {
         let heads: Vec<Ref> =
             self.heads.iter().map(|(start, seq)| first_at(lattice, start, *seq)).collect::<Option<_>>()?;
         let ids: Vec<BlockId> = heads.iter().map(|head| lattice.id(*head)).collect();
@@ -134,20 +137,21 @@ impl Doubt {
             return None;
         }
         let suspect = |(&head, &id): (&Ref, &BlockId)| {
-            Some(Suspect { id, key: lattice.key(lattice.record(head).account)?, proof: lattice.proof(head)? })
+            Some(Suspect { id, key: lattice.key(lattice.record(head).account)?, proof: lattice.stored_proof(head)? })
         };
         let mut suspects: Vec<Suspect> = heads.iter().zip(&ids).map(suspect).collect::<Option<_>>()?;
 
-        // A relay holds the seal that mended this same doubt for it.
-        let seal = |suspect: &Suspect| if let Proof::Sealed(index) = suspect.proof { Some(index) } else { None };
-        let (mut sums, mut resealed) = (Vec::new(), BTreeSet::new());
-        for index in suspects.iter().filter_map(seal).collect::<BTreeSet<u32>>() {
-            let seal = lattice.shelf().seal(index);
-            for head in &seal.heads {
-                let at = ids.iter().position(|id| id == head).filter(|at| resealed.insert(*at))?;
-                suspects[at].proof = Proof::Sealed(sums.len() as u32);
+        // A relay holds the aggregate that mended this same doubt for it.
+        let aggregate =
+            |suspect: &Suspect| if let StoredProof::Aggregated(index) = suspect.proof { Some(index) } else { None };
+        let (mut sums, mut reaggregated) = (Vec::new(), BTreeSet::new());
+        for index in suspects.iter().filter_map(aggregate).collect::<BTreeSet<u32>>() {
+            let aggregate = lattice.store().aggregate(index);
+            for head in &aggregate.heads {
+                let at = ids.iter().position(|id| id == head).filter(|at| reaggregated.insert(*at))?;
+                suspects[at].proof = StoredProof::Aggregated(sums.len() as u32);
             }
-            sums.push(seal.sum);
+            sums.push(aggregate.sum);
         }
         Some((suspects, sums))
     }
@@ -160,24 +164,24 @@ impl Inquiry {
     }
 }
 
-/// Seals the shares that are found to be sound, and leaves the other heads their signatures.
-fn acquit(suspects: &[Suspect], mut sums: Vec<Share>) -> (Vec<Proof>, Vec<Share>) {
-    let (mut proofs, mut shares): (Vec<Proof>, Vec<(usize, Share)>) = (Vec::new(), Vec::new());
+/// Aggregates the shares that are found to be sound, and leaves the other heads their signatures.
+fn acquit(suspects: &[Suspect], mut sums: Vec<BlsSignature>) -> (Vec<StoredProof>, Vec<BlsSignature>) {
+    let (mut proofs, mut shares): (Vec<StoredProof>, Vec<(usize, BlsSignature)>) = (Vec::new(), Vec::new());
     for (index, suspect) in suspects.iter().enumerate() {
         proofs.push(match suspect.proof {
-            Proof::Signed(signed) => {
-                shares.extend(signed.share.map(|share| (index, share)));
-                Proof::Signed(Signed { share: None, ..signed })
+            StoredProof::Signed(signed) => {
+                shares.extend(signed.bls.map(|share| (index, share)));
+                StoredProof::Signed(Signed { bls: None, ..signed })
             }
-            sealed => sealed,
+            aggregated => aggregated,
         });
     }
     shares.sort_unstable_by_key(|(index, _)| suspects[*index].id);
-    let sum = |part: &[(usize, Share)]| Share::sum(part.iter().map(|(_, share)| *share));
-    let holds = |part: &[(usize, Share)]| {
+    let sum = |part: &[(usize, BlsSignature)]| BlsSignature::sum(part.iter().map(|(_, share)| *share));
+    let holds = |part: &[(usize, BlsSignature)]| {
         let (heads, keys): (_, Vec<_>) =
             part.iter().map(|(index, _)| (suspects[*index].id, suspects[*index].key)).unzip();
-        sum(part).is_some_and(|sum| Seal { heads, sum }.holds(&keys))
+        sum(part).is_some_and(|sum| Aggregate { heads, sum }.holds(&keys))
     };
 
     // The whole is said to have failed, so the halves come first. Whatever is left unchecked keeps its signatures.
@@ -191,7 +195,7 @@ fn acquit(suspects: &[Suspect], mut sums: Vec<Share>) -> (Vec<Proof>, Vec<Share>
             parts.extend(halves(part));
         }
     }
-    sound.iter().for_each(|(index, _)| proofs[*index] = Proof::Sealed(sums.len() as u32));
+    sound.iter().for_each(|(index, _)| proofs[*index] = StoredProof::Aggregated(sums.len() as u32));
     sums.extend(sum(&sound));
     (proofs, sums)
 }
@@ -200,7 +204,7 @@ fn halves<T>(whole: &[T]) -> [&[T]; 2] {
     whole.split_at(whole.len() / 2).into()
 }
 
-fn first_at<S: Shelf>(lattice: &Lattice<S>, start: &[u8; 16], seq: u32) -> Option<Ref> {
+fn first_at<S: BlockStore>(lattice: &Lattice<S>, start: &[u8; 16], seq: u32) -> Option<Ref> {
     let prefix = u64::from_be_bytes(*start.first_chunk()?);
     let (_, account) = lattice
         .accounts_in(prefix..=prefix)

@@ -10,10 +10,11 @@
 //! | [`Draft::encode`] | no | the bytes |
 //! | [`Decoded::decode`] | no | what was said |
 //! | [`Decoded::resolve`] | yes | the accounts and blocks that it seems to name |
-//! | [`Resolved::verify`] | no | hashes, each under a signature or a seal; or else a [`Doubted`] bundle |
+//! | [`Resolved::verify`] | no | hashes, each under a signature or an aggregate; or else a [`Doubted`] bundle |
 //! | [`Verified::admit`] | yes | a larger lattice |
 
 mod admit;
+mod aggregation;
 mod anchors;
 mod contents;
 mod cut;
@@ -27,14 +28,13 @@ mod names;
 mod pointers;
 mod resolve;
 mod roster;
-mod sealing;
 mod thinning;
 mod verify;
 
 pub use admit::{Admission, Admitted};
 pub use draft::{Draft, Extraction};
 pub use heap::MOST_HEAP;
-use kestrel_lattice::{Lattice, RECENTLY_ANCHORED, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED};
 pub use mend::{Doubted, Inquiry, Mend, Plea};
 pub use resolve::{Decoded, Resolved};
 pub use verify::{Checked, Verified};
@@ -44,12 +44,12 @@ pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::STEP + heap::HASHING);
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 const MOST_SIGNED: usize = 256;
 
-/// All the stages at once, for a small bundle with no seal, where checkpoints vouch for all but `most_heads` lanes.
+/// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads` lanes.
 /// Any other is refused, so this is brief whoever sent it.
-pub fn admit_small(lattice: &mut Lattice<impl Shelf>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
+pub fn admit_small(lattice: &mut Lattice<impl BlockStore>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
     let contents = format::decode(bytes, RECENTLY_ANCHORED, MOST_HEAP)?;
     let signed = contents.roster.opens.len() + contents.checkpoints.len();
-    if !contents.seals.is_empty() || contents.proofs.len() > most_heads || signed > MOST_SIGNED {
+    if !contents.aggregates.is_empty() || contents.proofs.len() > most_heads || signed > MOST_SIGNED {
         return Err(Error::TooLarge);
     }
     match Decoded(contents).resolve(lattice)?.verify()? {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, BlockId, Lattice, Record, Ref, Shelf};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, Record, Ref};
 
 use super::contents::{Place, Pointer};
 use super::roster::{Prefix, Roster};
@@ -38,10 +38,10 @@ pub(super) enum Entry {
     Spelt(Address),
 }
 
-impl<'a, S: Shelf> Names<'a, S> {
+impl<'a, S: BlockStore> Names<'a, S> {
     pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack, mentioned: &'a mut Mentioned) -> Self {
         if mentioned.numbers.is_empty() {
-            mentioned.numbers = vec![0; lattice.shelf().addresses() as usize];
+            mentioned.numbers = vec![0; lattice.store().addresses() as usize];
         }
         Self { lattice, lack, mentioned }
     }

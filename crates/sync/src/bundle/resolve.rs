@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, Enrolment, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, Address, Block, BlockStore, Enrolment, Lattice, Ref};
 
-use super::contents::{CheckpointStub, Contents, NONE, Place, Pointer, SealStub, first_steps, spans};
+use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Place, Pointer, first_steps, spans};
 use super::graph::{Account, Graph, Outside, Target};
 use super::roster::{Prefix, Roster};
 use super::{Error, MOST_BLOCKS, MOST_HEAP, format};
@@ -30,7 +30,7 @@ impl Decoded {
     }
 
     /// Looks up what the bundle builds on. The result is good for this lattice only, however much that grows.
-    pub fn resolve<S: Shelf>(self, lattice: &Lattice<S>) -> Result<Resolved, Error> {
+    pub fn resolve<S: BlockStore>(self, lattice: &Lattice<S>) -> Result<Resolved, Error> {
         let mut accounts = accounts(lattice, &self.0.roster)?;
         for signer in signers(&self.0) {
             let Account { key, here, .. } = &mut accounts[signer as usize];
@@ -47,7 +47,7 @@ impl Decoded {
             checkpoints,
             anchors,
             proofs,
-            seals,
+            aggregates,
         } = self.0;
         let mut finder = Finder {
             lattice,
@@ -63,8 +63,8 @@ impl Decoded {
                 Ok(CheckpointStub { start, other_heads: finder.all(other_heads)?, signature })
             })
             .collect::<Result<_, Error>>()?;
-        let seals = (seals.into_iter())
-            .map(|SealStub { other_heads, sum }| Ok(SealStub { other_heads: finder.all(other_heads)?, sum }))
+        let aggregates = (aggregates.into_iter())
+            .map(|AggregateStub { other_heads, sum }| Ok(AggregateStub { other_heads: finder.all(other_heads)?, sum }))
             .collect::<Result<_, Error>>()?;
         let (network, outside) = (lattice.network().clone(), finder.outside);
         Ok(Resolved(Graph {
@@ -78,7 +78,7 @@ impl Decoded {
             checkpoints,
             anchors,
             proofs,
-            seals,
+            aggregates,
         }))
     }
 }
@@ -89,7 +89,7 @@ impl Resolved {
     }
 }
 
-fn accounts<S: Shelf>(lattice: &Lattice<S>, roster: &Roster) -> Result<Vec<Account>, Error> {
+fn accounts<S: BlockStore>(lattice: &Lattice<S>, roster: &Roster) -> Result<Vec<Account>, Error> {
     let mut accounts = Vec::with_capacity(roster.len());
     for prefix in &roster.known {
         let account = first_enrolled(lattice, *prefix).ok_or(Error::PastMissing)?;
@@ -102,7 +102,7 @@ fn accounts<S: Shelf>(lattice: &Lattice<S>, roster: &Roster) -> Result<Vec<Accou
 }
 
 /// An account that the packer had not heard of is most likely newer than the one that it meant.
-fn first_enrolled<S: Shelf>(lattice: &Lattice<S>, prefix: Prefix) -> Option<Acct> {
+fn first_enrolled<S: BlockStore>(lattice: &Lattice<S>, prefix: Prefix) -> Option<Acct> {
     let with_open = |(_, account)| Some((lattice.winners(account).first()?, account));
     lattice.accounts_in(prefix.range()).filter_map(with_open).min().map(|(_, account)| account)
 }
@@ -111,9 +111,9 @@ fn first_enrolled<S: Shelf>(lattice: &Lattice<S>, prefix: Prefix) -> Option<Acct
 fn signers(contents: &Contents) -> impl Iterator<Item = u32> {
     let lanes = contents.bodies.lanes.iter().zip(spans(&contents.bodies));
     let unanchored = lanes.filter(|(_, span)| contents.anchors.get(span.end - 1).is_none_or(|by| *by == NONE));
-    let (sealed, first_steps) =
-        (contents.seals.iter().flat_map(|stub| &stub.other_heads), first_steps(&contents.bodies));
-    unanchored.map(|(lane, _)| lane.account).chain(sealed.map(move |head| head.account(&first_steps)))
+    let (aggregated, first_steps) =
+        (contents.aggregates.iter().flat_map(|stub| &stub.other_heads), first_steps(&contents.bodies));
+    unanchored.map(|(lane, _)| lane.account).chain(aggregated.map(move |head| head.account(&first_steps)))
 }
 
 struct Finder<'a, S> {
@@ -126,7 +126,7 @@ struct Finder<'a, S> {
     firsts: BTreeMap<Place, Option<Ref>>,
 }
 
-impl<S: Shelf> Finder<'_, S> {
+impl<S: BlockStore> Finder<'_, S> {
     fn all(&mut self, pointers: Vec<Pointer>) -> Result<Vec<Target>, Error> {
         pointers.iter().map(|pointer| self.find(pointer).ok_or(Error::PastMissing)).collect()
     }

@@ -27,7 +27,7 @@ pub(super) fn thin(contents: &mut Contents) {
 #[cfg(test)]
 mod tests {
     use kestrel_lattice::fixture::{Fixture, mint};
-    use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryShelf, Ref};
+    use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, Ref};
 
     use super::*;
     use crate::Lack;
@@ -36,7 +36,7 @@ mod tests {
     #[test]
     fn no_checkpoint_is_taken_or_passed_on_without_the_signature_that_covers_it() {
         let fixture = Fixture::new(1);
-        let empty = || Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let empty = || Lattice::new(fixture.network.clone(), MemoryStore::default());
         let (mut ledger, mut block) = (empty(), fixture.open(0));
         for number in 1..=12 {
             let (id, prev) = (fixture.network.id(&block), ledger.last_checkpoint().1);

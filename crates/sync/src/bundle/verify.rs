@@ -2,7 +2,7 @@
 //!
 //! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
 
-use kestrel_lattice::{Address, Batch, Block, Chain, Domain, Hash, Proof, PublicKey, Seal};
+use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
 use rayon::prelude::*;
 
 use super::contents::unanchored_heads;
@@ -18,7 +18,7 @@ const BATCH: usize = 256;
 pub enum Checked {
     /// All is proved.
     Verified(Verified),
-    /// Some seals do not hold, which a single garbled share is enough for.
+    /// Some aggregates do not hold, which a single garbled share is enough for.
     Doubted(Doubted),
 }
 
@@ -30,7 +30,7 @@ pub struct Verified {
     pub(super) starts: Vec<(u64, Hash)>,
     /// The step that each proof is for.
     pub(super) heads: Vec<u32>,
-    /// For each seal, the proofs that name it.
+    /// For each aggregate, the proofs that name it.
     pub(super) uses: Vec<Vec<usize>>,
 }
 
@@ -44,14 +44,14 @@ impl Resolved {
         })?;
 
         let heads = unanchored_heads(&graph.bodies, &graph.anchors).collect();
-        let (proofs, seals) = (0..graph.proofs.len(), 0..graph.seals.len());
+        let (proofs, aggregates) = (0..graph.proofs.len(), 0..graph.aggregates.len());
         let mut bundle = Verified { hashed, starts, heads, uses: Vec::new() };
-        let doubts = bundle.check_proofs(proofs.collect(), seals)?;
-        // A seal that is passed on was checked by its holder, so it fails only for a wrong guess or a lie.
-        if doubts.iter().any(|seal| !bundle.hashed.graph.seals[*seal].other_heads.is_empty()) {
+        let doubts = bundle.check_proofs(proofs.collect(), aggregates)?;
+        // An aggregate that is passed on was checked by its holder, so it fails only for a wrong guess or a lie.
+        if doubts.iter().any(|aggregate| !bundle.hashed.graph.aggregates[*aggregate].other_heads.is_empty()) {
             return Err(Error::Unproved);
         }
-        Ok(Doubted { bundle, seals: doubts }.review())
+        Ok(Doubted { bundle, aggregates: doubts }.review())
     }
 }
 
@@ -60,18 +60,18 @@ impl Verified {
         self.hashed.graph.load(owner)
     }
 
-    /// Checks some proofs, and the new seals that they name. Returns the seals that do not hold.
+    /// Checks some proofs, and the new aggregates that they name. Returns the aggregates that do not hold.
     pub(super) fn check_proofs(
         &mut self,
         proofs: Vec<usize>,
-        seals: std::ops::Range<usize>,
+        aggregates: std::ops::Range<usize>,
     ) -> Result<Vec<usize>, Error> {
         let mut signed = Vec::new();
-        self.uses.resize(seals.end, Vec::new());
+        self.uses.resize(aggregates.end, Vec::new());
         for index in proofs {
             match &self.hashed.graph.proofs[index] {
-                Proof::Signed(own) => signed.push((self.heads[index], &own.signature)),
-                Proof::Sealed(seal) => self.uses[*seal as usize].push(index),
+                StoredProof::Signed(own) => signed.push((self.heads[index], &own.signature)),
+                StoredProof::Aggregated(aggregate) => self.uses[*aggregate as usize].push(index),
             }
         }
         all_hold(&signed, |signed| {
@@ -82,21 +82,25 @@ impl Verified {
             batch.holds()
         })?;
         let fails = |index: &usize| {
-            let keys: Vec<_> = self.sealed(*index).into_iter().map(|head| self.key(head)).collect();
-            !self.seal(*index).holds(&keys)
+            let keys: Vec<_> = self.aggregated(*index).into_iter().map(|head| self.key(head)).collect();
+            !self.aggregate(*index).holds(&keys)
         };
-        Ok(if seals.len() <= 1 { seals.filter(fails).collect() } else { seals.into_par_iter().filter(fails).collect() })
+        Ok(if aggregates.len() <= 1 {
+            aggregates.filter(fails).collect()
+        } else {
+            aggregates.into_par_iter().filter(fails).collect()
+        })
     }
 
-    pub(super) fn seal(&self, index: usize) -> Seal {
-        let sum = self.hashed.graph.seals[index].sum;
-        Seal { heads: self.sealed(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum }
+    pub(super) fn aggregate(&self, index: usize) -> Aggregate {
+        let sum = self.hashed.graph.aggregates[index].sum;
+        Aggregate { heads: self.aggregated(index).into_iter().map(|head| self.hashed.id(head)).collect(), sum }
     }
 
-    /// A seal's heads, in order of address.
-    fn sealed(&self, index: usize) -> Vec<Target> {
+    /// An aggregate's heads, in order of address.
+    fn aggregated(&self, index: usize) -> Vec<Target> {
         let proved = self.uses[index].iter().map(|proof| Target::Step(self.heads[*proof]));
-        let mut heads: Vec<_> = proved.chain(self.hashed.graph.seals[index].other_heads.iter().copied()).collect();
+        let mut heads: Vec<_> = proved.chain(self.hashed.graph.aggregates[index].other_heads.iter().copied()).collect();
         heads.sort_by_cached_key(|head| self.hashed.id(*head));
         heads
     }

@@ -5,7 +5,7 @@
 
 use std::hint::black_box;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::Error;
@@ -94,8 +94,8 @@ pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
 }
 
 impl Log {
-    /// A block is sketched by its account and sequence number, which needs no read from the shelf.
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, view: &View) -> Self {
+    /// A block is sketched by its account and sequence number, which needs no read from the store.
+    pub fn new<S: BlockStore>(lattice: &Lattice<S>, view: &View) -> Self {
         let mut log = Self {
             blocks: vec![0; view.mark as usize],
             opens: Sketch::default(),

@@ -1,6 +1,6 @@
 //! The order of a round: what each note leads to.
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::cut::{Choice, Cut, Ladder, Log, first_cuts};
 use super::findings::Shared;
@@ -41,7 +41,7 @@ pub(super) enum Awaited {
 }
 
 impl Dialogue {
-    pub fn lead<S: Shelf>(
+    pub fn lead<S: BlockStore>(
         lattice: &Lattice<S>,
         mark: u32,
         key: Key,
@@ -55,7 +55,7 @@ impl Dialogue {
         (dialogue, Awaited::Hello(log, digest))
     }
 
-    pub fn follow<S: Shelf>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
+    pub fn follow<S: BlockStore>(lattice: &Lattice<S>, mark: u32, first: Note) -> Result<(Box<Self>, Awaited), Error> {
         let Note::Open { key, asker, digest, hello, ladder } = first else { return Err(Error::OutOfTurn) };
         let mut dialogue = Self::new(lattice, key, mark, Asks::of(asker, false));
         let ours = (hello.blocks == dialogue.view.mark).then(|| dialogue.view.digest(lattice, |_| true));
@@ -69,7 +69,12 @@ impl Dialogue {
     }
 
     /// Takes each note after the first.
-    pub fn hear<S: Shelf>(&mut self, lattice: &Lattice<S>, awaited: Awaited, note: Note) -> Result<Awaited, Error> {
+    pub fn hear<S: BlockStore>(
+        &mut self,
+        lattice: &Lattice<S>,
+        awaited: Awaited,
+        note: Note,
+    ) -> Result<Awaited, Error> {
         Ok(match (awaited, note) {
             (Awaited::Hello(log, ours), Note::Hello(hello, digest)) => {
                 self.peer = hello;
@@ -140,7 +145,7 @@ impl Dialogue {
         self.peer.blocks.saturating_sub(ours.confirm.blocks)
     }
 
-    fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32, asks: Asks) -> Box<Self> {
+    fn new<S: BlockStore>(lattice: &Lattice<S>, key: Key, mark: u32, asks: Asks) -> Box<Self> {
         Box::new(Self {
             view: View::new(lattice, key, mark),
             asks,
@@ -150,7 +155,7 @@ impl Dialogue {
         })
     }
 
-    fn hello<S: Shelf>(&self, lattice: &Lattice<S>) -> Hello {
+    fn hello<S: BlockStore>(&self, lattice: &Lattice<S>) -> Hello {
         Hello { blocks: self.view.mark, slots: self.view.len() as u32, checkpoint: lattice.last_checkpoint().0 }
     }
 
@@ -168,7 +173,7 @@ impl Dialogue {
         }
     }
 
-    fn climb<S: Shelf>(&mut self, lattice: &Lattice<S>, mut log: Log, ladder: &Ladder) -> Result<Awaited, Error> {
+    fn climb<S: BlockStore>(&mut self, lattice: &Lattice<S>, mut log: Log, ladder: &Ladder) -> Result<Awaited, Error> {
         Ok(match log.choose(ladder, &self.peer)? {
             Choice::Closer(ladder) => {
                 self.out.push(Note::Ladder(ladder));
@@ -182,7 +187,7 @@ impl Dialogue {
     }
 
     /// `if_brief` is what we ask about if the cut is brief.
-    fn cut_at<S: Shelf>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut, if_brief: Asks) -> Awaited {
+    fn cut_at<S: BlockStore>(&mut self, lattice: &Lattice<S>, log: Log, cut: Cut, if_brief: Asks) -> Awaited {
         // It is a byte a block, and memory is about to peak.
         drop(log);
         let asks = if cut.is_brief { if_brief } else { self.asks };
@@ -192,16 +197,16 @@ impl Dialogue {
         Awaited::Changed(heights, rateless)
     }
 
-    fn answer<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+    fn answer<S: BlockStore>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
         self.out.extend(heights.answer(&self.view).map(Note::Answer));
         if heights.awaits_answer() { Ok(Awaited::Answer(heights)) } else { self.await_reply(lattice, heights) }
     }
 
-    fn await_reply<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+    fn await_reply<S: BlockStore>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
         if heights.awaits_reply(&self.view) { Ok(Awaited::Reply(heights)) } else { self.sift(lattice, heights) }
     }
 
-    fn sift<S: Shelf>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
+    fn sift<S: BlockStore>(&mut self, lattice: &Lattice<S>, heights: Heights) -> Result<Awaited, Error> {
         let search = Search::new(heights.conclude(lattice, &self.view));
         let Some(mut rateless) = search.sieve(lattice, &self.view) else {
             return self.begin_search(lattice, search, None);
@@ -210,7 +215,7 @@ impl Dialogue {
         Ok(Awaited::Sift(search, rateless))
     }
 
-    fn begin_search<S: Shelf>(
+    fn begin_search<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
         mut search: Search,
@@ -220,7 +225,7 @@ impl Dialogue {
         self.search(lattice, search)
     }
 
-    fn search<S: Shelf>(&mut self, lattice: &Lattice<S>, mut search: Search) -> Result<Awaited, Error> {
+    fn search<S: BlockStore>(&mut self, lattice: &Lattice<S>, mut search: Search) -> Result<Awaited, Error> {
         self.out.extend(search.write(lattice, &self.view).map(Note::Rows));
         if !search.is_over() {
             return Ok(Awaited::Rows(search));
@@ -233,7 +238,7 @@ impl Dialogue {
         }
     }
 
-    fn conclude<S: Shelf>(
+    fn conclude<S: BlockStore>(
         &self,
         lattice: &Lattice<S>,
         search: Search,

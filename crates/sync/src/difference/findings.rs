@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::note::{Confirm, Hello};
 use super::view::View;
@@ -66,7 +66,7 @@ impl Findings {
     }
 
     /// The first blocks that the peer lacks in a slot, among those below its height.
-    fn fork_points<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, slot: usize, height: u32) -> Vec<Ref> {
+    fn fork_points<S: BlockStore>(&mut self, lattice: &Lattice<S>, view: &View, slot: usize, height: u32) -> Vec<Ref> {
         if let Some(chain) = view.chain(lattice, slot) {
             let held = chain.partition_point(|at| !self.is_lacked(*at));
             return chain.get(held).filter(|_| (1..height).contains(&(held as u32))).into_iter().copied().collect();
@@ -88,7 +88,12 @@ impl Findings {
 }
 
 impl Shared {
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, view: &View, findings: &mut Findings, suspects: &[Suspect]) -> Self {
+    pub fn new<S: BlockStore>(
+        lattice: &Lattice<S>,
+        view: &View,
+        findings: &mut Findings,
+        suspects: &[Suspect],
+    ) -> Self {
         let (mut fork_points, mut forked) = (Vec::new(), Vec::new());
         for suspect in suspects {
             fork_points.extend(findings.fork_points(lattice, view, suspect.slot, suspect.common));
@@ -104,7 +109,7 @@ impl Shared {
     }
 
     /// Each end has a subset of its own blocks. If those are equal, both hold all that either believes them to share.
-    pub fn conclude<S: Shelf>(
+    pub fn conclude<S: BlockStore>(
         self,
         lattice: &Lattice<S>,
         view: &View,
@@ -137,14 +142,14 @@ impl Shared {
 #[cfg(test)]
 mod tests {
     use kestrel_lattice::fixture::{Fixture, mint};
-    use kestrel_lattice::{Block, MemoryShelf};
+    use kestrel_lattice::{Block, MemoryStore};
 
     use super::*;
 
     #[test]
     fn a_peer_that_lacks_a_block_lacks_all_after_it_whatever_it_says() {
         let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
         let mut insert = |block: Block| {
             let id = fixture.network.id(&block);
             lattice.insert(&id, &block, None);

@@ -8,7 +8,7 @@
 //! with its flags. An answer or a reply that would be about no account is not sent.
 
 use kestrel_coder::{Bit, Coder, Number, Reader, Writer};
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::cut::Cut;
@@ -64,7 +64,7 @@ enum Base {
 
 impl Heights {
     /// Also returns the prefix and the print of each slot in the base.
-    pub fn above<S: Shelf>(lattice: &Lattice<S>, view: &View, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
+    pub fn above<S: BlockStore>(lattice: &Lattice<S>, view: &View, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
         let (mut slots, mut base) = (Vec::with_capacity(view.len()), Vec::with_capacity(view.len()));
         for slot in 0..view.len() {
             let ours = view.height(lattice, slot);
@@ -80,7 +80,7 @@ impl Heights {
     }
 
     /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
-    pub fn without_base<S: Shelf>(lattice: &Lattice<S>, view: &View, asks: Asks, found: Found) -> Self {
+    pub fn without_base<S: BlockStore>(lattice: &Lattice<S>, view: &View, asks: Asks, found: Found) -> Self {
         let slot = |slot| Slot::new(Base::Different, view.height(lattice, slot));
         let mut heights = Self { asks, cut: 0, slots: (0..view.len()).map(slot).collect(), strangers: Vec::new() };
         heights.note(view, found);
@@ -170,7 +170,7 @@ impl Heights {
     }
 
     /// Decides every block that is not a suspect's.
-    pub fn conclude<S: Shelf>(self, lattice: &Lattice<S>, view: &View) -> (Findings, Vec<Suspect>) {
+    pub fn conclude<S: BlockStore>(self, lattice: &Lattice<S>, view: &View) -> (Findings, Vec<Suspect>) {
         let mut findings = Findings::new(view.mark, self.strangers);
         let mut suspects = Vec::new();
         for (index, slot) in self.slots.iter().enumerate() {

@@ -24,7 +24,7 @@ mod rows;
 mod view;
 
 use dialogue::{Awaited, Dialogue};
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 pub use note::Message;
 use note::Post;
 use serde::{Deserialize, Serialize};
@@ -98,22 +98,22 @@ enum Stage {
 
 impl Round {
     /// Starts a round, and returns its first messages. One end leads and the other follows.
-    pub fn lead<S: Shelf>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
+    pub fn lead<S: BlockStore>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
         Self::lead_below(lattice, lattice.len(), key, Asker::Both)
     }
 
     /// [`Round::lead`], as if only the blocks below `mark` were held.
-    pub fn lead_below<S: Shelf>(lattice: &Lattice<S>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
+    pub fn lead_below<S: BlockStore>(lattice: &Lattice<S>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
         Self::lead_with(lattice, mark, key, None, asker)
     }
 
     /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
-    pub fn lead_at<S: Shelf>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
+    pub fn lead_at<S: BlockStore>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
         Self::lead_with(lattice, lattice.len(), key, Some(cut), Asker::Both)
     }
 
     /// Joins a round whose first message is about to be given to [`Round::receive`].
-    pub fn follow<S: Shelf>(lattice: &Lattice<S>) -> Self {
+    pub fn follow<S: BlockStore>(lattice: &Lattice<S>) -> Self {
         Self::follow_below(lattice.len())
     }
 
@@ -124,7 +124,7 @@ impl Round {
 
     /// Takes the peer's next message, and returns ours, which must all be sent, in order, even if the round is done.
     /// An error ends the round.
-    pub fn receive<S: Shelf>(&mut self, lattice: &Lattice<S>, message: Message) -> Result<Vec<Message>, Error> {
+    pub fn receive<S: BlockStore>(&mut self, lattice: &Lattice<S>, message: Message) -> Result<Vec<Message>, Error> {
         let stage = std::mem::replace(&mut self.stage, Stage::Over);
         let (dialogue, awaited) = match (stage, self.post.receive(message)?) {
             (Stage::Idle, Some(note)) => Dialogue::follow(lattice, self.mark, note)?,
@@ -170,7 +170,7 @@ impl Round {
         }
     }
 
-    fn lead_with<S: Shelf>(
+    fn lead_with<S: BlockStore>(
         lattice: &Lattice<S>,
         mark: u32,
         key: Key,

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_coder::{Coder, Number, Reader, Writer};
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Error;
 use super::findings::{Findings, Suspect};
@@ -50,7 +50,7 @@ impl Search {
     }
 
     /// The highest row that both ends have of each suspect, to be compared in bulk, if there are many.
-    pub fn sieve<S: Shelf>(&self, lattice: &Lattice<S>, view: &View) -> Option<Rateless> {
+    pub fn sieve<S: BlockStore>(&self, lattice: &Lattice<S>, view: &View) -> Option<Rateless> {
         let top =
             |suspect: &Suspect| (view.prefix(suspect.slot), view.row_print(lattice, suspect.slot, suspect.common - 1));
         (self.suspects.len() > FEW_SUSPECTS)
@@ -63,7 +63,7 @@ impl Search {
     }
 
     /// `sifted` is the prefixes of the suspects whose top rows differ, if that is known.
-    pub fn begin<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, sifted: Option<&[u64]>) {
+    pub fn begin<S: BlockStore>(&mut self, lattice: &Lattice<S>, view: &View, sifted: Option<&[u64]>) {
         for (index, suspect) in (0..).zip(&self.suspects) {
             let tops_agree = sifted.is_some_and(|sifted| sifted.binary_search(&view.prefix(suspect.slot)).is_err());
             if tops_agree && let Some(chain) = view.chain(lattice, suspect.slot) {
@@ -86,7 +86,7 @@ impl Search {
     }
 
     /// The rows that we owe, and those that we need next, if there are any.
-    pub fn write<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View) -> Option<Vec<u8>> {
+    pub fn write<S: BlockStore>(&mut self, lattice: &Lattice<S>, view: &View) -> Option<Vec<u8>> {
         if self.awaited.is_empty() {
             self.awaited = self.needed();
             self.asked_before = true;
@@ -110,7 +110,7 @@ impl Search {
         Some(writer.finish())
     }
 
-    pub fn read<S: Shelf>(&mut self, lattice: &Lattice<S>, view: &View, bytes: &[u8]) -> Result<(), Error> {
+    pub fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>, view: &View, bytes: &[u8]) -> Result<(), Error> {
         let (mut reader, mut model) = (Reader::new(bytes), Model::default());
         let mut rows = BTreeMap::new();
         for _ in 0..model.sizes.code(&mut reader, 0) {
@@ -157,7 +157,7 @@ impl Search {
 }
 
 /// A suspect's blocks outside a shared base, as runs.
-fn branches<S: Shelf>(lattice: &Lattice<S>, view: &View, index: u32, suspect: &Suspect) -> Vec<Doubt> {
+fn branches<S: BlockStore>(lattice: &Lattice<S>, view: &View, index: u32, suspect: &Suspect) -> Vec<Doubt> {
     let in_doubt = |seq: u32, at: Ref| suspect.cut.is_none_or(|cut| is_above(cut, (seq, at)));
     let mut doubts = Vec::new();
     for account in view.accounts(lattice, suspect.slot) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
-use kestrel_lattice::{Acct, Lattice, Ref, Shelf};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
 use siphasher::sip::SipHasher13;
 
 use super::Key;
@@ -43,14 +43,14 @@ pub(super) struct Part {
 }
 
 impl View {
-    pub fn new<S: Shelf>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
+    pub fn new<S: BlockStore>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
         let mut view = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));
             Some((*winners.last()?, NonZeroU32::new(winners.len() as u32)?))
         };
-        let heads: Vec<_> = (0..lattice.shelf().addresses()).map(head).collect();
+        let heads: Vec<_> = (0..lattice.store().addresses()).map(head).collect();
         let mut slots: Vec<Slot> = Vec::with_capacity(heads.len());
         for (prefix, account) in lattice.accounts_in(0..=u64::MAX) {
             let Some((head, height)) = heads[account.0 as usize] else { continue };
@@ -68,7 +68,7 @@ impl View {
         for batch in slots.chunks_mut(BATCH) {
             tips.clear();
             tips.extend(batch.iter().filter_map(|slot| Some(slot.tip?.head)));
-            lattice.shelf().warm(&tips);
+            lattice.store().warm(&tips);
             for tip in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()) {
                 tip.print = view.print(lattice, tip.head);
             }
@@ -95,11 +95,11 @@ impl View {
     }
 
     /// A block's short name.
-    pub fn print<S: Shelf>(&self, lattice: &Lattice<S>, at: Ref) -> u64 {
+    pub fn print<S: BlockStore>(&self, lattice: &Lattice<S>, at: Ref) -> u64 {
         self.hasher.hash(&lattice.record(at).hash.0)
     }
 
-    pub fn accounts<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = Acct> {
+    pub fn accounts<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = Acct> {
         let Slot { prefix, account: first, twins, .. } = self.slots[slot];
         let all = twins.then(|| lattice.accounts_in(prefix..=prefix)).into_iter().flatten().map(|(_, account)| account);
         std::iter::once(first)
@@ -107,22 +107,22 @@ impl View {
     }
 
     /// A slot's blocks by sequence number, in the usual case that they are all winners.
-    pub fn chain<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
+    pub fn chain<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
         let Slot { account, tip, .. } = self.slots[slot];
         // A fork that arrives during the round can make losers of them.
         tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
     }
 
-    pub fn winners<'a, S: Shelf>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
+    pub fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
         leading(lattice.winners(account), |at| at.0 < self.mark)
     }
 
-    pub fn others<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
+    pub fn others<S: BlockStore>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
         lattice.others(account).filter(|at| at.0 < self.mark)
     }
 
     /// A slot's blocks and their sequence numbers, each after its prev.
-    pub fn blocks<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
+    pub fn blocks<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
         self.accounts(lattice, slot).flat_map(move |account| {
             let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq, at));
             (0..).zip(self.winners(lattice, account).iter().copied()).chain(others)
@@ -130,13 +130,13 @@ impl View {
     }
 
     /// The prints of a slot's blocks that have this sequence number.
-    pub fn row<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
+    pub fn row<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
         let row = move |account| lattice.at_seq(account, seq);
         self.accounts(lattice, slot).flat_map(row).filter(|at| at.0 < self.mark).map(|at| self.print(lattice, at))
     }
 
     /// The sum of a row.
-    pub fn row_print<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> u64 {
+    pub fn row_print<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> u64 {
         match self.slots[slot].tip.filter(|tip| tip.height.get() == seq + 1) {
             Some(tip) => tip.print,
             None => self.row(lattice, slot, seq).fold(0, u64::wrapping_add),
@@ -144,12 +144,12 @@ impl View {
     }
 
     /// The length of a slot's longest branch.
-    pub fn height<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize) -> u32 {
+    pub fn height<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> u32 {
         self.slots[slot].tip.map_or_else(|| self.part(lattice, slot, |_| true).height, |tip| tip.height.get())
     }
 
     /// Describes those of a slot's blocks that `keeps` keeps, which must include their prevs.
-    pub fn part<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
+    pub fn part<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
         if let Some(tip) = self.slots[slot].tip.filter(|tip| keeps(tip.head)) {
             return Part { print: tip.print, height: tip.height.get(), is_whole: true };
         }
@@ -180,13 +180,13 @@ impl View {
     }
 
     /// Whether a slot's `open` is at or above `cut`. Of twins, either one's.
-    pub fn is_newcomer<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> bool {
+    pub fn is_newcomer<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> bool {
         let Slot { account, tip, .. } = self.slots[slot];
         tip.is_none_or(|tip| tip.head.0 >= cut) && !self.is_enrolled(lattice, account, cut)
     }
 
     /// A slot's `open`, and its other blocks below `cut`.
-    pub fn base<S: Shelf>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> Part {
+    pub fn base<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> Part {
         let part = self.part(lattice, slot, |at| at.0 < cut);
         if part.height > 0 && !self.slots[slot].twins {
             return part;
@@ -196,11 +196,11 @@ impl View {
     }
 
     /// Covers the blocks that `keeps` keeps, since a head's hash covers all before it.
-    pub fn digest<S: Shelf>(&self, lattice: &Lattice<S>, keeps: impl Fn(Ref) -> bool) -> u64 {
+    pub fn digest<S: BlockStore>(&self, lattice: &Lattice<S>, keeps: impl Fn(Ref) -> bool) -> u64 {
         (0..self.len()).map(|slot| self.part(lattice, slot, &keeps).print).fold(0, u64::wrapping_add)
     }
 
-    fn is_enrolled<S: Shelf>(&self, lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
+    fn is_enrolled<S: BlockStore>(&self, lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
         lattice.winners(account).first().is_some_and(|open| open.0 < mark)
     }
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Lattice, Shelf, Signed, Warrant};
+use kestrel_lattice::{Address, Amount, Block, BlockId, BlockStore, Body, Lattice, Proof, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::Run;
@@ -34,8 +34,8 @@ pub(super) struct Earlier(BTreeMap<(Address, u32), BlockId>);
 
 impl Brief {
     /// Shortens a run, unless it is out of the ordinary.
-    pub(super) fn of(lattice: &Lattice<impl Shelf>, run: &Run) -> Option<Self> {
-        let Some(Warrant::Signed(signed)) = run.warrant else { return None };
+    pub(super) fn of(lattice: &Lattice<impl BlockStore>, run: &Run) -> Option<Self> {
+        let Some(Proof::Signed(signed)) = run.proof else { return None };
         let is_plain = |address: &Address| {
             lattice.account(address).is_some_and(|account| !lattice.is_forked(account))
                 && guess(lattice, &nickname(address)) == Some(*address)
@@ -55,7 +55,7 @@ impl Brief {
     /// The run that this seems to mean, if it ends at `seq` in the account whose address starts with `account`.
     pub(super) fn expand(
         &self,
-        lattice: &Lattice<impl Shelf>,
+        lattice: &Lattice<impl BlockStore>,
         account: &[u8],
         seq: u32,
         earlier: &mut Earlier,
@@ -74,13 +74,13 @@ impl Brief {
             earlier.0.insert((account, prev.seq), prev);
             bodies.push(body);
         }
-        let warrant = Some(Warrant::Signed(self.signed));
-        Some(Run { account, seq: base.seq.checked_add(1)?, prev: base.hash, bodies, warrant })
+        let proof = Some(Proof::Signed(self.signed));
+        Some(Run { account, seq: base.seq.checked_add(1)?, prev: base.hash, bodies, proof })
     }
 }
 
 impl Earlier {
-    fn at(&self, lattice: &Lattice<impl Shelf>, account: Address, seq: u32) -> Option<BlockId> {
+    fn at(&self, lattice: &Lattice<impl BlockStore>, account: Address, seq: u32) -> Option<BlockId> {
         let held = || lattice.at_seq(lattice.account(&account)?, seq).next().map(|at| lattice.id(at));
         self.0.get(&(account, seq)).copied().or_else(held)
     }
@@ -91,7 +91,7 @@ fn nickname(address: &Address) -> Nickname {
 }
 
 /// The one known address that starts so.
-fn guess(lattice: &Lattice<impl Shelf>, start: &[u8]) -> Option<Address> {
+fn guess(lattice: &Lattice<impl BlockStore>, start: &[u8]) -> Option<Address> {
     let mut accounts = lattice.accounts_starting(start);
     accounts.next().filter(|_| accounts.next().is_none()).map(|account| lattice.address(account))
 }

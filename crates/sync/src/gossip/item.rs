@@ -1,6 +1,6 @@
 //! The short names that news goes by.
 
-use kestrel_lattice::{Checkpoint, Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Checkpoint, Hash, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use crate::run::height;
@@ -28,28 +28,28 @@ pub enum Item {
 
 impl Item {
     /// The name of a held block.
-    pub fn head(lattice: &Lattice<impl Shelf>, at: Ref) -> Self {
+    pub fn head(lattice: &Lattice<impl BlockStore>, at: Ref) -> Self {
         let id = lattice.id(at);
         Self::Head { account: id.account.prefix().to_be_bytes(), seq: id.seq, hash: short(&id.hash) }
     }
 
     /// The name of a checkpoint.
-    pub fn checkpoint(lattice: &Lattice<impl Shelf>, checkpoint: &Checkpoint) -> Self {
+    pub fn checkpoint(lattice: &Lattice<impl BlockStore>, checkpoint: &Checkpoint) -> Self {
         Self::Checkpoint { number: checkpoint.number, hash: short(&checkpoint.hash(lattice.network())) }
     }
 
     /// Whether something of this name is held.
-    pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
+    pub fn is_held(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         self.find_block(lattice).is_some() || self.find_checkpoint(lattice).is_some()
     }
 
     /// The held block of this name.
-    pub fn find_block(&self, lattice: &Lattice<impl Shelf>) -> Option<Ref> {
+    pub fn find_block(&self, lattice: &Lattice<impl BlockStore>) -> Option<Ref> {
         let Self::Head { account, seq, hash } = *self else { return None };
         lattice.accounts_starting(&account).flat_map(|account| lattice.starting_with(account, seq, &hash)).next()
     }
 
-    pub(super) fn find_checkpoint(&self, lattice: &Lattice<impl Shelf>) -> Option<Checkpoint> {
+    pub(super) fn find_checkpoint(&self, lattice: &Lattice<impl BlockStore>) -> Option<Checkpoint> {
         let Self::Checkpoint { number, .. } = *self else { return None };
         lattice.checkpoints_numbered(number).find(|held| Self::checkpoint(lattice, held) == *self)
     }
@@ -63,7 +63,7 @@ impl Item {
     }
 
     /// Where our copy of that account ends: the right place to start, unless it has forked.
-    pub(super) fn first_missing(&self, lattice: &Lattice<impl Shelf>) -> u32 {
+    pub(super) fn first_missing(&self, lattice: &Lattice<impl BlockStore>) -> u32 {
         let Self::Head { account, seq, .. } = *self else { return 0 };
         lattice.accounts_starting(&account).map(|account| height(lattice, account)).max().unwrap_or(0).min(seq)
     }

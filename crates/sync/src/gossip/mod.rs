@@ -15,7 +15,7 @@ use std::time::Duration;
 pub use brief::Brief;
 use extent::Extent;
 pub use item::Item;
-use kestrel_lattice::{Checkpoint, Lattice, Ref, Shelf, Warrant};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Proof, Ref};
 pub use message::{Answer, Message, Offence, Wish};
 use untold::{NEAR, Untold};
 use withheld::Withheld;
@@ -55,7 +55,7 @@ pub struct Gossip {
 
 #[derive(Default)]
 struct Neighbour {
-    seals: bool,
+    aggregates: bool,
     /// It passes blocks on. One that does not is where they are going.
     relays: bool,
     untold: Untold,
@@ -112,8 +112,10 @@ impl Gossip {
 
     /// A link has come up.
     pub fn link_up(&mut self, peer: Peer, theirs: Policy) {
-        self.peers
-            .insert(peer, Neighbour { seals: theirs.seals, relays: theirs.relays_blocks, ..Neighbour::default() });
+        self.peers.insert(
+            peer,
+            Neighbour { aggregates: theirs.aggregates, relays: theirs.relays_blocks, ..Neighbour::default() },
+        );
     }
 
     /// A link has gone down.
@@ -168,7 +170,12 @@ impl Gossip {
     }
 
     /// Notes that a peer holds these, and will fetch those that we lack.
-    pub fn offer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, items: impl IntoIterator<Item = (Item, u8)>) {
+    pub fn offer(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        peer: Peer,
+        items: impl IntoIterator<Item = (Item, u8)>,
+    ) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         for (item, hops) in items {
             neighbour.untold.remove(&item);
@@ -205,7 +212,7 @@ impl Gossip {
     pub fn receive(
         &mut self,
         now: Duration,
-        lattice: &mut Lattice<impl Shelf>,
+        lattice: &mut Lattice<impl BlockStore>,
         peer: Peer,
         message: Message,
     ) -> Result<(), Offence> {
@@ -246,7 +253,7 @@ impl Gossip {
     pub fn poll(
         &mut self,
         now: Duration,
-        lattice: &Lattice<impl Shelf>,
+        lattice: &Lattice<impl BlockStore>,
         upstream: Option<Peer>,
     ) -> Vec<(Peer, Message)> {
         let is_wide = self.extent.is_wide(lattice.len());
@@ -293,7 +300,7 @@ impl Gossip {
         std::mem::take(&mut self.outbox)
     }
 
-    fn tell(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_fed: bool) {
+    fn tell(&mut self, lattice: &Lattice<impl BlockStore>, now: Duration, is_fed: bool) {
         let (is_sparing, counted) = (self.upstream.is_some(), lattice.last_checkpoint().0);
         for (item, hops) in self.withheld.release(lattice, now, is_sparing) {
             let others = self.peers.values_mut().filter(|neighbour| neighbour.relays);
@@ -314,8 +321,8 @@ impl Gossip {
         }
     }
 
-    fn answer(&mut self, lattice: &Lattice<impl Shelf>, peer: Peer, wants: &[(Item, Wish)]) {
-        let seals = self.peers.get(&peer).is_some_and(|neighbour| neighbour.seals);
+    fn answer(&mut self, lattice: &Lattice<impl BlockStore>, peer: Peer, wants: &[(Item, Wish)]) {
+        let aggregates = self.peers.get(&peer).is_some_and(|neighbour| neighbour.aggregates);
         let mut wants: Vec<_> =
             wants.iter().take(WINDOW).map(|(item, wish)| (item.find_block(lattice), item, wish)).collect();
         // In order of arrival, so that a brief can name the blocks of those before it.
@@ -332,8 +339,8 @@ impl Gossip {
                 runs.push((*item, Answer::Nothing));
                 continue;
             };
-            if let (Some(Warrant::Signed(signed)), false) = (&mut run.warrant, seals) {
-                signed.share = None;
+            if let (Some(Proof::Signed(signed)), false) = (&mut run.proof, aggregates) {
+                signed.bls = None;
             }
             size += run.bodies.len();
             let may_shorten = !wish.whole && run.seq + run.bodies.len() as u32 > lattice.record(head).seq;
@@ -360,7 +367,7 @@ impl Gossip {
 
     fn take_runs(
         &mut self,
-        lattice: &mut Lattice<impl Shelf>,
+        lattice: &mut Lattice<impl BlockStore>,
         peer: Peer,
         answers: Vec<(Item, Answer)>,
     ) -> Result<(), BadRun> {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Item;
 
@@ -41,7 +41,7 @@ impl Untold {
     }
 
     /// What to tell now, each with its hops.
-    pub fn take(&mut self, lattice: &Lattice<impl Shelf>, relays: bool, is_fed: bool) -> Vec<(Item, u8)> {
+    pub fn take(&mut self, lattice: &Lattice<impl BlockStore>, relays: bool, is_fed: bool) -> Vec<(Item, u8)> {
         let (mut news, mut far) = (Vec::new(), Vec::new());
         let pairs = self.0.keys().zip(self.0.keys().skip(1));
         let mut covered = pairs.map(|(item, next)| next.after(item).is_some()).collect::<Vec<_>>().into_iter();
@@ -53,7 +53,7 @@ impl Untold {
             let is_contested = |at| lattice.is_forked(lattice.record(at).account);
             let is_urgent = is_fresh && rumour.held.is_none_or(is_contested);
             // The feed carries what is anchored, and the ledger is about to anchor whatever nobody contests.
-            if !is_urgent && (is_covered || !relays || rumour.held.is_some_and(|at| lattice.standing(at).is_final)) {
+            if !is_urgent && (is_covered || !relays || rumour.held.is_some_and(|at| lattice.status(at).is_final)) {
                 return false;
             }
             rumour.turns += 1;

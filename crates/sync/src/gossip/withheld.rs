@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::{BACKLOG, Item};
 
@@ -33,7 +33,7 @@ impl Withheld {
     }
 
     /// What the feed will not carry: forks, checkpoints, and all that is overdue, or everything unless `is_sparing`.
-    pub fn release(&mut self, lattice: &Lattice<impl Shelf>, now: Duration, is_sparing: bool) -> Vec<News> {
+    pub fn release(&mut self, lattice: &Lattice<impl BlockStore>, now: Duration, is_sparing: bool) -> Vec<News> {
         let is_contested = |at| lattice.is_forked(lattice.record(at).account);
         let mut released = Vec::new();
         for news in self.fresh.drain(..) {
@@ -44,7 +44,7 @@ impl Withheld {
         }
         while let Some(oldest) = self.kept.first_entry().filter(|oldest| !is_sparing || now >= oldest.get().1) {
             let (news, _) = oldest.remove();
-            let is_news = |at| is_contested(at) || !lattice.standing(at).is_final;
+            let is_news = |at| is_contested(at) || !lattice.status(at).is_final;
             released.extend(news.0.find_block(lattice).is_some_and(is_news).then_some(news));
         }
         released

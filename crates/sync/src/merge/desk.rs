@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::Merge;
 use super::neighbour::Neighbour;
@@ -50,10 +50,10 @@ impl Desk {
     }
 
     /// Whether a round may begin now. If so, it is taken that one does.
-    pub fn begins_round<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) -> bool {
+    pub fn begins_round<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) -> bool {
         let may = now >= self.next_round_at;
         if may {
-            self.next_round_at = now + ROUND_GAP * lattice.shelf().addresses();
+            self.next_round_at = now + ROUND_GAP * lattice.store().addresses();
         }
         may
     }
@@ -73,7 +73,7 @@ impl Desk {
 }
 
 /// All that a bundle depends on.
-pub(super) fn question<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> blake3::Hash {
+pub(super) fn question<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack) -> blake3::Hash {
     let Lack { mark, blocks, forked, strangers, checkpoint, deferred } = lack;
     let mut hasher = blake3::Hasher::new();
     hasher.update(format!("{:?}", (mark, forked, strangers, checkpoint, deferred)).as_bytes());
@@ -86,7 +86,7 @@ pub(super) fn question<S: Shelf>(lattice: &Lattice<S>, lack: &Lack) -> blake3::H
 
 impl<D: Depot> Merge<D> {
     /// Begins or ends a hold, and calls those whose turn has come.
-    pub(super) fn keep_desk<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub(super) fn keep_desk<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         let Some(mut desk) = self.desk.take() else { return };
         desk.is_holding = now < desk.hold_until
             && (lattice.provisional() as usize > self.packer.scale.heavy
@@ -125,7 +125,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Whether the desk would have no talk begin with this peer now.
-    pub(super) fn is_kept_waiting<S: Shelf>(&self, now: Duration, lattice: &Lattice<S>, peer: Peer) -> bool {
+    pub(super) fn is_kept_waiting<S: BlockStore>(&self, now: Duration, lattice: &Lattice<S>, peer: Peer) -> bool {
         let Some(them) = self.neighbours.get(&peer) else { return true };
         let is_busy = |other: &Peer| {
             self.neighbours.get(other).is_some_and(|it| !it.talk.is_over()) || self.swarm.is_bringing(now, *other)
@@ -137,7 +137,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// A gateway whose bundle is all here has none, though its link is new and no round has shown that.
-    fn may_have_news<S: Shelf>(&self, lattice: &Lattice<S>, peer: Peer) -> bool {
+    fn may_have_news<S: BlockStore>(&self, lattice: &Lattice<S>, peer: Peer) -> bool {
         self.neighbours[&peer].hush && !self.swarm.has_given_all(lattice, peer)
     }
 }

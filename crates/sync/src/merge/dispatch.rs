@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::job::{Finished, Product};
 use super::message::{Message, Pulse};
@@ -16,7 +16,7 @@ use crate::{BadRun, Peer};
 
 impl<D: Depot> Merge<D> {
     /// Handles a peer's message. An error is one that no honest peer causes.
-    pub fn receive<S: Shelf>(
+    pub fn receive<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -57,7 +57,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Takes the result of a job. Call [`Merge::secure`] next.
-    pub fn finish<S: Shelf>(
+    pub fn finish<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,

@@ -2,7 +2,7 @@
 //!
 //! They go as small bundles of their own, which fill the link while the large one is being packed.
 
-use kestrel_lattice::{Body, Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Body, Lattice, Ref};
 
 use super::message::Message;
 use super::talk::Offer;
@@ -16,7 +16,7 @@ const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
 const NEAREST_SIGNATURE: usize = 16;
 
-pub(super) fn show<S: Shelf>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> impl Iterator<Item = Message> {
+pub(super) fn show<S: BlockStore>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> impl Iterator<Item = Message> {
     let blocks = offer.lack.blocks.len();
     // After a schism every bundle carries checkpoints, and so none is small.
     let is_worth_it = blocks > heavy && lattice.schism().is_none();
@@ -29,7 +29,7 @@ pub(super) fn show<S: Shelf>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) 
     })
 }
 
-pub(super) fn take<S: Shelf>(
+pub(super) fn take<S: BlockStore>(
     lattice: &mut Lattice<S>,
     gossip: &mut Gossip,
     peer: Peer,
@@ -41,13 +41,13 @@ pub(super) fn take<S: Shelf>(
         Ok(_) | Err(Error::PastMissing | Error::Unproved) => {}
         Err(_) => return Err(BadRun::Length),
     }
-    let heads = (known..lattice.len()).map(Ref).filter(|at| lattice.proof(*at).is_some());
+    let heads = (known..lattice.len()).map(Ref).filter(|at| lattice.stored_proof(*at).is_some());
     heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(peer)));
     Ok(())
 }
 
 /// A block, and as few of those after it as will bring a signature.
-fn signed_branch<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, point: Ref) -> Option<Vec<Ref>> {
+fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack, point: Ref) -> Option<Vec<Ref>> {
     let next = |at: &Ref| {
         let record = lattice.record(*at);
         let mut after = lattice.at_seq(record.account, record.seq + 1);
@@ -58,7 +58,7 @@ fn signed_branch<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, point: Ref) -> Opt
 }
 
 /// The part of a lack that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
-fn part<S: Shelf>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack {
+fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack {
     let (mut part, is_lacked) =
         (Lack { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| whole.blocks.binary_search(at).is_ok());
     for at in blocks {
@@ -83,20 +83,20 @@ fn part<S: Shelf>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack 
 #[cfg(test)]
 mod tests {
     use kestrel_lattice::fixture::{Fixture, send};
-    use kestrel_lattice::{Block, BlockId, MemoryShelf, Proof};
+    use kestrel_lattice::{Block, BlockId, MemoryStore, StoredProof};
 
     use super::*;
 
     #[test]
     fn fork_points_are_small_and_need_nothing_else_that_the_peer_lacks() {
         let fixture = Fixture::new(1);
-        let sign = |lattice: &mut Lattice<MemoryShelf>, who: u64, body| {
+        let sign = |lattice: &mut Lattice<MemoryStore>, who: u64, body| {
             let block = Block::after(&fixture.network.id(&fixture.open(who)), body);
             let id = fixture.network.id(&block);
-            (lattice.insert(&id, &block, Some(&Proof::Signed(fixture.key(who).sign_block(&id)))), id)
+            (lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(who).sign_block(&id)))), id)
         };
         let [mut ours, mut theirs] = [102, 100].map(|people| {
-            let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+            let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
             (0..people)
                 .map(|who| fixture.open(who))
                 .for_each(|open| _ = lattice.insert(&fixture.network.id(&open), &open, None));

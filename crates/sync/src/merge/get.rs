@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Lattice, Proof, Ref, Shelf};
+use kestrel_lattice::{Address, BlockStore, Lattice, Ref, StoredProof};
 
 use super::job::{Job, Origin, Promise, Ticket, Work};
 use super::message::{Delivery, Wish, Word};
@@ -27,7 +27,7 @@ pub(super) struct Turn {
 
 impl<D: Depot> Merge<D> {
     /// As a round ends, tells the peer whether to send what we lack.
-    pub(super) fn request<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
+    pub(super) fn request<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let (is_bringing, has_others) =
             (self.swarm.is_bringing(now, peer), self.neighbours.len() > 1 || self.desk.is_some());
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
@@ -61,7 +61,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Returns false if the answer was not asked for.
-    pub(super) fn take_answer<S: Shelf>(
+    pub(super) fn take_answer<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,
@@ -123,7 +123,13 @@ impl<D: Depot> Merge<D> {
     }
 
     /// A bundle has been decoded.
-    pub(super) fn resolve<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, decoded: Decoded) {
+    pub(super) fn resolve<S: BlockStore>(
+        &mut self,
+        now: Duration,
+        lattice: &Lattice<S>,
+        origin: Origin,
+        decoded: Decoded,
+    ) {
         let blocks = decoded.blocks();
         match decoded.resolve(lattice) {
             Ok(resolved) if !self.budgets.affords(now, lattice, &origin.key(), resolved.load(&origin.key())) => {
@@ -134,7 +140,7 @@ impl<D: Depot> Merge<D> {
         }
     }
 
-    pub(super) fn admit<S: Shelf>(
+    pub(super) fn admit<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -159,10 +165,10 @@ impl<D: Depot> Merge<D> {
         let admitted = verified.admit(lattice);
         self.budgets.charge(now, lattice, ticket.key, before);
         let new = (before..lattice.len()).map(Ref);
-        // Live news of a sealed block would bring the whole seal with it, each time.
-        let is_sealed = |at| matches!(lattice.proof(at), Some(Proof::Sealed(_)));
-        if admitted.blocks + admitted.checkpoints <= self.packer.scale.few && !new.clone().any(is_sealed) {
-            let heads = new.filter(|at| lattice.proof(*at).is_some() || lattice.record(*at).seq == 0);
+        // Live news of an aggregated block would bring the whole aggregate with it, each time.
+        let is_aggregated = |at| matches!(lattice.stored_proof(at), Some(StoredProof::Aggregated(_)));
+        if admitted.blocks + admitted.checkpoints <= self.packer.scale.few && !new.clone().any(is_aggregated) {
+            let heads = new.filter(|at| lattice.stored_proof(*at).is_some() || lattice.record(*at).seq == 0);
             heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(ticket.peer)));
         } else {
             self.owe_all_but(Some(ticket.peer));
@@ -173,7 +179,7 @@ impl<D: Depot> Merge<D> {
 
     /// Call it after each [`Merge::finish`], before the log is committed. If a large bundle has just begun to go in,
     /// `keep` is to make its [`Admission::rest`] durable. Should that fail, all of it goes in now.
-    pub fn secure<S: Shelf>(
+    pub fn secure<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -181,14 +187,14 @@ impl<D: Depot> Merge<D> {
     ) {
         let Some((name, blocks, mut admission)) = self.unsecured.take() else { return };
         let rest = self.swarm.bytes(name).map(|bundle| admission.rest(&bundle));
-        if rest.is_some_and(|rest| keep(lattice.shelf_mut(), &rest)) {
+        if rest.is_some_and(|rest| keep(lattice.store_mut(), &rest)) {
             return self.jobs.push(Job(Box::new(Work::Pause(name, blocks, admission))));
         }
         admission.complete(lattice);
         self.admit_slice(now, lattice, name, blocks, admission);
     }
 
-    pub(super) fn admit_slice<S: Shelf>(
+    pub(super) fn admit_slice<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &mut Lattice<S>,
@@ -225,14 +231,14 @@ impl<D: Depot> Merge<D> {
         others.for_each(|(_, neighbour)| neighbour.is_owed = true);
     }
 
-    fn note_admitted<S: Shelf>(&mut self, lattice: &Lattice<S>, admitted: Admitted) {
+    fn note_admitted<S: BlockStore>(&mut self, lattice: &Lattice<S>, admitted: Admitted) {
         if admitted.blocks > self.packer.scale.few / 8 {
             self.admitted_len = lattice.len();
         }
         self.events.push(Event::Admitted(admitted));
     }
 
-    pub(super) fn refuse<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, error: Error) {
+    pub(super) fn refuse<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, origin: Origin, error: Error) {
         self.events.push(Event::Refused(error));
         if let (Origin::Inline(ticket, _), Error::PastMissing) = (origin, error) {
             // That is an honest wrong guess as a rule, and is found before any real work.

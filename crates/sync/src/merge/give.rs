@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Merge;
 use super::job::{Job, Packed, Ticket, Work};
@@ -22,11 +22,11 @@ const COPIES_AN_ADMISSION: usize = 8;
 const HEADS_A_BLOCK: usize = 16;
 
 /// Whether a lack must wait its turn to be packed. A gateway that brought a whole backlog lacks only its checkpoints.
-pub(super) fn is_heavy<S: Shelf>(lattice: &Lattice<S>, lack: &Lack, heavy: usize) -> bool {
+pub(super) fn is_heavy<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack, heavy: usize) -> bool {
     let mut heads = 0;
     lack.blocks.len() > heavy
         || lattice.checkpoints_after(lack.checkpoint).any(|index| {
-            heads += lattice.shelf().checkpoint(index).heads.len();
+            heads += lattice.store().checkpoint(index).heads.len();
             heads > HEADS_A_BLOCK * heavy
         })
 }
@@ -43,7 +43,7 @@ pub(super) struct Copying {
 
 impl<D: Depot> Merge<D> {
     /// Starts packing for a peer that has asked, if there is room for that.
-    pub(super) fn give<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
+    pub(super) fn give<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         let Stage::Trading(giving @ Giving::Asked(_)) = &mut neighbour.talk.stage else { return };
         self.swarm.release(peer);
@@ -78,7 +78,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Starts on as much of a lack as one bundle holds. A sequel comes `after` the last block of the bundle before.
-    pub(super) fn start_copying<S: Shelf>(
+    pub(super) fn start_copying<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,
@@ -93,7 +93,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
-    pub(super) fn copy_slice<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, mut copying: Copying) {
+    pub(super) fn copy_slice<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, mut copying: Copying) {
         let ticket = copying.ticket;
         let slice = if ticket.is_heavy { COPIES_AN_ADMISSION * self.packer.scale.slice } else { usize::MAX };
         let Some(draft) = copying.extraction.advance(lattice, slice) else {

@@ -25,7 +25,7 @@ pub enum Message {
     Forks(Vec<u8>),
     /// About large bundles.
     Swarm(swarm::Message),
-    /// Some seals of a bundle do not hold. The number tells this plea from others.
+    /// Some aggregates of a bundle do not hold. The number tells this plea from others.
     Plea(u32, bundle::Plea),
     /// The answer, unless those heads are not held here.
     Mend(u32, Option<bundle::Mend>),

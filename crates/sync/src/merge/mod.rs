@@ -15,7 +15,7 @@
 //! | `give`, `get` | the two halves of the trade |
 //! | `sequel` | what did not fit one bundle |
 //! | `forks` | the double spends, which go ahead of a large bundle |
-//! | `plead` | what follows when a seal does not hold |
+//! | `plead` | what follows when an aggregate does not hold |
 //! | `job` | what runs on other threads |
 
 mod desk;
@@ -37,7 +37,7 @@ use std::time::Duration;
 
 pub use job::{Finished, Job};
 use job::{Packer, Promise};
-use kestrel_lattice::{Address, Enrolment, Lattice, SecretKey, Shelf};
+use kestrel_lattice::{Address, BlockStore, Enrolment, Lattice, SecretKey};
 pub use message::{Delivery, Message, Pulse, Wish, Word};
 use neighbour::{Neighbour, Us};
 use plead::Pleas;
@@ -117,7 +117,7 @@ pub struct Merge<D> {
 
 impl<D: Depot> Merge<D> {
     /// Takes up the bundles in `depot`, at time zero. `seed` is secret, and fresh at each start.
-    pub fn open<S: Shelf>(
+    pub fn open<S: BlockStore>(
         lattice: &Lattice<S>,
         depot: D,
         key: SecretKey,
@@ -179,7 +179,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Does what is due, and returns the messages to send. Call it after each batch of events, and ten times a second.
-    pub fn poll<S: Shelf>(
+    pub fn poll<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,

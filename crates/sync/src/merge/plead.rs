@@ -1,9 +1,9 @@
-//! Holding on to a bundle while a seal of it is mended, and answering others who do. See [`crate::bundle::Plea`].
+//! Holding on to a bundle while an aggregate of it is mended, and answering others who do. See [`crate::bundle::Plea`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::job::{Job, Origin, Work};
 use super::talk::{Giving, Stage};
@@ -63,7 +63,7 @@ impl Pleas {
 
 impl<D: Depot> Merge<D> {
     /// Asks whoever gave each doubted bundle. For a large one, any neighbour will do, so they are asked in turn.
-    pub(super) fn plead<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub(super) fn plead<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         // A doubted bundle holds the one place for heavy work, so it gives way when there is other.
         let is_asked = |stage: &Stage| matches!(stage, Stage::Trading(Giving::Asked(offer)) if offer.is_heavy);
         let is_in_the_way = self.swarm.whole() > 1 || self.neighbours.values().any(|them| is_asked(&them.talk.stage));
@@ -109,7 +109,7 @@ impl<D: Depot> Merge<D> {
         }
     }
 
-    pub(super) fn take_mend<S: Shelf>(
+    pub(super) fn take_mend<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,
@@ -137,7 +137,7 @@ impl<D: Depot> Merge<D> {
         self.pleas.ours.insert(number, case);
     }
 
-    pub(super) fn take_plea<S: Shelf>(
+    pub(super) fn take_plea<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,

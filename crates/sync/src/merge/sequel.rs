@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Merge;
 use super::job::Ticket;
@@ -47,7 +47,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Starts on the sequel that has the most left, if no other heavy work is going on and peers keep up.
-    pub(super) fn pack_sequel<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub(super) fn pack_sequel<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         let waiting = self.neighbours.iter_mut().filter(|(_, them)| them.sequel.is_some());
         let waiting = waiting.filter(|(peer, _)| self.swarm.has_room_for_sequel(now, **peer));
         let longest = waiting.max_by_key(|(_, them)| them.sequel.as_ref().map(|sequel| sequel.lack.blocks.len()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::message::{Wish, Word};
 use super::neighbour::Us;
@@ -20,7 +20,7 @@ const STRAGGLER: Duration = Duration::from_secs(120);
 
 impl<D: Depot> Merge<D> {
     /// Begins, joins or gives up a talk.
-    pub(super) fn tend<S: Shelf>(
+    pub(super) fn tend<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,
@@ -83,7 +83,7 @@ impl<D: Depot> Merge<D> {
     }
 
     /// Acts on the words that have come, in order.
-    pub(super) fn listen<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
+    pub(super) fn listen<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, peer: Peer) {
         while let Some(neighbour) = self.neighbours.get_mut(&peer)
             && !matches!(neighbour.talk.stage, Stage::Invited)
             && let Some(word) = neighbour.talk.next_word()
@@ -105,7 +105,7 @@ impl<D: Depot> Merge<D> {
         }
     }
 
-    fn after_word<S: Shelf>(&mut self, lattice: &Lattice<S>, peer: Peer, made_sense: bool) {
+    fn after_word<S: BlockStore>(&mut self, lattice: &Lattice<S>, peer: Peer, made_sense: bool) {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
         if !made_sense {
             self.out.push((peer, neighbour.talk.say(Word::Stop)));

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use crate::Policy;
 
@@ -40,10 +40,10 @@ impl Watch {
     }
 
     /// Call it often.
-    pub fn look<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub fn look<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         let Self::Gateway { oldest, is_overdue } = self else { return };
         let (end, (from, since)) = (lattice.len(), oldest.unwrap_or((lattice.len(), now)));
-        let open = lattice.refs(from.min(end)..end).find(|at| !lattice.standing(*at).is_final).map(|at| at.0);
+        let open = lattice.refs(from.min(end)..end).find(|at| !lattice.status(*at).is_final).map(|at| at.0);
         let is_stuck = open == Some(from);
         if is_stuck && now >= since + OVERDUE {
             // One round covers all that is here, and a block that can never be final is worth no second.

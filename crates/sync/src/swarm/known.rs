@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Lattice, Shelf};
+use kestrel_lattice::{Address, BlockStore, Lattice};
 
 use super::message::Role;
 use super::stock::Stock;
@@ -31,7 +31,7 @@ impl<D: Depot> Swarm<D> {
         }
     }
 
-    pub(super) fn learn<S: Shelf>(
+    pub(super) fn learn<S: BlockStore>(
         &mut self,
         now: Duration,
         lattice: &Lattice<S>,

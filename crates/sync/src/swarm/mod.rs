@@ -27,7 +27,7 @@ mod transfer;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Lattice, Shelf};
+use kestrel_lattice::{Address, BlockStore, Lattice};
 pub use manifest::{LARGEST, Manifest, Name, PIECE, Parcel};
 use message::Role;
 pub use message::{Message, Stance};
@@ -83,7 +83,7 @@ struct Contact {
 
 impl<D: Depot> Swarm<D> {
     /// Takes up whatever an earlier run left in `depot`. Neighbours should have different seeds.
-    pub fn open<S: Shelf>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, policy: Policy) -> Self {
+    pub fn open<S: BlockStore>(now: Duration, lattice: &Lattice<S>, depot: D, seed: u64, policy: Policy) -> Self {
         let mut swarm = Self {
             depot,
             seed,
@@ -128,7 +128,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A neighbour has said something.
-    pub fn receive<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, message: Message) {
+    pub fn receive<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, message: Message) {
         let Some(peer) = self.peers.get_mut(&link) else { return };
         let name = match &message {
             Message::Offer(manifest, ..) => {
@@ -164,7 +164,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// Call about once a second.
-    pub fn tick<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub fn tick<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         self.failures.retain(|(_, _, at)| now < *at + KEPT);
         self.arrivals.retain(|at| now < *at + RECENT);
         self.transfers.values_mut().for_each(|transfer| transfer.tick(now));
@@ -235,7 +235,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// Fetches this bundle whatever its sample suggests, until any is admitted: it answers our round at `mark`.
-    pub fn insist<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
+    pub fn insist<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, link: Peer, name: Name, mark: u32) {
         // It may have failed only for want of blocks that are here by now, and every neighbour would pack the same.
         self.failures.iter_mut().for_each(|(failed, ..)| _ = failed.take_if(|failed| *failed == name));
         self.peers.entry(link).and_modify(|peer| peer.series.begin(name, self.transfers.get(&name)));
@@ -276,7 +276,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A bundle's blocks are now in the lattice. It is kept for others.
-    pub fn admitted<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
+    pub fn admitted<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         self.transfers.values_mut().for_each(|transfer| transfer.insisted = false);
         if let Some(transfer) = self.transfers.get_mut(&name) {
             transfer.admitted = true;
@@ -295,7 +295,7 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// A bundle did not unpack. It is refused for a while, and nothing waits for its packer's bundles again.
-    pub fn failed<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
+    pub fn failed<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name) {
         if let Some(transfer) = self.transfers.get(&name) {
             self.failures.truncate(MOST_FAILURES - 1);
             self.failures.push_front((Some(name), transfer.stock.manifest.packer(), now));
@@ -306,7 +306,7 @@ impl<D: Depot> Swarm<D> {
 
     /// A bundle was over its packer's budget, or its keys were not to be had. The same bytes are still welcome from
     /// any other packer.
-    pub fn decline<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name, packer: Address) {
+    pub fn decline<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>, name: Name, packer: Address) {
         self.declined.take(now, packer);
         self.forget(name);
         self.review(now, lattice);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::message::Role;
 use super::transfer::Transfer;
@@ -68,13 +68,13 @@ impl<D: Depot> Swarm<D> {
     }
 
     /// Whether this peer has whole bundles, and the blocks of them all and of their sequels seem to be held.
-    pub fn has_given_all<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> bool {
+    pub fn has_given_all<S: BlockStore>(&self, lattice: &Lattice<S>, link: Peer) -> bool {
         let theirs = || self.transfers.values().filter(|one| one.is_whole_at(link));
         theirs().next().is_some() && theirs().all(|one| one.is_spent(lattice))
     }
 
     /// The other peers whose bundles have some of the blocks that we lack of this one's.
-    pub fn rivals<S: Shelf>(&self, lattice: &Lattice<S>, link: Peer) -> impl Iterator<Item = Peer> {
+    pub fn rivals<S: BlockStore>(&self, lattice: &Lattice<S>, link: Peer) -> impl Iterator<Item = Peer> {
         let theirs = self.transfers.values().filter(|one| one.is_whole_at(link) && !one.is_spent(lattice));
         let overlap =
             |one: &Transfer, other: &Transfer| one.stock.manifest.sample.overlaps(&other.stock.manifest.sample);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::message::Role;
 use super::stock::Memo;
@@ -12,7 +12,7 @@ use super::{Depot, Name, Swarm};
 
 impl<D: Depot> Swarm<D> {
     /// Gives each bundle its role. Of those that hold the same news, neighbours all prefer the same one.
-    pub(super) fn review<S: Shelf>(&mut self, now: Duration, lattice: &Lattice<S>) {
+    pub(super) fn review<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         self.follow_series();
         let mut ranked: Vec<_> = self.transfers.iter().map(|(name, one)| (Reverse(one.lead()), *name)).collect();
         ranked.sort();
@@ -59,7 +59,7 @@ impl<D: Depot> Swarm<D> {
 }
 
 /// What a bundle is to this device, taken by itself.
-fn judge<S: Shelf>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
+fn judge<S: BlockStore>(transfer: &Transfer, lattice: &Lattice<S>) -> Role {
     let manifest = &transfer.stock.manifest;
     if transfer.admitted || transfer.insisted || transfer.stock.memo.is_due && transfer.stock.is_complete() {
         return if transfer.admitted { Role::Serve } else { Role::Fetch };

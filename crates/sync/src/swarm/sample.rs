@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kestrel_lattice::{Hash, Lattice, Ref, Shelf};
+use kestrel_lattice::{BlockStore, Hash, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::Name;
@@ -35,7 +35,7 @@ struct Token {
 
 impl Sample {
     /// Samples `blocks`, and the blocks outside them that they name.
-    pub fn of<S: Shelf>(lattice: &Lattice<S>, blocks: &[Ref]) -> Self {
+    pub fn of<S: BlockStore>(lattice: &Lattice<S>, blocks: &[Ref]) -> Self {
         let mut inside = vec![false; lattice.len() as usize];
         blocks.iter().for_each(|at| inside[at.0 as usize] = true);
         let (mut news, mut past) = (Lowest::<NEWS>::default(), Lowest::<PAST>::default());
@@ -52,7 +52,7 @@ impl Sample {
 
     /// Says that the bundle is one of a series: which bundle comes before it, with its last block, and which blocks are
     /// still to come.
-    pub fn between<S: Shelf>(mut self, lattice: &Lattice<S>, after: Option<(Name, Ref)>, rest: &[Ref]) -> Self {
+    pub fn between<S: BlockStore>(mut self, lattice: &Lattice<S>, after: Option<(Name, Ref)>, rest: &[Ref]) -> Self {
         self.past.extend(after.map(|(_, at)| Token::of(lattice, at)));
         self.follows = after.map(|(name, _)| name);
         let sum = rest.iter().fold(0, |sum: u64, at| sum.wrapping_add(tag(&lattice.record(*at).hash)));
@@ -64,18 +64,18 @@ impl Sample {
     }
 
     /// Whether the bundle is of a series whose end is not held.
-    pub(super) fn has_rest<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+    pub(super) fn has_rest<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
         self.rest.is_some_and(|(token, _)| !token.is_held(lattice))
     }
 
     /// About what share of the bundle's blocks is not held, in hundredths.
-    pub(super) fn lacking<S: Shelf>(&self, lattice: &Lattice<S>) -> u32 {
+    pub(super) fn lacking<S: BlockStore>(&self, lattice: &Lattice<S>) -> u32 {
         let lacking = self.news.iter().filter(|token| !token.is_held(lattice));
         (100 * lacking.count() / self.news.len().max(1)) as u32
     }
 
     /// Whether what the bundle builds on seems to be held.
-    pub(super) fn is_usable<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+    pub(super) fn is_usable<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
         self.past.iter().all(|token| token.is_held(lattice))
     }
 
@@ -99,12 +99,12 @@ impl Sample {
 }
 
 impl Token {
-    fn of<S: Shelf>(lattice: &Lattice<S>, at: Ref) -> Self {
+    fn of<S: BlockStore>(lattice: &Lattice<S>, at: Ref) -> Self {
         let id = lattice.id(at);
         Self { account: std::array::from_fn(|i| id.account.0[i]), seq: id.seq, tag: tag(&id.hash) }
     }
 
-    fn is_held<S: Shelf>(&self, lattice: &Lattice<S>) -> bool {
+    fn is_held<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
         let mut blocks = lattice.accounts_starting(&self.account).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
     }
@@ -128,7 +128,7 @@ impl<const K: usize> Lowest<K> {
         }
     }
 
-    fn tokens<S: Shelf>(&self, lattice: &Lattice<S>) -> Vec<Token> {
+    fn tokens<S: BlockStore>(&self, lattice: &Lattice<S>) -> Vec<Token> {
         self.0.iter().map(|(_, at)| Token::of(lattice, *at)).collect()
     }
 }

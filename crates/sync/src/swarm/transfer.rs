@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Lattice, Shelf};
+use kestrel_lattice::{BlockStore, Lattice};
 
 use super::message::{Message, Role, Stance};
 use super::pieces::Pieces;
@@ -140,12 +140,12 @@ impl Transfer {
     }
 
     /// Whether its blocks seem to be here.
-    pub fn is_held(&self, lattice: &Lattice<impl Shelf>) -> bool {
+    pub fn is_held(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         self.admitted || self.stock.manifest.sample.lacking(lattice) == 0
     }
 
     /// Whether they do, and those of its sequels too.
-    pub fn is_spent(&self, lattice: &Lattice<impl Shelf>) -> bool {
+    pub fn is_spent(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         self.is_held(lattice) && !self.stock.manifest.sample.has_rest(lattice)
     }
 

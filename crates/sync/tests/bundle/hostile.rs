@@ -2,7 +2,7 @@
 
 use kestrel_coder::{Bodies, Lane, Step};
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, Checkpoint, Hash, Proof, Shelf};
+use kestrel_lattice::{Block, BlockStore, Checkpoint, Hash, StoredProof};
 use kestrel_sync::bundle::{Decoded, Error};
 use proptest::prelude::{ProptestConfig, prop_assert, proptest};
 use rand::prelude::*;
@@ -52,7 +52,7 @@ fn a_packer_is_not_believed() {
     let signed_by_another = answer(|world, packer| {
         let theft = world.next(packer, 1, send(world.opens[2].account, 5));
         let id = packer.network().id(&theft);
-        packer.insert(&id, &theft, Some(&Proof::Signed(world.keys[2].sign_block(&id))));
+        packer.insert(&id, &theft, Some(&StoredProof::Signed(world.keys[2].sign_block(&id))));
     });
     let minted_by_a_resident = answer(|world, packer| _ = world.extend(packer, 1, mint(5)));
     let enrolled_elsewhere = answer(|_, packer| {
@@ -84,7 +84,7 @@ fn a_device_that_lacks_the_past_or_guesses_it_wrongly_is_told_so() {
     assert_eq!(unpack(&bytes, &mut world.empty()), Err(Error::PastMissing));
     assert_eq!(unpack(&bytes, &mut behind), Err(Error::PastMissing));
     assert_eq!(unpack(&bytes, &mut astray), Err(Error::Unproved));
-    assert_eq!((behind.len(), astray.len(), astray.shelf().addresses()), (2, 3, 2));
+    assert_eq!((behind.len(), astray.len(), astray.store().addresses()), (2, 3, 2));
 }
 
 #[test]

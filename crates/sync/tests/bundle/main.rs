@@ -2,8 +2,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod aggregates;
 mod hostile;
-mod seals;
 mod sizes;
 mod tangles;
 mod world;

@@ -1,7 +1,7 @@
 //! Bundles between devices that hold random parts of a graph with no structure.
 
 use kestrel_lattice::fixture::{mint, send};
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Chain, Checkpoint, Hash, Ref, Shelf, plain};
+use kestrel_lattice::{Address, Amount, Block, BlockId, BlockStore, Body, Chain, Checkpoint, Hash, Ref, plain};
 use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
@@ -82,7 +82,7 @@ impl Tangle {
 }
 
 fn checkpoints(device: &Device) -> Vec<Checkpoint> {
-    (0..device.shelf().checkpoints()).map(|index| device.shelf().checkpoint(index)).collect()
+    (0..device.store().checkpoints()).map(|index| device.store().checkpoint(index)).collect()
 }
 
 proptest! {

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Deed, Lattice, MemoryShelf, Proof, Ref, SecretKey};
+use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, LocalBody, MemoryStore, Ref, SecretKey, StoredProof};
 use kestrel_sync::Lack;
 use kestrel_sync::bundle::{Admitted, Checked, Decoded, Draft, Error, Verified};
 
-pub type Device = Lattice<MemoryShelf>;
+pub type Device = Lattice<MemoryStore>;
 
 /// A network, and the keys of its accounts.
 pub struct World {
@@ -25,7 +25,7 @@ impl World {
     }
 
     pub fn empty(&self) -> Device {
-        Lattice::new(self.fixture.network.clone(), MemoryShelf::default())
+        Lattice::new(self.fixture.network.clone(), MemoryStore::default())
     }
 
     pub fn enrolled(&self) -> Device {
@@ -38,7 +38,7 @@ impl World {
     pub fn hear(&self, device: &mut Device, block: &Block) -> BlockId {
         let id = self.fixture.network.id(block);
         let owner = self.opens.iter().position(|open| open.account == block.account).unwrap();
-        device.insert(&id, block, Some(&Proof::Signed(self.keys[owner].sign_block(&id))));
+        device.insert(&id, block, Some(&StoredProof::Signed(self.keys[owner].sign_block(&id))));
         device.update();
         id
     }
@@ -70,7 +70,7 @@ impl World {
 }
 
 pub fn copy(device: &Device) -> Device {
-    Lattice::new(device.network().clone(), device.shelf().clone())
+    Lattice::new(device.network().clone(), device.store().clone())
 }
 
 pub fn ids(device: &Device) -> BTreeSet<BlockId> {
@@ -83,7 +83,7 @@ pub fn lack(packer: &Device, peer: &Device) -> Lack {
     lack.blocks = (0..packer.len()).map(Ref).filter(|at| peer.find(&packer.id(*at)).is_none()).collect();
     for at in (0..peer.len()).map(Ref).filter(|at| packer.find(&peer.id(*at)).is_none()) {
         let (id, record) = (peer.id(at), peer.record(at));
-        if record.deed == Deed::Open {
+        if record.body == LocalBody::Open {
             lack.strangers.push(id.account.prefix());
         }
         let rivalled = |account: &_| packer.at_seq(*account, id.seq).next().is_some();

@@ -3,12 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryShelf, Ref};
+use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Ref};
 use kestrel_sync::difference::{Asker, Error, Message, Outcome, Round};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-pub type Device = Lattice<MemoryShelf>;
+pub type Device = Lattice<MemoryStore>;
 
 /// Every block that anyone signed, each after its prev.
 pub struct World {
@@ -62,7 +62,7 @@ impl World {
     }
 
     pub fn device(&self, offered: impl IntoIterator<Item = usize>) -> Device {
-        let mut device = Lattice::new(self.fixture.network.clone(), MemoryShelf::default());
+        let mut device = Lattice::new(self.fixture.network.clone(), MemoryStore::default());
         self.offer(&mut device, offered);
         device
     }

@@ -39,7 +39,7 @@ impl Outlook {
             Stage::Final => Advice::Accept,
             _ if payment.payer_forked => Advice::Risky,
             Stage::Sending => Advice::Wait,
-            _ if payment.standing.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
+            _ if payment.status.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
             _ if self.at_risk > self.limit => Advice::Risky,
             Stage::Saved | Stage::Provisional => Advice::Accept,
         }

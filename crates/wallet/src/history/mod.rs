@@ -8,7 +8,7 @@ mod advice;
 use std::collections::BTreeSet;
 
 pub use advice::{Advice, Outlook};
-use kestrel_lattice::{Acct, Deed, Lattice, Ref, Shelf, Standing, Verdict};
+use kestrel_lattice::{Acct, BlockStatus, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -32,7 +32,7 @@ pub enum Stage {
     Provisional,
     /// It counts for good.
     Final,
-    /// It does not count. [`State::standing`] says why, and whether that can flip.
+    /// It does not count. [`State::status`] says why, and whether that can flip.
     Rejected,
 }
 
@@ -40,7 +40,7 @@ pub enum Stage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct State {
     /// The rule's word on the send.
-    pub standing: Standing,
+    pub status: BlockStatus,
     /// Whether it is durable on two devices. For a payment to the owner, this device must be one of them. Unknown for
     /// a payment of the owner's that was made on a device since lost.
     pub saved: Option<bool>,
@@ -53,9 +53,9 @@ pub struct State {
 impl State {
     /// The one word for it.
     pub fn stage(&self) -> Stage {
-        match (self.standing.verdict, self.saved) {
+        match (self.status.verdict, self.saved) {
             (Verdict::Lost | Verdict::Unfunded | Verdict::BadSource, _) => Stage::Rejected,
-            _ if self.standing.is_final => Stage::Final,
+            _ if self.status.is_final => Stage::Final,
             (_, Some(false)) => Stage::Sending,
             (_, Some(true)) if !self.claimed => Stage::Saved,
             _ => Stage::Provisional,
@@ -126,22 +126,21 @@ impl History {
     }
 
     /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
-    pub fn scan(&mut self, lattice: &Lattice<impl Shelf>, most: u32) -> bool {
+    pub fn scan(&mut self, lattice: &Lattice<impl BlockStore>, most: u32) -> bool {
         let end = lattice.refs(self.scanned..lattice.len()).nth(most as usize).map_or(lattice.len(), |at| at.0);
         for at in lattice.refs(self.scanned..end) {
             let record = lattice.record(at);
             let is_own = record.account == self.account;
             self.height = self.height.max(if is_own { record.seq } else { 0 });
-            let (direction, other, amount, turn) = match record.deed {
-                Deed::Send { to, amount, .. } if is_own => (Direction::Out, to, amount, record.seq),
-                Deed::Mint { amount } if is_own => (Direction::Mint, self.account, amount, record.seq),
-                Deed::Send { to, amount, .. } if to == self.account => {
+            let (direction, other, amount, turn) = match record.body {
+                LocalBody::Send { to, amount, .. } if is_own => (Direction::Out, to, amount, record.seq),
+                LocalBody::Mint { amount } if is_own => (Direction::Mint, self.account, amount, record.seq),
+                LocalBody::Send { to, amount, .. } if to == self.account => {
                     (Direction::In, record.account, amount, self.height)
                 }
                 _ => continue,
             };
-            let state =
-                State { standing: lattice.standing(at), saved: Some(false), claimed: false, payer_forked: false };
+            let state = State { status: lattice.status(at), saved: Some(false), claimed: false, payer_forked: false };
             let (number, changed) = (self.entries.len() as u32, self.version + 1);
             self.unsettled.push(number);
             self.order.insert((turn, number));
@@ -153,39 +152,44 @@ impl History {
 
     /// Brings the payments that can change up to date, at a few bytes' reading for each that has not. Blocks below
     /// `durable` are on this device's disk, and `witnessed` knows of the owner's own.
-    pub fn review(&mut self, lattice: &Lattice<impl Shelf>, durable: u32, witnessed: impl Fn(Ref) -> Option<bool>) {
+    pub fn review(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        durable: u32,
+        witnessed: impl Fn(Ref) -> Option<bool>,
+    ) {
         let next = self.version + 1;
         let (mut flippable, mut unclaimed, mut unclaimed_flippable) = (0u64, 0u64, 0u64);
         self.unsettled.retain(|number| {
             let entry = &mut self.entries[*number as usize];
-            let standing = lattice.standing(entry.at);
-            let applied = standing.verdict == Verdict::Applied;
+            let status = lattice.status(entry.at);
+            let applied = status.verdict == Verdict::Applied;
             let claimed = applied && (entry.direction == Direction::Mint || !lattice.is_claimable(entry.at));
             let saved = match entry.direction {
                 // A block is on its payer's disk before it leaves there.
                 Direction::In => Some(entry.at.0 < durable),
                 // The ledger, or a payee that claims, first makes the send durable.
-                _ if standing.is_final || claimed && entry.other != self.account => Some(true),
+                _ if status.is_final || claimed && entry.other != self.account => Some(true),
                 _ if entry.state.saved == Some(false) => witnessed(entry.at),
                 _ => entry.state.saved,
             };
             let payer = if entry.direction == Direction::In { entry.other } else { self.account };
             if claimed && !entry.state.claimed && entry.direction == Direction::In {
-                let claim = lattice.claims(entry.at).find(|claim| lattice.standing(*claim).verdict == Verdict::Applied);
+                let claim = lattice.claims(entry.at).find(|claim| lattice.status(*claim).verdict == Verdict::Applied);
                 self.order.remove(&(entry.turn, *number));
                 entry.turn = claim.map_or(entry.turn, |claim| lattice.record(claim).seq);
                 self.order.insert((entry.turn, *number));
             }
-            entry.update(State { standing, saved, claimed, payer_forked: lattice.is_forked(payer) }, next);
+            entry.update(State { status, saved, claimed, payer_forked: lattice.is_forked(payer) }, next);
             self.version = self.version.max(entry.changed);
 
             let gains = applied && entry.direction != Direction::Out;
             let add = |sum: &mut u64, counts: bool| *sum = sum.saturating_add(if counts { entry.cents } else { 0 });
-            add(&mut flippable, gains && claimed && !standing.is_final);
-            add(&mut flippable, entry.direction == Direction::Out && !applied && !standing.is_final);
+            add(&mut flippable, gains && claimed && !status.is_final);
+            add(&mut flippable, entry.direction == Direction::Out && !applied && !status.is_final);
             add(&mut unclaimed, gains && !claimed);
-            add(&mut unclaimed_flippable, gains && !claimed && !standing.is_final);
-            !standing.is_final || gains && !claimed || saved == Some(false)
+            add(&mut unclaimed_flippable, gains && !claimed && !status.is_final);
+            !status.is_final || gains && !claimed || saved == Some(false)
         });
         let balance = lattice.balance(self.account);
         let provisional = flippable.min(balance);
@@ -226,8 +230,8 @@ impl History {
 
 impl Entry {
     fn update(&mut self, state: State, version: u64) {
-        let counts = |state: State| state.standing.verdict == Verdict::Applied;
-        if counts(self.state) != counts(state) && self.state.standing.verdict != Verdict::Waiting {
+        let counts = |state: State| state.status.verdict == Verdict::Applied;
+        if counts(self.state) != counts(state) && self.state.status.verdict != Verdict::Waiting {
             self.flipped = version;
         }
         if self.state != state {

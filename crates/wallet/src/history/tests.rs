@@ -1,5 +1,5 @@
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, MemoryShelf};
+use kestrel_lattice::{Block, BlockId, Body, MemoryStore};
 
 use super::*;
 
@@ -8,7 +8,7 @@ const OUTLOOK: Outlook = Outlook { caught_up: true, schism: false, at_risk: 0, l
 /// The agency, which has 1,000 cents, and a stall.
 struct Market {
     fixture: Fixture,
-    lattice: Lattice<MemoryShelf>,
+    lattice: Lattice<MemoryStore>,
     agency: BlockId,
     stall: BlockId,
 }
@@ -16,7 +16,7 @@ struct Market {
 impl Market {
     fn new() -> Self {
         let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryShelf::default());
+        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
         let [agency, stall] = [0, 1].map(|n| {
             let id = fixture.network.id(&fixture.open(n));
             lattice.insert(&id, &fixture.open(n), None);

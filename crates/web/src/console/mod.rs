@@ -119,7 +119,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             role,
             address: device.identity().address().to_string(),
             agency,
-            money: lattice.shelf().is_caught_up().then_some(Totals {
+            money: lattice.store().is_caught_up().then_some(Totals {
                 issued,
                 reserve,
                 settled,
@@ -147,7 +147,7 @@ impl Console {
 /// A node that knows only part of history must not report that the rest never happened.
 fn has_history(device: &Device<Folder>) -> Result<(), Problem> {
     let refusal = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node has not caught up yet").code("not-ready");
-    device.lattice().shelf().is_caught_up().then_some(()).ok_or_else(refusal)
+    device.lattice().store().is_caught_up().then_some(()).ok_or_else(refusal)
 }
 
 /// Runs long work where it holds up neither the device nor the links.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use kestrel_agency::grants::{Fault, Grant, Sheet};
-use kestrel_lattice::{Address, Amount, Deed, Verdict};
+use kestrel_lattice::{Address, Amount, LocalBody, Verdict};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
@@ -54,7 +54,7 @@ impl Plan {
         let (lattice, order) = (device.lattice(), Order { request, to, amount, minute: minute() });
         let fault = match device.already_paid(&order) {
             Err(_) => Fault::Changed,
-            Ok(Some(id)) => match lattice.find(&id).map(|at| lattice.standing(at).verdict) {
+            Ok(Some(id)) => match lattice.find(&id).map(|at| lattice.status(at).verdict) {
                 Some(Verdict::Lost | Verdict::Unfunded) => Fault::Rejected,
                 _ => return self.paid.push(amount),
             },
@@ -77,15 +77,15 @@ pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
             let account = lattice.account(&agency).filter(|_| device.may_sign()).ok_or(Refusal::NotReady)?;
             let chain: Vec<_> = (from..).take(SLICE).map_while(|seq| lattice.at_seq(account, seq).next()).collect();
             let unknown = chain.iter().filter(|at| device.is_saved(&lattice.id(**at)).is_none());
-            let deeds = unknown.filter_map(|at| match lattice.record(*at).deed {
-                Deed::Send { to, amount, .. } => Some((Some(lattice.address(to)), amount)),
-                Deed::Mint { amount } => Some((None, amount)),
-                Deed::Open | Deed::Receive { .. } => None,
+            let bodies = unknown.filter_map(|at| match lattice.record(*at).body {
+                LocalBody::Send { to, amount, .. } => Some((Some(lattice.address(to)), amount)),
+                LocalBody::Mint { amount } => Some((None, amount)),
+                LocalBody::Open | LocalBody::Receive { .. } => None,
             });
-            Ok::<_, Problem>((deeds.collect::<Vec<_>>(), chain.len() < SLICE))
+            Ok::<_, Problem>((bodies.collect::<Vec<_>>(), chain.len() < SLICE))
         });
-        let (deeds, is_last) = turn.await??;
-        forgotten.extend(deeds);
+        let (bodies, is_last) = turn.await??;
+        forgotten.extend(bodies);
         if is_last {
             break;
         }

@@ -9,7 +9,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kestrel_agency::paper::Paper;
 use kestrel_agency::{DoubleSpend, Fate, Trail};
-use kestrel_lattice::{Address, Deed, Lattice, Ref, Shelf, Verdict, Warrant};
+use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -109,9 +109,9 @@ struct Branch {
     cents: Option<u64>,
     /// The signer's clock, in seconds since 1970.
     time: Option<u64>,
-    /// `signature`, `seal` or `checkpoint`.
+    /// `signature`, `aggregate` or `checkpoint`.
     proof: Option<&'static str>,
-    /// The block that the signature or seal is on: this one, or a later one whose hash covers it.
+    /// The block that the signature or aggregate is on: this one, or a later one whose hash covers it.
     signed: Option<String>,
     /// In hex.
     signature: Option<String>,
@@ -205,26 +205,26 @@ impl Flow {
 }
 
 impl Branch {
-    fn of(lattice: &Lattice<impl Shelf>, at: Ref) -> Self {
-        let (record, standing) = (lattice.record(at), lattice.standing(at));
+    fn of(lattice: &Lattice<impl BlockStore>, at: Ref) -> Self {
+        let (record, status) = (lattice.record(at), lattice.status(at));
         let child = |parent: &Ref| {
             let mut next = lattice.at_seq(record.account, lattice.record(*parent).seq + 1).take(MOST_BRANCHES);
             next.find(|child| lattice.prev(*child, &lattice.record(*child)) == Some(*parent))
         };
         let mut branch = std::iter::successors(Some(at), child).take(FURTHEST_PROOF);
-        let signed = branch.find_map(|at| Some((lattice.id(at), lattice.warrant(at)?)));
+        let signed = branch.find_map(|at| Some((lattice.id(at), lattice.proof(at)?)));
         let (proof, signature) = match &signed {
-            Some((_, Warrant::Signed(own))) => (Some("signature"), Some(hex::encode(own.signature.0))),
-            Some((_, Warrant::Sealed(seal))) => (Some("seal"), Some(hex::encode(seal.sum.0))),
-            None => ((standing.is_final && standing.verdict != Verdict::Lost).then_some("checkpoint"), None),
+            Some((_, Proof::Signed(own))) => (Some("signature"), Some(hex::encode(own.signature.0))),
+            Some((_, Proof::Aggregated(aggregate))) => (Some("aggregate"), Some(hex::encode(aggregate.sum.0))),
+            None => ((status.is_final && status.verdict != Verdict::Lost).then_some("checkpoint"), None),
         };
-        let (to, cents, time) = match record.deed {
-            Deed::Send { to, amount, minute } => {
+        let (to, cents, time) = match record.body {
+            LocalBody::Send { to, amount, minute } => {
                 (Some(lattice.address(to).to_string()), Some(amount.cents()), Some(60 * u64::from(minute)))
             }
             _ => (None, None, None),
         };
         let (id, signed) = (lattice.id(at).to_string(), signed.map(|(id, _)| id.to_string()));
-        Self { id, verdict: standing.verdict.name(), to, cents, time, proof, signed, signature }
+        Self { id, verdict: status.verdict.name(), to, cents, time, proof, signed, signature }
     }
 }

@@ -119,11 +119,11 @@ async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {
 
 async fn ask(mesh: &Mesh, node: usize, branches: &[Branch]) -> Option<Holds> {
     let status = mesh.status(node).await.told?;
-    let mut standings = Vec::new();
+    let mut statuses = Vec::new();
     for branch in branches {
-        standings.push(mesh.payment(node, &branch.paid.id).await);
+        statuses.push(mesh.payment(node, &branch.paid.id).await);
     }
-    let winner = standings.iter().position(|told| told.is_some_and(|told| told.verdict == Verdict::Applied));
+    let winner = statuses.iter().position(|told| told.is_some_and(|told| told.verdict == Verdict::Applied));
     let has_account = mesh.plan.nodes[node].account.is_some();
     Some(Holds {
         blocks: status.blocks,
@@ -131,7 +131,7 @@ async fn ask(mesh: &Mesh, node: usize, branches: &[Branch]) -> Option<Holds> {
         digest: status.digest,
         balance: if has_account { mesh.account(node, node).await.map(|account| account.balance) } else { None },
         winner,
-        is_final: winner.and_then(|winner| standings[winner]).is_some_and(|told| told.is_final),
-        has_proof: standings.iter().flatten().count() == 2,
+        is_final: winner.and_then(|winner| statuses[winner]).is_some_and(|told| told.is_final),
+        has_proof: statuses.iter().flatten().count() == 2,
     })
 }

@@ -1,6 +1,6 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::{Deed, Verdict};
+use kestrel_lattice::{LocalBody, Verdict};
 use kestrel_node::Device;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, State};
@@ -111,7 +111,7 @@ impl View<'_> {
         let lattice = self.device.lattice();
         let Entry { at, turn, direction, other, cents, state, .. } = self.history.entries()[number];
         let payer = if direction == Direction::In { other } else { self.history.account() };
-        let is_applied = state.standing.verdict == Verdict::Applied;
+        let is_applied = state.status.verdict == Verdict::Applied;
         Payment {
             id: lattice.id(at).to_string(),
             number,
@@ -119,13 +119,13 @@ impl View<'_> {
             direction: DIRECTIONS[direction as usize],
             with: lattice.address(other).to_string(),
             amount: cents,
-            time: match lattice.record(at).deed {
-                Deed::Send { minute, .. } => Some(u64::from(minute) * 60),
+            time: match lattice.record(at).body {
+                LocalBody::Send { minute, .. } => Some(u64::from(minute) * 60),
                 _ => None,
             },
             stage: STAGES[state.stage() as usize],
-            verdict: state.standing.verdict.name(),
-            can_flip: !state.standing.is_final,
+            verdict: state.status.verdict.name(),
+            can_flip: !state.status.is_final,
             saved: state.saved,
             // The history stops following a payment once it is final, and these two can change later.
             claimed: state.claimed || is_applied && !lattice.is_claimable(at),
@@ -146,7 +146,7 @@ impl View<'_> {
     fn outlook(&self) -> Outlook {
         let lattice = self.device.lattice();
         Outlook {
-            caught_up: lattice.shelf().is_caught_up(),
+            caught_up: lattice.store().is_caught_up(),
             schism: lattice.schism().is_some(),
             at_risk: self.history.money().at_risk,
             limit: self.limit,

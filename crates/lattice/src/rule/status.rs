@@ -1,0 +1,132 @@
+//! The one byte that the rule keeps for each block, and a running digest of them all.
+
+use std::fmt;
+
+use crate::{Hash, Ref};
+
+/// What the rule makes of a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// Something in its past is not held yet.
+    Waiting,
+    /// It moves its money.
+    Applied,
+    /// Another block has its place, or that of a block before it.
+    Lost,
+    /// It keeps its place, but there is not that much money.
+    Unfunded,
+    /// It keeps its place, but is not the first to claim an applied send to its account.
+    BadSource,
+}
+
+impl Verdict {
+    const ALL: [Self; 5] = [Self::Waiting, Self::Applied, Self::Lost, Self::Unfunded, Self::BadSource];
+
+    /// Its name in dumps and over HTTP.
+    pub fn name(self) -> &'static str {
+        ["waiting", "applied", "lost", "unfunded", "bad-source"][self as usize]
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// A verdict, and whether it can still flip.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BlockStatus {
+    /// The verdict.
+    pub verdict: Verdict,
+    /// True once no block or checkpoint can change it.
+    pub is_final: bool,
+}
+
+const VERDICT: u8 = 0b111;
+const FINAL: u8 = 1 << 3;
+const CLAIMED: u8 = 1 << 4;
+
+#[derive(Default)]
+pub(super) struct Statuses {
+    bytes: Vec<u8>,
+    /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
+    pub sum: [u64; 4],
+    /// The sum of some bytes of the hash of every block that has lost for good.
+    pub dead: u32,
+    pub provisional: u32,
+    pub revisions: u64,
+}
+
+impl Statuses {
+    /// Adds a block, as waiting.
+    pub fn push(&mut self, hash: &Hash) {
+        self.bytes.push(Verdict::Waiting as u8);
+        self.provisional += 1;
+        self.add(hash, weight(Verdict::Waiting));
+    }
+
+    pub fn len(&self) -> u32 {
+        self.bytes.len() as u32
+    }
+
+    pub fn get(&self, at: Ref) -> BlockStatus {
+        let byte = self.byte(at);
+        BlockStatus { verdict: Verdict::ALL[usize::from(byte & VERDICT)], is_final: byte & FINAL != 0 }
+    }
+
+    pub fn set_verdict(&mut self, at: Ref, hash: &Hash, verdict: Verdict) {
+        let old = self.get(at);
+        if old.verdict == verdict {
+            return;
+        }
+        if !old.is_final {
+            self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
+        }
+        self.revisions += u64::from(at.0 + 1 != self.len() || old.verdict != Verdict::Waiting);
+        let byte = self.byte_mut(at);
+        *byte = *byte & !VERDICT | verdict as u8;
+    }
+
+    pub fn set_final(&mut self, at: Ref, hash: &Hash) {
+        let old = self.get(at);
+        if !old.is_final {
+            self.add(hash, weight(old.verdict).wrapping_neg());
+            self.provisional -= 1;
+            if old.verdict == Verdict::Lost {
+                self.dead = self.dead.wrapping_add(u32::from_le_bytes(std::array::from_fn(|i| hash.0[28 + i])));
+            }
+            *self.byte_mut(at) |= FINAL;
+        }
+    }
+
+    pub fn is_claimed(&self, send: Ref) -> bool {
+        self.byte(send) & CLAIMED != 0
+    }
+
+    pub fn set_claimed(&mut self, send: Ref, claimed: bool) {
+        let byte = self.byte_mut(send);
+        *byte = if claimed { *byte | CLAIMED } else { *byte & !CLAIMED };
+    }
+
+    #[inline]
+    fn byte(&self, at: Ref) -> u8 {
+        self.bytes[at.0 as usize]
+    }
+
+    #[inline]
+    fn byte_mut(&mut self, at: Ref) -> &mut u8 {
+        &mut self.bytes[at.0 as usize]
+    }
+
+    fn add(&mut self, hash: &Hash, weight: u64) {
+        for (sum, word) in self.sum.iter_mut().zip(hash.0.as_chunks().0) {
+            *sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(weight));
+        }
+    }
+}
+
+/// Odd, so that multiplying loses nothing of the hash.
+fn weight(verdict: Verdict) -> u64 {
+    2 * verdict as u64 + 1
+}

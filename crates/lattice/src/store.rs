@@ -1,0 +1,163 @@
+//! Where the lattice keeps what never changes, so that only verdicts and chains need memory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Aggregate, Amount, Block, Checkpoint, Hash, StoredProof};
+
+/// A block, numbered in order of arrival. It means nothing on another device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ref(pub u32);
+
+/// An address, numbered in the order first seen. It means nothing on another device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Acct(pub u32);
+
+/// A block with its long names replaced by local numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Record {
+    /// The block's hash.
+    pub hash: Hash,
+    /// Whose chain it is in.
+    pub account: Acct,
+    /// Its place there.
+    pub seq: u32,
+    /// The block before it, if that was held when this one arrived. See [`crate::Lattice::prev`].
+    pub prev: Option<Ref>,
+    /// What it does.
+    pub body: LocalBody,
+}
+
+/// A [`crate::Body`] in local numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LocalBody {
+    /// Starts an account.
+    Open,
+    /// New money.
+    Mint {
+        /// How much.
+        amount: Amount,
+    },
+    /// A payment.
+    Send {
+        /// The payee.
+        to: Acct,
+        /// How much.
+        amount: Amount,
+        /// The signer's clock.
+        minute: u32,
+    },
+    /// Claims a payment.
+    Receive {
+        /// The block claimed, if that was held when this one arrived. See [`crate::Lattice::source`].
+        source: Option<Ref>,
+        /// What that block sends to this account, or 0. A copy, to spare a walk along a chain a second read a block.
+        offered: u64,
+    },
+}
+
+/// Append-only storage for a lattice. Addresses, blocks, checkpoints and aggregates are each numbered from 0.
+///
+/// Pushing cannot fail: a store on a disk holds back what it cannot write yet, and tells its owner.
+pub trait BlockStore {
+    /// Adds an address.
+    fn push_address(&mut self, address: &Address);
+    /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
+    /// one that is not held.
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
+    /// Adds a checkpoint.
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
+    /// Adds an aggregate, and returns its number.
+    fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32;
+
+    /// How many addresses there are.
+    fn addresses(&self) -> u32;
+    /// How many blocks have been pushed.
+    fn blocks(&self) -> u32;
+    /// How many checkpoints have been pushed.
+    fn checkpoints(&self) -> u32;
+
+    /// Reads an address.
+    fn address(&self, account: Acct) -> Address;
+    /// Reads a block's record.
+    fn record(&self, at: Ref) -> Record;
+    /// Says that these records are about to be read, so that they can be fetched from memory all at once.
+    fn warm(&self, _blocks: &[Ref]) {}
+    /// Reads the whole block, if it was pushed with one.
+    fn whole(&self, at: Ref) -> Option<Block>;
+    /// Reads a block's proof, if it was pushed with one.
+    fn stored_proof(&self, at: Ref) -> Option<StoredProof>;
+    /// Reads an aggregate.
+    fn aggregate(&self, index: u32) -> Aggregate;
+    /// Reads a checkpoint.
+    fn checkpoint(&self, index: u32) -> Checkpoint;
+    /// How many blocks had been pushed before that checkpoint was.
+    fn blocks_before(&self, checkpoint: u32) -> u32;
+}
+
+/// A store on the heap, for tests and tools.
+#[derive(Debug, Clone, Default)]
+pub struct MemoryStore {
+    addresses: Vec<Address>,
+    blocks: Vec<(Record, Option<Box<Block>>, Option<StoredProof>)>,
+    checkpoints: Vec<(Checkpoint, u32)>,
+    aggregates: Vec<Aggregate>,
+}
+
+impl BlockStore for MemoryStore {
+    fn push_address(&mut self, address: &Address) {
+        self.addresses.push(*address);
+    }
+
+    fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>) {
+        self.blocks.push((*record, whole.cloned().map(Box::new), proof.copied()));
+    }
+
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.checkpoints.push((checkpoint.clone(), self.blocks()));
+    }
+
+    fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32 {
+        self.aggregates.push(aggregate.clone());
+        self.aggregates.len() as u32 - 1
+    }
+
+    fn addresses(&self) -> u32 {
+        self.addresses.len() as u32
+    }
+
+    fn blocks(&self) -> u32 {
+        self.blocks.len() as u32
+    }
+
+    fn checkpoints(&self) -> u32 {
+        self.checkpoints.len() as u32
+    }
+
+    fn address(&self, account: Acct) -> Address {
+        self.addresses[account.0 as usize]
+    }
+
+    fn record(&self, at: Ref) -> Record {
+        self.blocks[at.0 as usize].0
+    }
+
+    fn whole(&self, at: Ref) -> Option<Block> {
+        self.blocks[at.0 as usize].1.as_deref().cloned()
+    }
+
+    fn stored_proof(&self, at: Ref) -> Option<StoredProof> {
+        self.blocks[at.0 as usize].2
+    }
+
+    fn aggregate(&self, index: u32) -> Aggregate {
+        self.aggregates[index as usize].clone()
+    }
+
+    fn checkpoint(&self, index: u32) -> Checkpoint {
+        self.checkpoints[index as usize].0.clone()
+    }
+
+    fn blocks_before(&self, checkpoint: u32) -> u32 {
+        self.checkpoints[checkpoint as usize].1
+    }
+}

@@ -1,0 +1,167 @@
+//! A live device, and a neighbour with an enrolled key who says what it likes.
+
+use std::time::Duration;
+
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, Proof, Ref, StoredProof};
+use kestrel_node::{Action, Device, Message};
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Peer, Run, merge};
+use kestrel_wallet::Order;
+
+use crate::dice::Dice;
+use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
+
+const STEP: Duration = Duration::from_millis(400);
+
+/// The victim and one neighbour at a time.
+pub struct Pair {
+    pub devices: [Device<MemoryDisk>; 2],
+    link: Peer,
+    now: Duration,
+    heard: Vec<Vec<u8>>,
+}
+
+impl Pair {
+    /// The victim has the shared history, and its neighbour all of the world's.
+    pub fn new(disk: MemoryDisk, neighbour: usize) -> Self {
+        let devices =
+            [WORLD.device(VICTIM, disk, WORLD.shared), WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
+        let mut pair = Self { devices, link: Peer(0), now: Duration::from_secs(6), heard: Vec::new() };
+        pair.relink();
+        pair
+    }
+
+    /// Both ends do what is due. `meddle` says what the victim gets in place of each message.
+    pub fn step(&mut self, mut meddle: impl FnMut(Message) -> Vec<Vec<u8>>) {
+        self.now += STEP;
+        for from in [1, 0] {
+            for action in self.devices[from].flush(self.now).unwrap() {
+                match action {
+                    Action::Send(link, message) if from == 0 => {
+                        self.devices[1].receive(link, &message.encode(), self.now)
+                    }
+                    Action::Send(_, message) => meddle(message).into_iter().for_each(|bytes| self.tell(bytes)),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub fn run(&mut self, steps: usize) {
+        (0..steps).for_each(|_| self.step(|message| vec![message.encode()]));
+    }
+
+    pub fn pay(&mut self, device: usize, request: u8) {
+        let (to, amount) = (WORLD.people[PEOPLE - 2].address(), Amount::try_from(1).unwrap());
+        _ = self.devices[device].pay(&Order { request: Hash([request; 32]), to, amount, minute: 0 });
+    }
+
+    fn tell(&mut self, bytes: Vec<u8>) {
+        self.devices[0].receive(self.link, &bytes, self.now);
+        self.heard.push(bytes);
+    }
+
+    fn relink(&mut self) {
+        self.devices.iter_mut().for_each(|device| device.link_down(self.link));
+        self.link.0 += 1;
+        for end in [0, 1] {
+            let key = self.devices[1 - end].identity().key.public();
+            self.devices[end].link_up(self.link, key);
+        }
+    }
+
+    /// The cheat signs a block after any of its own, and may ask the victim to keep it.
+    fn sign(&mut self, dice: &mut Dice) {
+        let (cheat, lattice) = (&WORLD.people[CHEAT], self.devices[1].lattice());
+        let held: Vec<BlockId> = (0..lattice.len()).rev().map(|at| lattice.id(Ref(at))).collect();
+        let own: Vec<_> = held.iter().filter(|id| id.account == cheat.address()).collect();
+        let (prev, other) = (*own[dice.below(own.len())], held[dice.below(held.len())]);
+        let body = match dice.below(5) {
+            0 => send(other.account, dice.edge().clamp(1, Amount::MOST)),
+            1 => send(WORLD.people[[VICTIM, CHEAT][dice.below(2)]].address(), 1 + dice.below(9) as u64),
+            2 => Body::Send {
+                to: kestrel_lattice::Address([dice.byte(); 32]),
+                amount: 1.try_into().unwrap(),
+                minute: dice.edge() as u32,
+            },
+            3 => Body::Receive { source: other },
+            _ => Body::Receive { source: BlockId { seq: dice.edge() as u32, hash: Hash([dice.byte(); 32]), ..other } },
+        };
+        let block = Block::after(&prev, body.clone());
+        let id = lattice.network().id(&block);
+        let mut signed = cheat.key.sign_block(&id);
+        signed.bls.iter_mut().for_each(|share| share.0[0] ^= dice.byte() & 0x20);
+        self.devices[1].admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(signed))));
+        if dice.below(2) == 1 {
+            let proof = Some(Proof::Signed(signed));
+            self.tell(
+                Message::Keep(Run { account: id.account, seq: id.seq, prev: prev.hash, bodies: vec![body], proof })
+                    .encode(),
+            );
+        }
+    }
+}
+
+/// Any bytes, at the start of a merge.
+pub fn message(bytes: &[u8]) {
+    if Message::decode(bytes).is_some() {
+        let mut pair = Pair::new(MemoryDisk::default(), CHEAT);
+        pair.run(1);
+        pair.tell(bytes.to_vec());
+        pair.run(2);
+    }
+}
+
+pub fn message_seeds() -> Vec<Vec<u8>> {
+    let mut pair = Pair::new(MemoryDisk::default(), CHEAT);
+    for request in 0..3 {
+        pair.run(20);
+        [0, 1].into_iter().for_each(|device| pair.pay(device, request));
+    }
+    pair.heard
+}
+
+/// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
+/// Afterwards the victim must hold nothing forged, and must come to agree with an honest neighbour.
+pub fn cheat(bytes: &[u8]) {
+    let (mut dice, mut pair) = (Dice(bytes), Pair::new(MemoryDisk::default(), CHEAT));
+    for _ in 0..60 {
+        match dice.below(16) {
+            _ if dice.is_empty() => break,
+            0..=2 => pair.sign(&mut dice),
+            3 => pair.pay(dice.below(2), dice.byte()),
+            4 => pair.relink(),
+            5 => pair.now += STEP * dice.below(256) as u32,
+            6 => pair.heard.get(dice.below(pair.heard.len())).cloned().into_iter().for_each(|old| pair.tell(old)),
+            _ => pair.step(|message| match dice.below(16) {
+                15 => Vec::new(),
+                14 => vec![message.encode(); 2],
+                11.. => vec![spoil(&mut dice, message)],
+                _ => vec![message.encode()],
+            }),
+        }
+    }
+    pair.devices[1] = WORLD.device(WITNESS, MemoryDisk::default(), usize::MAX);
+    pair.relink();
+    let view = |device: &Device<MemoryDisk>| (device.lattice().len(), device.lattice().digest());
+    let agrees = (0..1000).any(|_| {
+        pair.run(1);
+        view(&pair.devices[0]) == view(&pair.devices[1])
+    });
+    assert!(agrees, "the cheat has kept two honest devices apart");
+    WORLD.check(pair.devices[0].lattice(), &[VICTIM, WITNESS, CHEAT]);
+}
+
+/// Bytes that are no message would only end the link, so they are not sent.
+fn spoil(dice: &mut Dice, mut message: Message) -> Vec<u8> {
+    if let Message::Merge(merge::Message::Word { word: merge::Word::Answer { bundle, .. }, .. }) = &mut message
+        && let merge::Delivery::Inline(bytes) = bundle
+    {
+        dice.spoil(bytes);
+        return message.encode();
+    }
+    let mut bytes = message.encode();
+    dice.spoil(&mut bytes);
+    Message::decode(&bytes).unwrap_or(message).encode()
+}

@@ -1,0 +1,173 @@
+//! Real `kestrel` processes on loopback, on a forged network.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use kestrel_lattice::Address;
+use kestrel_node::files::{self, KeyFile};
+use serde_json::{Value, json};
+
+use crate::flood::Badge;
+
+/// Enough for the largest aggregate.
+const PEOPLE: usize = 140;
+/// Accounts up to this one have key files.
+const KEYS: usize = 20;
+/// In cents.
+pub const GRANT: u64 = 5000;
+
+/// A network in which everybody has had a grant. Node `n` has account `n`, and node 0 is the ledger.
+pub struct Valley {
+    binary: PathBuf,
+    folder: tempfile::TempDir,
+    /// A loopback address of its own, so that no other test can take its ports.
+    host: Ipv4Addr,
+    /// By account.
+    pub addresses: Vec<Address>,
+}
+
+/// A running node. Dropping it kills it.
+pub struct Process {
+    child: Child,
+    /// For links and for HTTP.
+    pub address: String,
+    /// Its data folder.
+    pub data: PathBuf,
+}
+
+impl Valley {
+    /// Forges the network.
+    pub fn new(binary: &Path) -> Self {
+        let (folder, binary) = (tempfile::tempdir().unwrap(), binary.canonicalize().unwrap());
+        let grants: String = (1..PEOPLE).map(|payee| format!("0,all,0,{payee},{GRANT},1\n")).collect();
+        fs::write(folder.path().join("trace.csv"), format!("time,side,payer,payee,amount,received\n{grants}")).unwrap();
+        let keys = (1..=KEYS).map(|key| key.to_string()).collect::<Vec<_>>().join(",");
+        let forge =
+            Command::new(&binary).current_dir(&folder).args(["forge", "trace.csv", "net", "--keys", &keys]).output();
+        assert!(forge.unwrap().status.success());
+        let accounts = fs::read_to_string(folder.path().join("net/accounts.csv")).unwrap();
+        let addresses = accounts.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse().unwrap()).collect();
+        let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
+        Self { binary, folder, host, addresses }
+    }
+
+    /// What an account needs to make links.
+    pub fn badge(&self, account: usize) -> Badge {
+        let net = self.folder.path().join("net");
+        let identity = KeyFile::read(&net.join(format!("keys/{account}.key"))).unwrap().open("").unwrap();
+        Badge { network: files::read_network(&net.join("network.json")).unwrap(), identity }
+    }
+
+    /// The log that every node starts with.
+    pub fn log(&self) -> Vec<u8> {
+        fs::read(self.folder.path().join("net/all/blocks.log")).unwrap()
+    }
+
+    /// Starts a node, or starts it again, and has it dial some others.
+    pub fn start(&self, node: usize, dials: &[usize]) -> Process {
+        self.start_within(node, dials, None)
+    }
+
+    /// The same, on a disk that is full once any file has this many bytes.
+    pub fn start_within(&self, node: usize, dials: &[usize], room: Option<u64>) -> Process {
+        let place = |node: usize| format!("{}:{}", self.host, 9000 + node);
+        let (role, name) = if node == 0 { ("ledger", "ledger".into()) } else { ("node", node.to_string()) };
+        let (net, address) = (self.folder.path().join("net"), place(node));
+        let data = net.join(&name);
+        if !data.exists() {
+            fs::create_dir(&data).unwrap();
+            fs::copy(net.join("all/blocks.log"), data.join("blocks.log")).unwrap();
+        }
+        let limit = room.map_or(String::new(), |room| format!("trap '' XFSZ; ulimit -f {};", room / 512));
+        let mut line = format!("{limit} exec \"$0\" {role} --network network.json --key keys/{name}.key --data {name}");
+        line += &format!(" --listen {address} --api {address}");
+        line.extend(dials.iter().map(|to| format!(" --{} {}", if *to == 0 { "ledger" } else { "peer" }, place(*to))));
+        let log = fs::File::create(data.with_extension("log")).unwrap();
+        let mut command = Command::new("sh");
+        command
+            .current_dir(net)
+            .arg("-c")
+            .arg(line)
+            .arg(&self.binary)
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .stderr(log);
+        let process = Process { child: command.spawn().unwrap(), address, data };
+        eventually("a node starts", || TcpStream::connect(&process.address).is_ok());
+        process
+    }
+}
+
+impl Process {
+    /// A call under `/v1/`.
+    pub fn get(&self, path: &str) -> (u16, Value) {
+        self.call(&format!("GET /v1/{path} HTTP/1.1"), "")
+    }
+
+    /// Its status.
+    pub fn status(&self) -> Value {
+        self.get("status").1
+    }
+
+    /// Pays one cent.
+    pub fn pay(&self, key: impl std::fmt::Display, to: Address) -> (u16, Value) {
+        let order = json!({ "to": to.to_string(), "amount": 1 }).to_string();
+        self.call(&format!("POST /v1/payments HTTP/1.1\r\nIdempotency-Key: {key}"), &order)
+    }
+
+    /// What it has logged since it started.
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.data.with_extension("log")).unwrap()
+    }
+
+    /// Its memory that no file backs, in bytes. Zero where the system does not tell.
+    pub fn heap(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap_or_default();
+        let kilobytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+        kilobytes.map_or(0, |number| 1024 * number.trim().parse::<u64>().unwrap())
+    }
+
+    fn call(&self, head: &str, body: &str) -> (u16, Value) {
+        let (_, token) = files::read_api(&self.data).unwrap();
+        let mut stream = TcpStream::connect(&self.address).unwrap_or_else(|_| panic!("it has died:\n{}", self.log()));
+        let ours = format!("Authorization: Bearer {token}\r\nConnection: close\r\nContent-Length: {}", body.len());
+        stream.write_all(format!("{head}\r\n{ours}\r\n\r\n{body}").as_bytes()).unwrap();
+        let mut answer = String::new();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        let (_, json) = answer.split_once("\r\n\r\n").unwrap_or_else(|| panic!("it has died:\n{}", self.log()));
+        (answer[9..12].parse().unwrap(), serde_json::from_str(json).unwrap())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+const PATIENCE: Duration = Duration::from_secs(180);
+
+/// Waits for something, and panics if it takes minutes.
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "it never happened that {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Waits until these nodes hold the same blocks and judge them alike.
+#[track_caller]
+pub fn agree(nodes: &[&Process]) {
+    eventually("they agree", || {
+        let views: Vec<_> = nodes.iter().map(|node| node.status()).collect();
+        views.iter().all(|view| (&view["blocks"], &view["digest"]) == (&views[0]["blocks"], &views[0]["digest"]))
+    });
+}

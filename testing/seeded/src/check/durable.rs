@@ -1,0 +1,144 @@
+//! Promise 1: what a device has said is on its disk would be there if the power failed at that instant.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, BlockStore, Hash, Ref};
+use kestrel_node::Message;
+use kestrel_store::{Diary, Log, MemoryDisk};
+use kestrel_wallet::Note;
+
+use crate::world::World;
+use crate::{Checked, Seen};
+
+impl World {
+    pub fn check_message(&mut self, host: usize, message: &Message) -> Checked {
+        if let Message::Receipt(receipt) = message
+            && host < self.plan.honest()
+        {
+            let holds = self.holds_chain(host, &receipt.id, false);
+            ensure!(holds, "{} gave a receipt for {:?} before it was durable", self.hosts[host].name, receipt.id);
+            let is_provable = self.truth.is_provable(self.hosts[host].life().device.lattice(), &receipt.id);
+            ensure!(
+                is_provable,
+                "{} gave a receipt for {:?}, and could not pass it on",
+                self.hosts[host].name,
+                receipt.id
+            );
+        }
+        Ok(())
+    }
+
+    /// A witness whose disk was destroyed while its receipt was on the way still counts.
+    pub fn check_saved(&mut self, payer: usize, id: &BlockId) -> Checked {
+        if payer >= self.plan.honest() {
+            return Ok(());
+        }
+        trace!(self, "{} says that {id:?} is saved", self.hosts[payer].name);
+        let is_witnessed = (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
+        ensure!(self.holds_chain(payer, id, true), "{id:?} is called saved, and is not durable on its payer");
+        ensure!(is_witnessed, "{id:?} is called saved, and is durable on no other device");
+        if self.truth.saved.insert(*id) {
+            self.coverage.note(Seen::Saved);
+            if !self.is_calm && self.dice.percent(2) {
+                self.after(Duration::ZERO, move |world| world.wipe(payer));
+            }
+        }
+        Ok(())
+    }
+
+    /// A wallet's new block, and all that it depends on, must be durable before any of it leaves. If it was signed
+    /// before a crash, a fault may have destroyed some of that since.
+    pub(super) fn check_grounded(&mut self, host: usize, block: Ref, is_old: bool) -> Checked {
+        let life = self.hosts[host].life();
+        let (lattice, mut queue, mut past) = (life.device.lattice(), vec![block], Vec::new());
+        while let Some(at) = queue.pop() {
+            // The rule does not need a dead block, which may well have arrived since.
+            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
+                let record = lattice.record(at);
+                queue.extend([lattice.prev(at, &record), lattice.source(at, &record)].into_iter().flatten());
+                past.push(lattice.id(at));
+            }
+        }
+        for id in &past {
+            let is_durable = is_old && self.hosts[host].forgotten.contains(&id.hash) || self.is_durable(host, &id.hash);
+            ensure!(is_durable, "{} let {:?} out before {id:?} was durable", self.hosts[host].name, past[0]);
+        }
+        Ok(())
+    }
+
+    /// Does something to a stopped host's disk that must not cost it anything durable.
+    pub fn survives(&mut self, host: usize, crash: impl FnOnce(&mut Self)) -> Checked {
+        let mut promised = std::mem::take(&mut self.hosts[host].durable);
+        promised.extend(self.recoverable(host));
+        crash(self);
+        self.hosts[host].durable = self.recoverable(host);
+        let lost = promised.difference(&self.hosts[host].durable).next();
+        ensure!(lost.is_none(), "a crash took {lost:?} from {}, where it was durable", self.hosts[host].name);
+        Ok(())
+    }
+
+    /// Does something to a stopped host's disk that may.
+    pub fn forgets(&mut self, host: usize, damage: impl FnOnce(&mut Self)) {
+        let before = self.on_disk(host);
+        damage(self);
+        self.hosts[host].durable = self.recoverable(host);
+        let lost: Vec<Hash> = before.difference(&self.hosts[host].durable).copied().collect();
+        self.truth.losses += u32::from(!lost.is_empty());
+        self.hosts[host].forgotten.extend(lost);
+    }
+
+    /// What a host's disk holds, synced or not.
+    pub(super) fn on_disk(&self, host: usize) -> BTreeSet<Hash> {
+        self.blocks_on(self.hosts[host].disk.copy(), host)
+    }
+
+    /// That, but for the wallet's own notes, which may lack their past.
+    pub(super) fn in_store(&self, host: usize) -> BTreeSet<Hash> {
+        stored_on(self.hosts[host].disk.copy())
+    }
+
+    fn holds_chain(&mut self, host: usize, head: &BlockId, or_held: bool) -> bool {
+        let chain: Vec<Hash> = self.truth.chain(head).map(|(id, _)| id.hash).collect();
+        let holds = |hash: &Hash| or_held && self.hosts[host].forgotten.contains(hash) || self.is_durable(host, hash);
+        chain.len() == head.seq as usize + 1 && chain.iter().all(holds)
+    }
+
+    fn is_durable(&mut self, host: usize, hash: &Hash) -> bool {
+        if !self.hosts[host].durable.contains(hash) {
+            let found = self.recoverable(host);
+            self.hosts[host].durable.extend(found);
+        }
+        self.hosts[host].durable.contains(hash)
+    }
+
+    /// What recovery would find if the power failed now.
+    fn recoverable(&self, host: usize) -> BTreeSet<Hash> {
+        self.blocks_on(synced(&self.hosts[host].disk), host)
+    }
+
+    fn blocks_on(&self, mut disk: MemoryDisk, host: usize) -> BTreeSet<Hash> {
+        let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
+        disk.set_fuse(None);
+        let mut blocks = stored_on(disk.clone());
+        for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
+            if let Note::Signed { block, .. } = note {
+                blocks.insert(network.id(&block).hash);
+            }
+        }
+        blocks
+    }
+}
+
+/// A copy of a disk, as it would be if the power failed now.
+fn synced(disk: &MemoryDisk) -> MemoryDisk {
+    let disk = disk.copy();
+    disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+    disk
+}
+
+/// The blocks in a disk's log.
+fn stored_on(mut disk: MemoryDisk) -> BTreeSet<Hash> {
+    let Ok((_, log)) = Log::inspect(&mut disk) else { return BTreeSet::new() };
+    (0..log.blocks()).map(|at| log.record(Ref(at)).hash).collect()
+}

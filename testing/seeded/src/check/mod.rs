@@ -1,0 +1,145 @@
+//! The promises. The checks see everything, and believe nothing that a device says of itself.
+
+mod durable;
+mod ending;
+mod signing;
+mod verdicts;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Block, BlockId, BlockStatus, BlockStore, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
+use kestrel_sync::Peer;
+
+use crate::Checked;
+use crate::world::World;
+
+/// All that has ever happened, on any host.
+#[derive(Default)]
+pub struct Truth {
+    /// Every block that its owner has signed, and could have let out.
+    blocks: BTreeMap<BlockId, Block>,
+    /// Blocks of a flush that crashed. They never left, but a recovery may find them.
+    unreleased: BTreeSet<BlockId>,
+    /// The idempotency key that each payment was signed for.
+    requests: BTreeMap<BlockId, Hash>,
+    saved: BTreeSet<BlockId>,
+    finals: BTreeMap<BlockId, Verdict>,
+    checkpoints: BTreeMap<u64, Hash>,
+    /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
+    opinions: BTreeMap<(u128, u64), blake3::Hash>,
+    /// What the logs of honest hosts held when the storm ended.
+    stored: BTreeSet<Hash>,
+    /// How many times a disk has lost what was durable.
+    losses: u32,
+}
+
+/// What the checks remember of one device since it started.
+#[derive(Default)]
+pub struct Watch {
+    /// Its blocks in order of arrival, as last seen.
+    held: Vec<(BlockId, BlockStatus)>,
+    /// The sum of their hashes.
+    sum: u128,
+    /// The state of the lattice when it was last checked.
+    checked: Option<(u32, u32, Hash)>,
+    checkpoints: u32,
+    /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
+    pub asked: BTreeMap<Peer, u32>,
+    /// The longest chain of its own that a peer has told it of.
+    told: Option<u32>,
+    /// Blocks whose whole past is known to be durable.
+    grounded: BTreeSet<Ref>,
+    /// Payments that clients will be told of after the next flush.
+    pub answers: Vec<BlockId>,
+    /// Its wallet has been ready to pay since the storm ended.
+    pub has_resumed: bool,
+}
+
+impl Truth {
+    pub fn register(&mut self, network: &Network, block: &Block) -> BlockId {
+        let id = network.id(block);
+        self.blocks.insert(id, block.clone());
+        id
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = (&BlockId, &Block)> {
+        self.blocks.iter()
+    }
+
+    /// A block and those before it in its account, last first.
+    pub fn chain(&self, head: &BlockId) -> impl Iterator<Item = (&BlockId, &Block)> {
+        let prev = |(_, block): &(&BlockId, &Block)| self.blocks.get_key_value(&block.prev_id()?);
+        std::iter::successors(self.blocks.get_key_value(head), prev)
+    }
+
+    pub fn children(&self, of: &BlockId) -> impl Iterator<Item = BlockId> {
+        let next = |hash| BlockId { seq: of.seq + 1, hash, ..*of };
+        let rivals = self.blocks.range(next(Hash::default())..=next(Hash::MAX));
+        rivals.filter(|(_, block)| block.prev == of.hash).map(|(id, _)| *id)
+    }
+
+    /// Whether a device could show a peer that this block is authentic.
+    pub fn is_provable(&self, lattice: &Lattice<impl BlockStore>, id: &BlockId) -> bool {
+        let mut queue = vec![*id];
+        while let Some(id) = queue.pop() {
+            let Some(at) = lattice.find(&id) else { continue };
+            let is_anchored = lattice.status(at).is_final && lattice.status(at).verdict != Verdict::Lost;
+            if id.seq == 0 || is_anchored || lattice.stored_proof(at).is_some() {
+                return true;
+            }
+            queue.extend(self.children(&id));
+        }
+        false
+    }
+
+    /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet.
+    pub fn unproved(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
+        let heads = signed_or_covered(lattice).into_iter().flat_map(|checkpoint| checkpoint.heads);
+        let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
+        let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
+        let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
+        ids.filter(|id| !is_named(id)).last()
+    }
+
+    pub fn is_anchored(&self, id: &BlockId) -> bool {
+        self.finals.get(id).is_some_and(|verdict| *verdict != Verdict::Lost)
+    }
+
+    /// The last checkpoint that any device has held.
+    pub fn released(&self) -> u64 {
+        self.checkpoints.last_key_value().map_or(0, |(number, _)| *number)
+    }
+}
+
+/// The stored checkpoints that prove anything: an unsigned one must lead up to a signature.
+fn signed_or_covered(lattice: &Lattice<impl BlockStore>) -> Vec<Checkpoint> {
+    let store = lattice.store();
+    let mut checkpoints: Vec<Checkpoint> = (0..store.checkpoints()).map(|index| store.checkpoint(index)).collect();
+    checkpoints.sort_by_key(|checkpoint| Reverse(checkpoint.number));
+    let mut covered = BTreeSet::new();
+    checkpoints.retain(|checkpoint| {
+        let is_proof = checkpoint.is_signed() || covered.contains(&checkpoint.hash(lattice.network()));
+        covered.extend(is_proof.then_some(checkpoint.prev));
+        is_proof
+    });
+    checkpoints
+}
+
+impl World {
+    /// Runs after each flush, before anything leaves.
+    pub fn check_device(&mut self, host: usize) -> Checked {
+        if host >= self.plan.honest() {
+            return Ok(());
+        }
+        self.check_new_blocks(host)?;
+        self.check_checkpoints(host)?;
+        self.check_verdicts(host)?;
+        for id in std::mem::take(&mut self.hosts[host].life().watch.answers) {
+            if self.hosts[host].life().device.is_saved(&id) == Some(true) {
+                self.check_saved(host, &id)?;
+            }
+        }
+        Ok(())
+    }
+}

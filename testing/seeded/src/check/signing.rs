@@ -1,0 +1,120 @@
+//! Only owners sign; one key signs one block; and an honest wallet forks only when it cannot know better.
+
+use kestrel_lattice::{Block, BlockId, BlockStatus, Body, Ref, StoredProof, Verdict};
+use kestrel_node::Message;
+use kestrel_sync::Peer;
+use kestrel_wallet::Order;
+
+use super::Watch;
+use crate::world::World;
+use crate::{Checked, Seen};
+
+impl Watch {
+    pub fn hear(&mut self, knows: Option<u32>) {
+        self.told = self.told.max(knows);
+    }
+}
+
+impl World {
+    /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
+    pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
+        let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return };
+        if matches!(Message::decode(bytes), Some(Message::Recall(_))) {
+            let [a, b] = self.edges[edge].ends;
+            let owner = self.hosts[a + b - host].address;
+            let life = self.hosts[host].life();
+            let own = self.truth.blocks.keys().rev().filter(|id| id.account == owner);
+            let mut provable = own.filter(|id| self.truth.is_provable(life.device.lattice(), id));
+            let known = provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1);
+            life.watch.asked.entry(peer).or_insert(known);
+        }
+    }
+
+    /// If this message answers such a question: what its sender knew when it was asked.
+    pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
+        let known = self.hosts[from].life().watch.asked.get(&peer).copied();
+        matches!(message, Message::Recalled { .. }).then(|| known.expect("an answer follows a question"))
+    }
+
+    pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
+        let is_retry = self.truth.requests.insert(id, order.request) == Some(order.request);
+        self.coverage.note_if(is_retry, Seen::Retry);
+        let life = self.hosts[host].life();
+        life.watch.answers.push(id);
+        let lattice = life.device.lattice();
+        let body = lattice.find(&id).map(|at| lattice.block(at).body);
+        let is_right = |body| matches!(body, Body::Send { to, amount, .. } if (to, amount) == (order.to, order.amount));
+        ensure!(body.is_none_or(is_right), "{order:?} was answered with {id:?}, which is another payment");
+        Ok(())
+    }
+
+    /// Notes what a device that is crashing had signed since its last flush.
+    pub fn note_unreleased(&mut self, host: usize) {
+        let owner = self.hosts[host].address;
+        let Some(life) = &self.hosts[host].life else { return };
+        let lattice = life.device.lattice();
+        let ids = lattice.refs(life.watch.held.len() as u32..lattice.len()).map(|at| lattice.id(at));
+        self.truth.unreleased.extend(ids.filter(|id| id.account == owner && !self.truth.blocks.contains_key(id)));
+    }
+
+    pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
+        let life = self.hosts[host].life();
+        for at in life.device.lattice().refs(life.watch.held.len() as u32..u32::MAX) {
+            let life = self.hosts[host].life();
+            let id = life.device.lattice().id(at);
+            let block = life.device.lattice().block(at);
+            self.coverage.note_if(
+                matches!(life.device.lattice().stored_proof(at), Some(StoredProof::Aggregated(_))),
+                Seen::Aggregated,
+            );
+            life.watch.held.push((id, BlockStatus { verdict: Verdict::Waiting, is_final: false }));
+            life.watch.sum = life.watch.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));
+            let name = &self.hosts[host].name;
+            match self.truth.blocks.get(&id) {
+                Some(signed) => ensure!(*signed == block, "{name} holds {block:?} in place of {signed:?}"),
+                None if id.account == self.hosts[host].address => self.check_signed(host, at, id, &block)?,
+                None => {
+                    let is_forgers = self.hosts[self.plan.honest()..].iter().any(|host| host.address == id.account);
+                    ensure!(is_forgers, "{name} holds {id:?}, which its owner never let out");
+                    self.truth.register(&self.fixture.network, &block);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_signed(&mut self, host: usize, at: Ref, id: BlockId, block: &Block) -> Checked {
+        let name = self.hosts[host].name.clone();
+        trace!(self, "{name} signs {id:?} after {:?}: {:?}", block.prev, block.body);
+        let is_fresh = !self.truth.unreleased.contains(&id);
+        self.check_grounded(host, at, !is_fresh)?;
+        let (life, forgotten) = (self.hosts[host].life.as_ref().expect("it is running"), &self.hosts[host].forgotten);
+        let (lattice, told) = (life.device.lattice(), life.watch.told);
+        ensure!(!is_fresh || told.is_some(), "{name} signed {id:?} before comparing its chain with a peer's");
+
+        let prev = block.prev_id().expect("an open is never signed by a device");
+        let own = || self.truth.blocks.keys().filter(|other| other.account == id.account);
+        let has_forked = own().zip(own().skip(1)).any(|(a, b)| a.seq == b.seq);
+        for rival in self.truth.children(&prev) {
+            let is_held = lattice.find(&rival).is_some_and(|rival| rival < at);
+            ensure!(forgotten.contains(&rival.hash), "{name} signed {id:?}, though no fault took {rival:?} from it");
+            ensure!(!is_fresh || !is_held, "{name} signed {id:?}, though it held {rival:?}");
+            // Once there are two branches, a long chain elsewhere says nothing of this one.
+            let knew_better = is_fresh && !has_forked && told > Some(id.seq);
+            ensure!(!knew_better, "{name} signed {id:?}, though a peer had told it of {rival:?}");
+            self.coverage.note(Seen::Accident);
+        }
+        self.coverage.note_if(prev.seq > 1 && forgotten.contains(&prev.hash), Seen::Remembered);
+
+        if let Body::Send { .. } = block.body {
+            self.coverage.note(Seen::Payment);
+            let request = self.truth.requests.get(&id);
+            ensure!(request.is_some(), "{name} holds {id:?}, which no client asked for");
+            let mut twins = own().filter(|other| self.truth.requests.get(other) == request);
+            let twin = twins.find(|twin| !forgotten.contains(&twin.hash));
+            ensure!(twin.is_none(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
+        }
+        self.truth.register(&self.fixture.network, block);
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Promises 2 to 5, on one device: the rule, no overdraft, one checkpoint a number, and final is for ever.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{BlockStore, Verdict, plain};
+use kestrel_ledger::Tip;
+
+use crate::world::World;
+use crate::{Checked, Seen};
+
+impl World {
+    pub(super) fn check_checkpoints(&mut self, host: usize) -> Checked {
+        let name = self.hosts[host].name.clone();
+        let life = self.hosts[host].life();
+        let store = life.device.lattice().store();
+        let seen = std::mem::replace(&mut life.watch.checkpoints, store.checkpoints());
+        for index in seen..store.checkpoints() {
+            let checkpoint = store.checkpoint(index);
+            self.coverage.note_if(!checkpoint.is_signed(), Seen::Unsigned);
+            let tip @ Tip { number, hash } =
+                Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
+            if let Some(known) = self.truth.checkpoints.insert(number, hash) {
+                ensure!(known == hash, "{name} holds a second checkpoint numbered {number}");
+            } else {
+                trace!(self, "{name} releases checkpoint {number}: {:?}", checkpoint.heads);
+                self.coverage.note(Seen::Checkpoint);
+                let is_safe = self.vault.volumes().iter().all(|volume| volume.tips.contains(&tip));
+                ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the books");
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_verdicts(&mut self, host: usize) -> Checked {
+        let name = self.hosts[host].name.clone();
+        let life = self.hosts[host].life();
+        let (lattice, watch) = (life.device.lattice(), &mut life.watch);
+        let state = Some((lattice.len(), watch.checkpoints, lattice.digest()));
+        if std::mem::replace(&mut watch.checked, state) == state {
+            return Ok(());
+        }
+
+        let (mut has_flipped, mut verdicts) = (false, 0_u128);
+        for (at, (id, before)) in lattice.refs(0..lattice.len()).zip(&mut watch.held) {
+            let status = lattice.status(at);
+            let weight = 1 + 2 * (2 * status.verdict as u128 + u128::from(status.is_final));
+            verdicts =
+                verdicts.wrapping_add(weight * u128::from(u64::from_le_bytes(std::array::from_fn(|i| id.hash.0[i]))));
+            self.coverage.note_if(status.verdict == Verdict::Waiting && at.0 + 1 == lattice.len(), Seen::Waiting);
+            if status == *before {
+                continue;
+            }
+            ensure!(!before.is_final, "on {name}, {id:?} was {before:?} and is now {status:?}");
+            let is_flip = before.verdict != Verdict::Waiting && before.verdict != status.verdict;
+            self.coverage.note_if(is_flip, Seen::Flip);
+            has_flipped |= is_flip;
+            *before = status;
+            if status.is_final {
+                let known = *self.truth.finals.entry(*id).or_insert(status.verdict);
+                ensure!(known == status.verdict, "{id:?} was final as {known}, and is {status:?} on {name}");
+            }
+        }
+
+        let mut opinion = blake3::Hasher::new();
+        let (mut money, mut balances) = (0, BTreeMap::new());
+        for (prefix, account) in lattice.accounts_in(0..=u64::MAX) {
+            let mut balance = 0_i128;
+            for at in lattice.winners(account) {
+                balance += i128::from(lattice.change(*at));
+                ensure!(balance >= 0, "on {name}, {:?} overdraws its account", lattice.id(*at));
+            }
+            let (owner, shown) = (lattice.address(account), lattice.balance(account));
+            ensure!(balance == shown.into(), "{name} shows {shown} for {owner:?}, whose blocks add up to {balance}");
+            money += balance;
+            let both = [lattice.balance(account), lattice.final_balance(account)];
+            balances.extend((both != [0; 2]).then_some((prefix, [prefix, both[0], both[1]].map(u64::to_le_bytes))));
+        }
+        ensure!(money <= lattice.minted().into(), "{name} shows more money than was minted");
+        balances.values().for_each(|both| _ = opinion.update(both.as_flattened()));
+        let opinion = opinion.update(&verdicts.to_le_bytes()).finalize();
+        let in_a_row = (lattice.last_checkpoint().0 + 1..).zip(lattice.pending_checkpoints());
+        let checkpoints =
+            lattice.last_checkpoint().0 + in_a_row.take_while(|(due, held)| *due == held.0).count() as u64;
+        let known = *self.truth.opinions.entry((watch.sum, checkpoints)).or_insert(opinion);
+        ensure!(known == opinion, "{name} disagrees with a device that held the same blocks");
+
+        // The plain rule is slow, so it is asked most often where a mistake is likeliest.
+        if self.dice.percent(if has_flipped { 25 } else { 1 }) { self.check_rule(host) } else { Ok(()) }
+    }
+
+    pub(super) fn check_rule(&mut self, host: usize) -> Checked {
+        self.coverage.note(Seen::Recomputed);
+        let (said, due) = plain::said_and_due(self.hosts[host].life().device.lattice());
+        let name = &self.hosts[host].name;
+        ensure!(said.counted == due.counted, "{name} counts {} checkpoints, not {}", said.counted, due.counted);
+        for (id, status) in &said.statuses {
+            let due = due.statuses.get(id);
+            ensure!(Some(status) == due, "{name} calls {id:?} {status:?}, and the rule says {due:?}");
+        }
+        ensure!(said == due, "{name} has balances {:?}, and the rule says {:?}", said.balances, due.balances);
+        Ok(())
+    }
+}

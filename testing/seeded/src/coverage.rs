@@ -1,0 +1,126 @@
+//! Counts what happened, so that a fault that is never drawn or a path that is never taken does not go unnoticed.
+
+use std::fmt;
+
+macro_rules! kinds {
+    ($($kind:ident: $words:literal,)+) => {
+        /// A kind of event that the seeds must reach.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Seen {
+            $(#[doc = $words] $kind,)+
+        }
+
+        const ALL: &[(Seen, &str)] = &[$((Seen::$kind, $words),)+];
+    };
+}
+
+kinds! {
+    Message: "messages sent",
+    Dropped: "messages lost",
+    Duplicated: "messages repeated",
+    Overtaken: "messages overtaken",
+    Partition: "full partitions",
+    OneWay: "one-way partitions",
+    Flap: "link flaps",
+    Congestion: "spells in which only urgent messages got through",
+    Pause: "pauses",
+    Leap: "clocks that leapt by days",
+    Kill: "kills",
+    PowerLoss: "power losses",
+    DroppedWrite: "files that lost unsynced writes",
+    TornWrite: "files with torn or holed writes",
+    CrashInFlush: "crashes between two disk operations",
+    CrashInRecovery: "crashes during recovery",
+    Recovery: "recoveries",
+    CutLog: "recoveries that cut the log",
+    FlippedBit: "flipped bits",
+    FullDisk: "flushes on a full disk",
+    Wipe: "wiped disks",
+    OldDisk: "old disks",
+    CrashBeforeCommit: "ledger crashes between prepare and commit",
+    CrashBeforeRelease: "ledger crashes between commit and release",
+    LateCommit: "commits that landed after their ledger died",
+    BooksFailed: "failures of the books",
+    OldBooks: "old or empty copies of the books",
+    Adopting: "ledgers shown a checkpoint that the books had lost",
+    Raced: "commits overtaken by the other ledger",
+    CheatFork: "forks by cheats",
+    DeepFork: "forks five or more blocks deep",
+    WideFork: "forks three or more ways",
+    ForkAfterAnchor: "forks of an anchored block",
+    Forged: "forged blocks and checkpoints offered",
+    Mangled: "messages corrupted or cut short",
+    HungUp: "hang-ups on a hostile peer",
+    Job: "jobs run",
+    Inline: "bundles sent in one message",
+    Pushed: "checkpoints pushed as bundles",
+    Offer: "large bundles offered",
+    Piece: "pieces sent",
+    BadBundle: "bundles corrupted or cut short",
+    BadPiece: "pieces corrupted or cut short",
+    Again: "words of a talk asked for again",
+    ForksFirst: "forks sent ahead of a bundle",
+    Aggregated: "blocks taken under an aggregate",
+    Plea: "pleas over an aggregate that failed",
+    Mend: "aggregates mended",
+    Payment: "payments signed",
+    Saved: "payments saved",
+    Retry: "retries answered with the same block",
+    KeyReused: "keys refused for another payment",
+    NotReady: "payments refused before catching up",
+    RefusedFull: "payments refused for a full disk",
+    Remembered: "wallets that got their chain back and signed on",
+    Accident: "honest forks, after forgetting and meeting nobody who knew",
+    Stranded: "wallets waiting for a block that no disk holds",
+    Resumed: "bundles that a crash cut short, and the next start finished",
+    Flip: "verdicts that flipped",
+    Waiting: "blocks seen waiting",
+    Unfunded: "blocks final as unfunded",
+    BadSource: "blocks final as bad-source",
+    Lost: "blocks final as lost",
+    AgainstHash: "forks anchored against the hash",
+    Checkpoint: "checkpoints released",
+    Unsigned: "checkpoints taken under a later one's signature",
+    Posting: "postings",
+    Recomputed: "comparisons with the plain rule",
+    Outlived: "saved payments settled after the payer's disk lost them",
+}
+
+/// How often each kind of event happened.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Coverage([u64; ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self([0; ALL.len()])
+    }
+}
+
+impl Coverage {
+    /// The kinds that never happened.
+    pub fn missing(&self) -> Vec<Seen> {
+        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0).collect()
+    }
+
+    pub(crate) fn count(&self, kind: Seen) -> u64 {
+        self.0[kind as usize]
+    }
+
+    pub(crate) fn note(&mut self, kind: Seen) {
+        self.note_if(true, kind);
+    }
+
+    pub(crate) fn note_if(&mut self, happened: bool, kind: Seen) {
+        self.0[kind as usize] += u64::from(happened);
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, more)| *count += more);
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        ALL.iter().zip(self.0).try_for_each(|((_, words), count)| writeln!(f, "{count:>12} {words}"))
+    }
+}

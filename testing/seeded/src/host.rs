@@ -1,0 +1,225 @@
+//! A machine: its disk, its clocks, and the device that runs on it between one crash and the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, Block, BlockId, Hash, Network, PublicKey, StoredProof};
+use kestrel_node::{Action, Device};
+use kestrel_store::{Log, MemoryDisk};
+use kestrel_sync::Peer;
+use kestrel_wallet::{Identity, Order};
+
+use crate::check::Watch;
+use crate::dice::Dice;
+use crate::ledger::Keeper;
+use crate::world::World;
+use crate::{Broken, Checked, Seen};
+
+const TICK: Duration = Duration::from_millis(100);
+
+pub struct Host {
+    pub name: String,
+    pub identity: Identity,
+    pub key: PublicKey,
+    pub address: Address,
+    pub disk: MemoryDisk,
+    pub backups: Vec<MemoryDisk>,
+    pub life: Option<Life>,
+    /// Blocks that its disk has been seen to hold durably.
+    pub durable: BTreeSet<Hash>,
+    /// Blocks that it once held durably, and that were destroyed.
+    pub forgotten: BTreeSet<Hash>,
+    /// What its clients have asked for.
+    pub orders: Vec<Order>,
+    /// Those that it has taken on, and not answered yet.
+    pub unanswered: Vec<Order>,
+    /// How keen its owner is to pay, and others to pay it.
+    pub weights: [u64; 2],
+    /// Its calendar when the run began, in minutes.
+    pub calendar: u64,
+    /// How far its clock goes in a hundred seconds.
+    rate: u32,
+}
+
+pub struct Life {
+    pub device: Device<MemoryDisk>,
+    pub number: u64,
+    /// The links that it believes are up, and their edges. A cheat's visit has none.
+    pub links: BTreeMap<Peer, Option<usize>>,
+    pub paused_until: Duration,
+    pub leap: Duration,
+    pub keeper: Option<Keeper>,
+    pub watch: Watch,
+    born: Duration,
+    flushed: Duration,
+    is_flush_due: bool,
+}
+
+impl Host {
+    pub fn new(name: String, identity: Identity, dice: &mut Dice) -> Self {
+        Self {
+            name,
+            key: identity.key.public(),
+            address: identity.address(),
+            identity,
+            disk: MemoryDisk::default(),
+            backups: Vec::new(),
+            life: None,
+            durable: BTreeSet::new(),
+            forgotten: BTreeSet::new(),
+            orders: Vec::new(),
+            unanswered: Vec::new(),
+            weights: [dice.skewed(1..=30), dice.skewed(1..=30)],
+            calendar: 30_000_000 + dice.within(0..=20 * 24 * 60),
+            rate: dice.within(90..=110) as u32,
+        }
+    }
+
+    /// Gives its disk a history, as if it had been there.
+    pub fn provision(&mut self, network: &Network, history: &[(BlockId, Block, Option<StoredProof>)]) {
+        let opened = Device::open(self.disk.clone(), network, self.identity.clone(), [0; 32]);
+        let mut device = opened.expect("an empty disk opens");
+        device.admit(|lattice| {
+            history.iter().for_each(|(id, block, proof)| _ = lattice.insert(id, block, proof.as_ref()));
+            lattice.store_mut().set_caught_up(true);
+        });
+        device.flush(Duration::ZERO).and_then(|_| device.sync()).expect("a sound disk takes it");
+        self.backups.push(self.disk.copy());
+    }
+
+    pub fn life(&mut self) -> &mut Life {
+        self.life.as_mut().expect("the host is running")
+    }
+
+    /// What its device believes the time to be.
+    pub fn clock(&mut self, now: Duration) -> Duration {
+        (now - self.life().born) * self.rate / 100 + self.life().leap
+    }
+}
+
+impl World {
+    pub fn start(&mut self, host: usize) -> Checked {
+        if self.hosts[host].life.is_some() {
+            return Ok(());
+        }
+        let Host { disk, identity, .. } = &self.hosts[host];
+        if !self.is_calm && self.now > Duration::from_secs(1) && self.dice.percent(20) {
+            disk.set_fuse(Some(self.dice.within(0..=4) as u32));
+        }
+        let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
+        let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.dice.bytes());
+        if disk.has_failed() {
+            self.coverage.note(Seen::CrashInRecovery);
+            return self.crash(host);
+        }
+        let mut device = opened.map_err(|error| Broken(format!("{} cannot start: {error}", self.hosts[host].name)))?;
+        self.coverage.note_if(is_cut_short, Seen::Resumed);
+        let unproved = self.truth.unproved(device.lattice());
+        ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+        device.set_scale(self.plan.scale);
+        // A wallet listens for a while after each start. In so short a storm that would leave it no time to pay.
+        let leap = if self.dice.percent(80) { self.dice.millis(10_000..=13_000) } else { Duration::ZERO };
+        trace!(self, "{} starts with {} blocks", self.hosts[host].name, device.lattice().len());
+        self.coverage.note_if(self.now > Duration::from_secs(1), Seen::Recovery);
+        self.coverage.note_if(device.lattice().store().dropped() > 0, Seen::CutLog);
+        self.hosts[host].life = Some(Life {
+            device,
+            number: self.serial(),
+            links: BTreeMap::new(),
+            paused_until: self.now,
+            leap,
+            keeper: None,
+            watch: Watch::default(),
+            born: self.now,
+            flushed: self.now,
+            is_flush_due: false,
+        });
+        if self.is_ledger(host) {
+            self.start_settlement(host)?;
+        }
+        if !self.hosts[host].unanswered.is_empty() {
+            self.on(host, TICK, move |world| world.retry_when_ready(host));
+        }
+        self.on(host, TICK, move |world| world.tick(host));
+        Ok(())
+    }
+
+    pub fn is_ledger(&self, host: usize) -> bool {
+        (self.plan.wallets..self.plan.honest()).contains(&host)
+    }
+
+    /// Something that happens in a host's process: never if that has died, and not while it is paused.
+    pub fn on(&mut self, host: usize, delay: Duration, event: impl FnOnce(&mut Self) -> Checked + 'static) {
+        let Some(number) = self.hosts[host].life.as_ref().map(|life| life.number) else { return };
+        self.after(delay, move |world| match world.hosts[host].life.as_ref().filter(|life| life.number == number) {
+            None => Ok(()),
+            Some(life) if life.paused_until <= world.now => event(world),
+            Some(life) => {
+                let event: Box<dyn FnOnce(&mut Self) -> Checked> = Box::new(event);
+                world.on(host, life.paused_until - world.now, event);
+                Ok(())
+            }
+        });
+    }
+
+    /// Lets a few more events join the batch first, as the real loop does.
+    pub fn flush_soon(&mut self, host: usize) {
+        if !std::mem::replace(&mut self.hosts[host].life().is_flush_due, true) {
+            let delay = self.dice.millis(0..=10);
+            self.on(host, delay, move |world| world.flush(host));
+        }
+    }
+
+    /// If the disk's fuse blows, the host crashes there, and nothing leaves it.
+    pub fn flush(&mut self, host: usize) -> Checked {
+        let now = self.hosts[host].clock(self.now);
+        let life = self.hosts[host].life();
+        (life.flushed, life.is_flush_due) = (self.now, false);
+        let flushed = life.device.flush(now);
+        self.coverage.note_if(life.device.is_storage_full(), Seen::FullDisk);
+        if self.hosts[host].disk.has_failed() {
+            self.coverage.note(Seen::CrashInFlush);
+            return self.crash(host);
+        }
+        let actions = flushed.map_err(|error| Broken(format!("{} stopped: {error}", self.hosts[host].name)))?;
+        let Host { unanswered, life, .. } = &mut self.hosts[host];
+        unanswered.truncate(unanswered.len() - life.as_ref().map_or(0, |life| life.watch.answers.len()));
+        self.check_device(host)?;
+        self.take_jobs(host);
+        actions.into_iter().try_for_each(|action| self.act(host, action))?;
+        self.hosts[host].life().watch.asked.clear();
+        Ok(())
+    }
+
+    /// Each takes its own time, so they finish in any order, and after much else has happened.
+    fn take_jobs(&mut self, host: usize) {
+        for job in self.hosts[host].life().device.take_jobs() {
+            self.coverage.note(Seen::Job);
+            let delay = Duration::from_millis(self.dice.skewed(0..=if self.is_calm { 50 } else { 1500 }));
+            self.on(host, delay, move |world| {
+                world.hosts[host].life().device.finish(job.run());
+                world.flush_soon(host);
+                // Left to chance, a crash would seldom fall inside a merge.
+                if !world.is_calm && host < world.plan.honest() && world.dice.percent(1) {
+                    world.light_fuse(host)
+                } else {
+                    Ok(())
+                }
+            });
+        }
+    }
+
+    fn act(&mut self, host: usize, action: Action) -> Checked {
+        match action {
+            Action::Send(peer, message) => self.send(host, peer, &message),
+            Action::Close(peer) => self.close(host, peer),
+            Action::Saved(id) => self.check_saved(host, &id),
+        }
+    }
+
+    fn tick(&mut self, host: usize) -> Checked {
+        let due = self.hosts[host].life().flushed + TICK;
+        self.on(host, if due > self.now { due - self.now } else { TICK }, move |world| world.tick(host));
+        if due > self.now { Ok(()) } else { self.flush(host) }
+    }
+}

@@ -1,0 +1,149 @@
+//! A ledger's three steps, with time for a crash or the other ledger to come between any two.
+
+use std::time::Duration;
+
+use kestrel_ledger::{BooksError, Errand, Outcome, Pace, Settlement, State};
+
+use crate::world::World;
+use crate::{Broken, Checked, Seen};
+
+/// What a ledger's process has besides its device.
+pub struct Keeper {
+    settlement: Settlement,
+    errand: Option<Errand>,
+    /// An errand has added to the books, and its outcome is on its way back.
+    has_committed: bool,
+}
+
+impl World {
+    pub fn start_settlement(&mut self, host: usize) -> Checked {
+        if self.plan.is_mirrored {
+            self.vault.books().tip().map_err(|error| Broken(format!("the books do not open: {error}")))?;
+        }
+        let listen = if self.plan.is_mirrored { Pace::REDUNDANT.listen } else { Pace::ALONE.listen };
+        let settlement =
+            Settlement::new(self.fixture.ledger.clone(), Pace { listen, ..self.plan.pace }, Duration::ZERO);
+        self.hosts[host].life().keeper = Some(Keeper { settlement, errand: None, has_committed: false });
+        self.on(host, Duration::ZERO, move |world| world.prepare(host));
+        Ok(())
+    }
+
+    /// A database may carry out a commit whose client has died.
+    pub fn bury(&mut self, keeper: Keeper) {
+        self.coverage.note_if(keeper.has_committed, Seen::CrashBeforeRelease);
+        let Some(errand) = keeper.errand else { return };
+        self.coverage.note(Seen::CrashBeforeCommit);
+        if !self.plan.is_mirrored && self.dice.percent(50) {
+            let (delay, swaps) = (self.dice.millis(0..=3000), self.vault.volumes()[0].swaps);
+            self.after(delay, move |world| {
+                // Not if they have been rolled back meanwhile: that takes the database down.
+                if world.vault.volumes()[0].swaps == swaps {
+                    let (_, has_committed) = world.run_errand(errand)?;
+                    world.coverage.note_if(has_committed, Seen::LateCommit);
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Whether every copy has every checkpoint that was released. The design bears one loss at a time.
+    pub fn books_are_whole(&mut self) -> bool {
+        let released = self.truth.released();
+        self.vault.volumes().iter().all(|volume| volume.tips.len() as u64 >= released)
+    }
+
+    /// Swaps one copy of the books for an old or empty one. What it loses is in the mirror, or else in the log of
+    /// the only ledger.
+    pub fn roll_back_books(&mut self, _: usize) -> Checked {
+        if !self.books_are_whole() {
+            return Ok(());
+        }
+        if !self.plan.is_mirrored {
+            let (released, host) = (self.truth.released(), &mut self.hosts[self.plan.wallets]);
+            let Some(life) = host.life.as_mut().filter(|_| self.plan.ledgers == 1) else { return Ok(()) };
+            let device = &mut life.device;
+            let is_written = device.admit(|lattice| lattice.store_mut().commit()).and_then(|()| device.sync()).is_ok();
+            if !is_written || device.lattice().last_checkpoint().0 < released {
+                return Ok(());
+            }
+            life.keeper = None;
+        }
+        (self.plan.wallets..self.plan.honest()).try_for_each(|host| self.crash(host))?;
+        let mut volumes = self.vault.volumes();
+        let volume = volumes.swap_remove(self.dice.below(volumes.len()));
+        let entries = self.dice.sometimes(0..=volume.tips.len() as u64);
+        trace!(self, "A COPY OF THE BOOKS GOES BACK from {} to {entries}", volume.tips.len());
+        self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldBooks);
+        volume.roll_back(entries);
+        Ok(())
+    }
+
+    fn keeper(&mut self, host: usize) -> &mut Keeper {
+        self.hosts[host].life().keeper.as_mut().expect("a ledger has a keeper")
+    }
+
+    fn prepare(&mut self, host: usize) -> Checked {
+        let now = self.hosts[host].clock(self.now);
+        let life = self.hosts[host].life();
+        let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
+        keeper.errand = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
+        let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
+        life.device.set_settlement(state);
+        if keeper.errand.is_some() {
+            self.take_step(host, move |world| world.commit(host));
+        } else {
+            self.on(host, wait + Duration::from_millis(1), move |world| world.prepare(host));
+        }
+        ensure!(!matches!(state, State::Schism(_)), "{} is in {state:?}", self.hosts[host].name);
+        let is_adopting = state == State::Behind && !self.books_are_whole();
+        self.coverage.note_if(is_adopting, Seen::Adopting);
+        Ok(())
+    }
+
+    fn commit(&mut self, host: usize) -> Checked {
+        let errand = self.keeper(host).errand.take().expect("it was prepared");
+        let (outcome, has_committed) = self.run_errand(errand)?;
+        self.keeper(host).has_committed = has_committed;
+        self.take_step(host, move |world| world.release(host, outcome));
+        Ok(())
+    }
+
+    fn release(&mut self, host: usize, outcome: Outcome) -> Checked {
+        let life = self.hosts[host].life();
+        let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
+        let released = life.device.admit(|lattice| keeper.settlement.release(lattice, outcome));
+        keeper.has_committed = false;
+        ensure!(matches!(released, Ok(()) | Err(BooksError::Failed(_))), "the books answered {released:?}");
+        self.on(host, Duration::ZERO, move |world| world.prepare(host));
+        self.flush(host)
+    }
+
+    fn take_step(&mut self, host: usize, step: impl FnOnce(&mut Self) -> Checked + 'static) {
+        let delay = Duration::from_millis(self.dice.skewed(1..=if self.is_calm { 20 } else { 1500 }));
+        self.on(host, delay, move |world| {
+            if !world.is_calm && world.dice.percent(world.plan.books_failure / 3) {
+                world.crash(host)
+            } else {
+                step(world)
+            }
+        });
+    }
+
+    /// Also tells whether the books grew.
+    fn run_errand(&mut self, errand: Errand) -> Checked<(Outcome, bool)> {
+        let before = self.vault.volumes()[0].tips.len();
+        for volume in self.vault.volumes() {
+            volume.failure =
+                (!self.is_calm && self.dice.percent(self.plan.books_failure)).then(|| self.dice.percent(50));
+            self.coverage.note_if(volume.failure.is_some(), Seen::BooksFailed);
+        }
+        let outcome = errand.run(self.vault.books());
+        for volume in self.vault.volumes() {
+            volume.failure = None;
+            let refusal = volume.refusal.take();
+            ensure!(matches!(refusal, None | Some(BooksError::Overtaken)), "the books refused an entry: {refusal:?}");
+            self.coverage.note_if(refusal.is_some() && self.plan.ledgers > 1, Seen::Raced);
+        }
+        Ok((outcome, self.vault.volumes()[0].tips.len() > before))
+    }
+}

@@ -1,0 +1,97 @@
+//! What a seed decides before time starts: who there is, how they are linked, and how bad the storm gets.
+
+use std::time::Duration;
+
+use kestrel_ledger::Pace;
+use kestrel_sync::Scale;
+
+use crate::dice::Dice;
+use crate::faults::FAULTS;
+
+/// Hosts are numbered: wallets (gateways first), then ledgers, then the forger if there is one.
+#[derive(Debug)]
+pub struct Plan {
+    pub wallets: usize,
+    pub gateways: usize,
+    pub ledgers: usize,
+    pub has_forger: bool,
+    pub cheats: usize,
+    /// The first cheat is the agency, so that a fork can take away everybody's money.
+    pub agency_cheats: bool,
+    pub is_mirrored: bool,
+    pub pace: Pace,
+    pub scale: Scale,
+    pub storm: Duration,
+    pub bursts: u64,
+    pub cheatings: u64,
+    pub faults: u64,
+    pub fault_weights: Vec<u64>,
+    /// These four are in percent.
+    pub loss: u64,
+    pub duplication: u64,
+    pub reordering: u64,
+    pub books_failure: u64,
+    pub edges: Vec<[usize; 2]>,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let wallets = 2 + dice.skewed(0..=6) as usize;
+        let cheats = dice.within(0..=2) as usize;
+        let mut plan = Self {
+            wallets,
+            gateways: 1 + dice.below(wallets.min(3)),
+            ledgers: 1 + usize::from(dice.percent(25)),
+            has_forger: dice.percent(25),
+            cheats,
+            agency_cheats: cheats > 0 && dice.percent(15),
+            is_mirrored: dice.percent(60),
+            pace: Pace { interval: dice.millis(300..=4000), most: dice.skewed(2..=500) as usize, ..Pace::REDUNDANT },
+            scale: Scale {
+                inline: if dice.percent(50) { dice.skewed(0..=2000) as usize } else { Scale::REAL.inline },
+                piece: dice.within(64..=800) as usize,
+                heavy: dice.skewed(0..=100) as usize,
+                few: dice.skewed(2..=256) as u32,
+                // An aggregate takes a long time to check, so few seeds have them.
+                aggregate: if dice.percent(25) { dice.within(2..=4) as usize } else { Scale::REAL.aggregate },
+                slice: dice.skewed(1..=60) as usize,
+                bundle: if dice.percent(30) { dice.skewed(5..=200) as usize } else { Scale::REAL.bundle },
+            },
+            storm: dice.millis(6_000..=30_000),
+            bursts: dice.within(4..=20),
+            cheatings: cheats as u64 * dice.within(1..=5),
+            faults: dice.within(2..=24),
+            fault_weights: FAULTS.iter().map(|_| dice.sometimes(1..=4)).collect(),
+            loss: dice.sometimes(1..=30),
+            duplication: dice.sometimes(1..=20),
+            reordering: dice.sometimes(1..=40),
+            books_failure: dice.sometimes(1..=20),
+            edges: Vec::new(),
+        };
+        plan.link(dice);
+        plan
+    }
+
+    /// How many hosts follow the protocol.
+    pub fn honest(&self) -> usize {
+        self.wallets + self.ledgers
+    }
+
+    /// A line, a star or a tree, with a few more links. A pair may get two, as when each dials the other.
+    fn link(&mut self, dice: &mut Dice) {
+        let shape = dice.below(3);
+        for host in 1..self.wallets {
+            self.edges.push([[host - 1, 0, dice.below(host)][shape], host]);
+        }
+        for _ in 0..dice.sometimes(1..=self.wallets as u64) {
+            let from = dice.below(self.wallets);
+            self.edges.push([from, (from + 1 + dice.below(self.wallets - 1)) % self.wallets]);
+        }
+        for ledger in self.wallets..self.honest() {
+            self.edges.extend((0..self.gateways).map(|gateway| [gateway, ledger]));
+        }
+        for _ in 0..if self.has_forger { dice.within(1..=2) } else { 0 } {
+            self.edges.push([dice.below(self.honest()), self.honest()]);
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Everything that there is, and the queue of what happens next.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::fixture::{Fixture, mint, send};
+use kestrel_lattice::{Block, BlockId, Body, StoredProof};
+use kestrel_wallet::Identity;
+
+use crate::books::Vault;
+use crate::cheat::Cheat;
+use crate::check::Truth;
+use crate::dice::Dice;
+use crate::host::Host;
+use crate::net::Edge;
+use crate::plan::Plan;
+use crate::{Checked, Coverage};
+
+type Event = Box<dyn FnOnce(&mut World) -> Checked>;
+
+/// What each account starts with.
+const GRANT: u64 = 1000;
+
+pub struct World {
+    pub dice: Dice,
+    pub plan: Plan,
+    pub fixture: Fixture,
+    pub now: Duration,
+    pub is_calm: bool,
+    pub hosts: Vec<Host>,
+    pub edges: Vec<Edge>,
+    pub cheats: Vec<Cheat>,
+    pub vault: Vault,
+    pub truth: Truth,
+    pub coverage: Coverage,
+    pub fingerprint: blake3::Hasher,
+    pub is_traced: bool,
+    events: BTreeMap<(Duration, u64), Event>,
+    serial: u64,
+}
+
+impl World {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let (mut dice, fixture) = (Dice::new(seed), Fixture::new(seed));
+        let plan = Plan::draw(&mut dice);
+        let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
+        let host = |index: usize| {
+            let (role, identity) = match index {
+                _ if index < plan.gateways => ("gateway", resident(1 + index as u64)),
+                _ if index < plan.wallets => ("phone", resident(1 + index as u64)),
+                _ if index < plan.honest() => ("ledger", Identity { key: fixture.ledger.clone(), enrolment: None }),
+                _ => ("forger", resident(1 + index as u64)),
+            };
+            Host::new(format!("{role}{index}"), identity, &mut dice)
+        };
+        let cheat = |index| Cheat::new(resident(if index == 0 && plan.agency_cheats { 0 } else { 100 + index }));
+        Self {
+            hosts: (0..plan.honest() + usize::from(plan.has_forger)).map(host).collect(),
+            edges: plan.edges.iter().map(|ends| Edge::new(*ends, &mut dice)).collect(),
+            cheats: (0..plan.cheats as u64).map(cheat).collect(),
+            vault: Vault::new(&fixture.network, plan.is_mirrored),
+            now: Duration::ZERO,
+            is_calm: false,
+            truth: Truth::default(),
+            coverage: Coverage::default(),
+            fingerprint: blake3::Hasher::new(),
+            events: BTreeMap::new(),
+            serial: 0,
+            is_traced,
+            dice,
+            plan,
+            fixture,
+        }
+    }
+
+    pub fn run(&mut self) -> Checked {
+        trace!(self, "{:?}", self.plan);
+        self.hosts.iter().for_each(|host| trace!(self, "{} is {:?}", host.name, host.address));
+        self.cheats.iter().for_each(|cheat| trace!(self, "a cheat is {:?}", cheat.address));
+        self.hand_out_money();
+        for host in 0..self.hosts.len() {
+            let delay = self.dice.millis(0..=500);
+            self.after(delay, move |world| world.start(host));
+        }
+        (0..self.edges.len()).for_each(|edge| self.keep_dialling(edge));
+        self.scatter(self.plan.bursts, Self::burst);
+        self.scatter(self.plan.cheatings, Self::cheat);
+        self.scatter(self.plan.faults, Self::fault);
+        self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
+        self.after(self.plan.storm, Self::heal);
+        while let Some(((at, _), event)) = self.events.pop_first() {
+            self.now = at;
+            event(self)?;
+        }
+        Ok(())
+    }
+
+    pub fn after(&mut self, delay: Duration, event: impl FnOnce(&mut Self) -> Checked + 'static) {
+        let key = (self.now + delay, self.serial());
+        self.events.insert(key, Box::new(event));
+    }
+
+    /// A number that has not been given out before.
+    pub fn serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    pub fn end(&mut self) {
+        self.events.clear();
+    }
+
+    fn scatter(&mut self, count: u64, event: fn(&mut Self) -> Checked) {
+        for _ in 0..count {
+            let delay = self.dice.millis(1000..=self.plan.storm.as_millis() as u64 - 1);
+            self.after(delay, event);
+        }
+    }
+
+    /// The history before the storm: the agency pays everybody. At least two hosts have it.
+    fn hand_out_money(&mut self) {
+        let wallets = self.hosts[..self.plan.wallets].iter().map(|host| host.identity.clone());
+        let agency = Identity { key: self.fixture.key(0), enrolment: Some(self.fixture.enrolment(0)) };
+        let cheats = self.cheats.iter().skip(self.plan.agency_cheats.into()).map(|cheat| cheat.identity.clone());
+        let residents: Vec<Identity> = wallets.chain(cheats).collect();
+
+        let mut history = Vec::new();
+        let mut sign = |world: &mut Self, owner: &Identity, block: Block| -> BlockId {
+            let id = world.truth.register(&world.fixture.network, &block);
+            history.push((id, block, (id.seq > 0).then(|| StoredProof::Signed(owner.key.sign_block(&id)))));
+            id
+        };
+        let open = |owner: &Identity| Block::open(owner.enrolment.clone().expect("a resident is enrolled"));
+        let mut head = sign(self, &agency, open(&agency));
+        head = sign(self, &agency, Block::after(&head, mint(GRANT * (1 + residents.len() as u64))));
+        for resident in &residents {
+            let opened = sign(self, resident, open(resident));
+            head = sign(self, &agency, Block::after(&head, send(opened.account, GRANT)));
+            sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
+        }
+        let witness = 1 + self.dice.below(self.plan.honest() - 1);
+        for (index, host) in self.hosts.iter_mut().enumerate() {
+            if index == 0 || index == witness || self.dice.percent(80) {
+                host.provision(&self.fixture.network, &history);
+            } else {
+                // It starts empty, and so has forgotten what was signed in its name.
+                host.forgotten.extend(history.iter().map(|(id, ..)| id.hash));
+            }
+        }
+        for cheat in &mut self.cheats {
+            cheat.remember(history.iter().map(|(id, ..)| *id));
+        }
+    }
+}
