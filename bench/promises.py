@@ -19,10 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-STORMS = "hoard failover bulk drain far merge wipe prune strays mixed whole grants".split()
-SCENARIOS = """chaos-pruning flood gateway-storm walker hasty-lossy hasty hasty-old chaos ledger-disks forgetful higher-hash
+STORMS = "failover bulk drain far merge wipe whole grants".split()
+SCENARIOS = """chaos-far flood gateway-storm walker hasty-lossy hasty hasty-old chaos ledger-disks forgetful higher-hash
 lost-sender lost-witness alone steady story""".split()
-FIRST_SEEDS = {"seeded": 0, "seeded-pruning": 10**9}
+FIRST_SEEDS = {"seeded": 0}
 
 
 def command(kestrel, name, seed):

@@ -5,15 +5,11 @@
 
 merge   two valleys meet; phones are killed, paused or cut off while a large bundle arrives and is admitted
 wipe    the same, and one end of the slow link loses its disk in the middle
-prune   phones with a tiny budget are killed while they prune and adopt snapshots; then a cut-off valley returns
-strays  the same, and that valley holds the losing side of double spends
-mixed   as strays, but the valley's phones have no budget, and meet a gateway in the end
-whole   as strays, but no phone has a budget. Nothing may be dropped
+whole   a cut-off valley returns with the losing side of double spends. Nothing may be dropped
 grants  `kestrel grants` and the agency's node are killed, its disk is rolled back and wiped, and it is run again
-far     a line of pruning phones, a cheat on two phones, and newcomers. The far valley returns with losers and their victims,
+far     a line of phones, a cheat on two phones, and newcomers. The far valley returns with losers and their victims,
         and is struck at each stage of that, one phone also with old, empty and damaged disks. So are the gateway and the ledger
-hoard   the same, but a phone in the middle of that valley has no budget
-bulk    as far, with snapshots and bundles that take many pieces and slices; admissions are killed again as they resume
+bulk    as far, with bundles that take many pieces and slices; admissions are killed again as they resume
 failover  bulk, with two ledger processes on replicated PostgreSQL, whose primary is killed twice
 drain   the ledger takes in the backlogs of eight gateways, while they and it are killed, and its disk is old or empty
 power   bulk, for a machine whose power you cut: see ../docs/promises.md. Needs --record and --disks
@@ -37,7 +33,7 @@ from pathlib import Path
 import rig
 import rule
 from storm_judge import doctored, judge_disks, judge_memory, judge_record
-from storm_mesh import PATIENCE_S, Storm, downloading, paying, pruned, pruning
+from storm_mesh import PATIENCE_S, Storm, downloading, paying
 from storm_wide import drain, failover, far, power
 
 
@@ -83,38 +79,21 @@ def merge(args, folder):
     return storm, ["kill admitting"]
 
 
-def prune(args, folder):
+def whole(args, folder):
     storm = Storm(args, folder, 100, {"a": 3000, "b": 500})
-    storm.ledger.flags += ["--stamp-every", "200"]
-    tiny = () if args.case == "whole" else ("--storage-budget", "300000")
     gateway, full = storm.add("gateway", "a", 5), storm.add("full", "a", 6)
-    p0, p1, p2 = storm.add("p0", "a", 1, *tiny), storm.add("p1", "a", 2, *tiny), storm.add("p2", None, 7, *tiny)
-    budgets = ((), ()) if args.case in ("mixed", "whole") else (tiny, ("--storage-budget", "1250000000"))
-    b0, b1 = storm.add("b0", "b", 3, *budgets[0]), storm.add("b1", "b", 4, *budgets[1])
-    if args.case == "mixed":
-        storm.link(b1, gateway, up=False)
-    for node, to in ((gateway, storm.ledger), (p0, gateway), (p1, p0), (p2, full), (p2, p1), (b0, b1)):
+    p0, p1, p2 = storm.add("p0", "a", 1), storm.add("p1", "a", 2), storm.add("p2", None, 7)
+    b0, b1 = storm.add("b0", "b", 3), storm.add("b1", "b", 4)
+    for node, to in ((gateway, storm.ledger), (p0, gateway), (p1, p0), (p2, full), (p2, p1), (b0, b1), (full, p0)):
         storm.link(node, to)
-    storm.link(full, p0)
     ridge = storm.link(b0, p1, False, 20_000, 0.15, 0.02)
     storm.start(*storm.nodes.values())
     storm.load([gateway, full, p0, p1, p2, b0, b1])
-    if args.case == "whole":
-        time.sleep(25)
-        ridge.up = True
-        storm.aim(p2, [(paying, "restore"), (paying, "kill")]).join(PATIENCE_S)
-        storm.settle()
-        return storm, []
-    for node in (p0, p1, b0, b1):
-        storm.aim(node, [(pruning, storm.rng.choice(("kill", "kill", "pause", "cut"))) for _ in range(3)])
-    lost = storm.aim(p2, [(pruned, "wipe"), (pruning, "kill"), (pruned, "restore"), (pruning, "kill")])
-    rig.wait_for(lambda: pruned(p1), PATIENCE_S, "pruning")
-    time.sleep(10)
+    time.sleep(25)
     ridge.up = True
-    lost.join(50)
-    time.sleep(15)
+    storm.aim(p2, [(paying, "restore"), (paying, "kill")]).join(PATIENCE_S)
     storm.settle()
-    return storm, ["kill pruning", "wipe pruned"]
+    return storm, []
 
 
 def grants(args, folder):
@@ -159,8 +138,8 @@ def grants(args, folder):
     return storm, ["kill node"]
 
 
-CASES = {"merge": merge, "wipe": merge, "prune": prune, "strays": prune, "mixed": prune, "whole": prune, "grants": grants}
-CASES |= {"far": far, "hoard": far, "bulk": far, "failover": failover, "drain": drain, "power": power}
+CASES = {"merge": merge, "wipe": merge, "whole": whole, "grants": grants}
+CASES |= {"far": far, "bulk": far, "failover": failover, "drain": drain, "power": power}
 
 
 def main(args, folder):
@@ -169,7 +148,7 @@ def main(args, folder):
     rule.check_postings(blocks, rule.check(blocks), postings)
     owners, cheats = ({storm.addresses[who] for who in group} for group in (storm.phones, storm.cheats))
     owners &= {node.address for node in storm.nodes.values()}
-    facts = (blocks, postings, owners, cheats, {name for name, view in storm.views.items() if view["pruned"]})
+    facts = (blocks, postings, owners, cheats)
     shared = rule.read(storm.run("dump", "--data", storm.forged / "all").splitlines()).values()
     funded = {block.account for block in shared if block.kind == "receive"}
     judge = lambda record: itertools.chain(judge_record(record, *facts), judge_memory(record, funded))

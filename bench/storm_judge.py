@@ -8,16 +8,12 @@ from pathlib import Path
 import rule
 from storm_mesh import GRANT
 
-REJECTED = ("lost", "unfunded", "bad-source")
-
 
 def judge_disks(storm, blocks, cheats):
-    """Promises 2 to 4 on what stopped nodes hold. A pruned phone may lack blocks, but not differ on one."""
+    """Promises 2 to 4 on what stopped nodes hold."""
     for name, node in storm.nodes.items():
         held = rule.read(node.export("dump"))
-        if storm.views[name]["pruned"] and "--storage-budget" not in node.flags:
-            yield f"{name} pruned, though it has no budget"
-        if not storm.views[name]["pruned"] and held != blocks:
+        if held != blocks:
             yield f"2: the dump of {name} is not the ledger's"
         for block in (block for block in held.values() if block.id in blocks):
             if (block.verdict, block.final) != (blocks[block.id].verdict, blocks[block.id].final):
@@ -25,10 +21,6 @@ def judge_disks(storm, blocks, cheats):
         log = Path(f"{node.data}.log").read_text(errors="replace")
         # A ledger makes good what its books have lost, so the end would not show that.
         yield from (f"{name} logged '{words}'" for words in ("ALARM", "panicked", "the books lack") if words in log)
-        lacking = [blocks[id] for id in blocks.keys() - held.keys()]
-        yield from (f"3: {name} lacks a loser | {block.id}" for block in lacking if not block.anchored)
-        if node.side and not node.disk and not storm.is_twin(node):
-            yield from (f"{name} has lost its owner's history | {block.id}" for block in lacking if block.account == node.address)
     yield from judge_crashes(storm, blocks)
     kind = lambda who: "a cheat's" if who in cheats else "an honest"
     for before in getattr(storm, "before", {}).values():
@@ -45,18 +37,16 @@ def judge_crashes(storm, blocks):
                 confirmed[disk].add(told["id"])
             if line["status"] == 201:
                 saved.add((name, told["id"]))
-            if told.get("final") and told["verdict"] not in ("lost", "pruned"):
+            if told.get("final") and told["verdict"] != "lost":
                 anchored.add(told["id"])
         if line["event"] != "down" or "file" not in line:
             continue
         held = rule.read(open(storm.folder / line["file"]))
-        is_whole = "--storage-budget" not in storm.nodes[name].flags
-        if is_whole:
-            rule.check(held)
+        rule.check(held)
         yield from (f"1: a crash took a confirmed payment from {name} | {id} {line}" for id in confirmed[disk] - held.keys())
         for block in (block for block in held.values() if block.final):
             last = blocks.get(block.id)
-            if not last or block.verdict != last.verdict or is_whole and block.anchored != last.anchored:
+            if not last or block.verdict != last.verdict or block.anchored != last.anchored:
                 yield f"4: a crashed {name} had a final block that is not the ledger's | {block} {last}"
         if name == "ledger":
             yield from (f"4: a crash took an anchor | {id}" for id in anchored if not (id in held and held[id].anchored))
@@ -85,16 +75,14 @@ def judge_memory(record, funded):
             is_whole = name == "ledger" or line["about"] not in funded or told["balance"] > GRANT // 2
             wrong += ["a balance was told before catching up"] * (not is_whole)
         elif before.get("final") or before.get("can_flip") is False:
-            may_prune = before["verdict"] not in REJECTED and line["event"] == "payments"
             same = all(told.get(field) == before.get(field) for field in ("verdict", "final", "can_flip"))
-            is_news = before["verdict"] == "pruned" or may_prune and told["verdict"] == "pruned"
-            wrong += ["5: a final answer was taken back"] * (not same and not is_news)
+            wrong += ["5: a final answer was taken back"] * (not same)
         if line["status"] == 200 and life == last:
             known[key] = line
         yield from (f"{what} | {json.dumps(line)} after {json.dumps(before)}" for what in wrong)
 
 
-def judge_record(record, blocks, postings, owners, cheats, pruners):
+def judge_record(record, blocks, postings, owners, cheats):
     """Hold each answer against the ledger's last dump and postings."""
     balances, finals, keys, kept = Counter(), defaultdict(lambda: {0}), {}, {}
     for _, rows in itertools.groupby(csv.DictReader(postings), lambda row: row["checkpoint"]):
@@ -143,14 +131,10 @@ def judge_record(record, blocks, postings, owners, cheats, pruners):
                 wrong += ["201 must mean saved"] * ((status == 201) != told["saved"])
                 wrong += ["one key, two ids"] * (keys.setdefault(line["order"]["amount"], told["id"]) != told["id"])
                 wrong += ["not what was ordered"] * bool(block and {"to": block.to, "amount": block.amount} != line["order"])
-            if verdict == "pruned":
-                wrong += ["pruned on a full node"] * (line["node"] not in pruners)
-                wrong += ["her own payment was pruned"] * ((disk, told["id"]) in kept)
-            else:
-                stands = final and block and block.verdict == verdict
-                wrong += [f"5: the last word on {whose} payment is not the ledger's"] * ((final or settled) and not stands)
-                honest = told["id"].partition(".")[0] in owners
-                wrong += ["3: an honest, funded payment was rejected"] * (honest and verdict not in ("applied", "waiting"))
+            stands = final and block and block.verdict == verdict
+            wrong += [f"5: the last word on {whose} payment is not the ledger's"] * ((final or settled) and not stands)
+            honest = told["id"].partition(".")[0] in owners
+            wrong += ["3: an honest, funded payment was rejected"] * (honest and verdict not in ("applied", "waiting"))
             if event == "history":
                 wrong += ["not what was paid"] * bool(block and (told["with"], told["amount"]) != (block.account, block.amount))
                 wrong += ["refuse must mean rejected"] * ((advice == "refuse") != (verdict in ("lost", "unfunded")))

@@ -36,18 +36,6 @@ def paying(node):
     return time.sleep(3) or (node.status() or {}).get("may_sign")
 
 
-def pruning(node):
-    return (node.data / "blocks.new").exists()
-
-
-def pruned(node):
-    return time.sleep(0.2) or (view := node.status()) and view["pruned"] and view["may_sign"]
-
-
-def doubting(node):
-    return time.sleep(0.01) or (node.status() or {}).get("doubtful")
-
-
 def slicing(node):
     """Part of a large bundle is in the log."""
     return (node.data / "admitting").exists()
@@ -72,7 +60,7 @@ class Storm:
     def __init__(self, args, folder, accounts, payments, more=(), phones=PHONES):
         """`more` has further rows for the trace. A folder that has a record is gone on with, as after a power cut."""
         self.args, self.folder, self.forged, self.rng = args, folder, folder / "net", random.Random(args.seed)
-        self.cheats = () if args.case == "prune" else range(8, 20)
+        self.cheats = range(8, 20)
         self.phones, self.disks, history = phones, args.disks or folder, folder / "history.jsonl"
         self.record = [json.loads(line) for line in open(history)] if history.exists() else []
         if not self.record:
@@ -99,9 +87,6 @@ class Storm:
             shutil.copytree(self.forged / side, data)
         node = self.nodes[name] = rig.Node(self.args.kestrel, self.forged, data, key, role)
         node.flags += flags
-        # Only a phone that may meet a stamp is told to keep all. A gateway must need no telling, and the rest run as shipped.
-        if role == "node" and name != "gateway" and "--stamp-every" in self.ledger.flags and "--storage-budget" not in flags:
-            node.flags += ["--keep-all"]
         node.name, node.address, node.disk, node.links, node.busy = name, self.addresses.get(key), 0, [], False
         node.side, node.backups, node.is_taken = side, [self.forged / side] if side else [], False
         return node
@@ -180,7 +165,7 @@ class Storm:
                 self.ask(payee, "history", block)
 
     def repeat(self):
-        """A key is for ever, however much has been pruned since."""
+        """A key is for ever."""
         while not self.calm.wait(0.3):
             if self.orders:
                 payer, order, disk = random.choice(self.orders)
@@ -301,7 +286,7 @@ class Storm:
             thread.join()
         for link in (link for node in self.nodes.values() for link in node.links):
             link.up = True
-        # A cheat's budget may hold its last blocks back on its own phone. If that has pruned, no count shows them.
+        # A cheat's budget may hold its last blocks back on its own phone.
         held_back = {block for block, payer, _ in self.ids if self.is_twin(payer)}
 
         def views():
@@ -310,7 +295,7 @@ class Storm:
             views = [node.status() for node in self.nodes.values()]
             ready = not held_back and all(view and not view["provisional"] and (view["may_sign"] or view["settlement"]) for view in views)
             # A digest leaves out the losers that are final, and those may still be on their way.
-            is_level = ready and len({view["blocks"] for view in views if not view["pruned"]}) == 1
+            is_level = ready and len({view["blocks"] for view in views}) == 1
             return is_level and len({view["digest"] for view in views}) == 1 and views
 
         def settled():

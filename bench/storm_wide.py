@@ -1,4 +1,4 @@
-"""The cases of storm.py with many nodes: a line of pruning phones, the same under power cuts, and many gateways."""
+"""The cases of storm.py with many nodes: a line of phones, the same under power cuts, and many gateways."""
 import atexit
 import os
 import random
@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import rig
-from storm_mesh import GRANT, PATIENCE_S, PHONES, Storm, doubting, downloading, paying, pruned, pruning, slicing, spawn
+from storm_mesh import GRANT, PATIENCE_S, PHONES, Storm, downloading, paying, slicing, spawn
 
 POSTGRES = Path(__file__).resolve().parent.parent / "deploy/postgres/local"
 RIDGE = (20_000, 0.15, 0.02)
@@ -18,24 +18,22 @@ UPLINK = (10_000, 0.3, 0.01)
 
 def lay_line(args, folder):
     """ledger - gateway - p0 - p1 - p2 ~ b0 - b1 - b2, with a twin and a newcomer on each side of the ridge."""
-    accounts, payments, budget = (100, {"a": 3000, "b": 500}, 300_000)
-    if args.case not in ("far", "hoard"):
-        accounts, payments, budget = (1500, {"a": 15_000, "b": 30_000}, 2_000_000)
+    accounts, payments = (100, {"a": 3000, "b": 500})
+    if args.case != "far":
+        accounts, payments = (1500, {"a": 15_000, "b": 30_000})
     newcomers, mules = range(accounts, accounts + 2), range(accounts + 2, accounts + 8)
     more = [(0, "all", 0, who, GRANT, 0) for who in newcomers]
     for mule in mules:
         # All that a mule has is a cheat's, so what it pays on ends up unfunded.
         more += [(10**6, "b", 9 + mule % 11, mule, 900, 1), (10**6, "b", mule, 1 + mule % 6, 400, 0), (10**6, "b", mule, 21, 400, 1)]
     storm = Storm(args, folder, accounts, payments, more, [*PHONES, *newcomers])
-    storm.ledger.flags += ["--stamp-every", "200"]
-    small = ("--storage-budget", str(budget))
     line = [storm.add("gateway", "a", 7)]
     for name, side, key in zip("p0 p1 p2 b0 b1 b2".split(), "aaabbb", (1, 2, 5, 3, 4, 6)):
-        line.append(storm.add(name, side, key, *small * ((args.case, name) != ("hoard", "b1"))))
+        line.append(storm.add(name, side, key))
     links = [storm.link(node, to, *(False, *RIDGE) * (node.name == "b0")) for node, to in zip(line, [storm.ledger, *line])]
     for side, near, edge, key in zip("ab", (line[1], line[5]), (line[3], line[6]), newcomers):
-        storm.link(storm.add(f"twin-{side}", side, storm.cheats[0], *small), near)
-        storm.link(storm.add(f"new-{side}", None, key, *small), edge, True, *RIDGE)
+        storm.link(storm.add(f"twin-{side}", side, storm.cheats[0]), near)
+        storm.link(storm.add(f"new-{side}", None, key), edge, True, *RIDGE)
     return storm, links[4]
 
 
@@ -48,7 +46,7 @@ def failover(args, folder):
     local = lambda *words: subprocess.run([POSTGRES, *words], check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
     servers = local("start")
     atexit.register(local, "stop", servers)
-    second = storm.add("second", None, "ledger", "--stamp-every", "200", role="ledger")
+    second = storm.add("second", None, "ledger", role="ledger")
     shutil.rmtree(storm.ledger.data)
     for ledger in (storm.ledger, second):
         ledger.books = ["--database", Path(servers, "url").read_text().strip()]
@@ -83,32 +81,32 @@ def cross_the_ridge(storm, ridge):
     storm.load([node for node in nodes.values() if node.role == "node"])
     some = lambda: rng.choice(("kill", "kill", "kill", "pause", "cut"))
     for name in ("p0", "p1", "p2", "twin-a"):
-        storm.aim(nodes[name], [(pruning, some()) for _ in range(2)])
-    rig.wait_for(lambda: pruned(nodes["p2"]), PATIENCE_S, "pruning")
+        storm.aim(nodes[name], [(paying, some()) for _ in range(2)])
+    rig.wait_for(lambda: paying(nodes["p2"]), PATIENCE_S, "wallet")
     storm.start(nodes["new-a"])
-    storm.aim(nodes["new-a"], [(pruning, "kill"), (pruned, "kill")])
+    storm.aim(nodes["new-a"], [(running, "kill"), (paying, "kill")])
     time.sleep(10)
 
-    victim = rng.choice([nodes[name] for name in ("b0", "b1", "b2") if "--storage-budget" in nodes[name].flags])
+    victim = rng.choice([nodes[name] for name in ("b0", "b1", "b2")])
     for name in ("b0", "b1", "b2", "twin-b"):
         loss = lambda: rng.choice(("rot", "wipe", "roll back", "roll back")) if nodes[name] is victim else some()
-        storm.aim(nodes[name], [(pruning, loss()), (doubting, loss()), (doubting, some()), (pruned, loss())])
+        storm.aim(nodes[name], [(paying, loss()), (paying, loss()), (paying, some()), (paying, loss())])
     for name in ("p2", "p1", "p0", "gateway", "ledger"):
-        storm.aim(nodes[name], [(slicing, "kill"), (slicing, "kill"), (slicing, some())] if is_bulky else [(doubting, "kill")])
+        storm.aim(nodes[name], [(slicing, "kill"), (slicing, "kill"), (slicing, some())] if is_bulky else [(paying, "kill")])
     ridge.up = True
     for name in ("gateway", "ledger"):
         time.sleep(rng.uniform(2, 10))
         storm.aim(nodes[name], [(running, "kill")])
-    rig.wait_for(lambda: pruned(nodes["b2"]), PATIENCE_S, "snapshot at the far end")
+    rig.wait_for(lambda: paying(nodes["b2"]), PATIENCE_S, "wallet at the far end")
     storm.start(nodes["new-b"])
-    storm.aim(nodes["new-b"], [(downloading if is_bulky else pruning, "kill"), (pruned, "kill")])
+    storm.aim(nodes["new-b"], [(downloading if is_bulky else running, "kill"), (paying, "kill")])
     time.sleep(30)
     deadline = time.monotonic() + PATIENCE_S
     if is_bulky:
         whole = len(storm.before["a"] | storm.before["b"])
         rig.wait_for(lambda: (storm.ledger.status() or {}).get("blocks", 0) >= whole, PATIENCE_S, "backlog at the ledger")
     storm.settle(deadline - time.monotonic())
-    return storm, ["kill pruning"] + ["kill slicing"] * is_bulky
+    return storm, ["kill slicing"] * is_bulky
 
 
 def running(node):
@@ -146,11 +144,11 @@ def power(args, folder):
     if cuts >= args.cuts:
         time.sleep(20)
         storm.settle()
-        return storm, ["freeze pruning", "freeze slicing"]
+        return storm, ["freeze slicing"]
     for node in (node for node in nodes.values() if node.process):
-        for moment, most in ((slicing, 1), (doubting, 1), (pruning, 2), (downloading, 1)):
+        for moment, most in ((slicing, 1), (downloading, 1)):
             struck = sum(line.get("moment") == moment.__name__ and line["node"] == node.name for line in storm.record)
-            if struck < most and (moment in (slicing, doubting) or random.random() < 0.2):
+            if struck < most and (moment is slicing or random.random() < 0.2):
                 storm.aim(node, [(moment, "freeze")])
     print(f"Life {cuts + 1}: cut the power in about 20 s, and run this again.", flush=True)
     signal.pause()

@@ -42,9 +42,6 @@ pub enum Event {
         /// Its account; empty for the ledger.
         #[serde(default)]
         address: String,
-        /// Whether it may replace settled history by a snapshot.
-        #[serde(default)]
-        prunes: bool,
     },
     /// One try of `POST /v1/payments`.
     Pay(Pay),
@@ -210,8 +207,6 @@ pub enum Verdict {
     Unfunded,
     /// It claims what is not there to claim.
     BadSource,
-    /// No verdict: a snapshot stands for its place.
-    Pruned,
 }
 
 /// A node's view of an account.
@@ -236,9 +231,6 @@ pub struct Status {
     pub digest: String,
     /// Beyond the contract: whether its wallet has caught up. A run's clock starts only when all have.
     pub may_sign: Option<bool>,
-    /// Beyond the contract: the checkpoint up to which a snapshot stands for history, or 0.
-    #[serde(default)]
-    pub pruned: u64,
     /// Beyond the contract, for the report only: blocks that it received and already held, since its start.
     #[serde(default)]
     pub repeats: u64,

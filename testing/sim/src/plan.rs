@@ -64,8 +64,6 @@ pub struct Plan {
     pub accounts: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
-    /// The bytes of log past which each phone prunes.
-    pub storage_budget: Option<u64>,
     joined: BTreeSet<[usize; 2]>,
 }
 
@@ -79,11 +77,6 @@ impl Node {
 impl Plan {
     /// The ledger's place among the nodes.
     pub const LEDGER: usize = 0;
-
-    /// The storage budget that this node is given.
-    pub fn budget(&self, node: usize) -> Option<u64> {
-        self.storage_budget.filter(|_| matches!(self.nodes[node].role, Role::Phone | Role::Cheat))
-    }
 
     /// Villages are rings with random chords, a valley is a ring of villages, and valleys stand in a line.
     pub fn new(topology: &Topology, links: &Links, seed: u64) -> Result<Self> {
@@ -102,9 +95,8 @@ impl Plan {
 
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let ledger = Node { name: "ledger".into(), role: Role::Ledger, account: None, valley: None, village: None };
-        let &Topology { mirror, storage_budget, .. } = topology;
         let mut plan =
-            Self { nodes: vec![ledger], links: vec![], accounts: 0, mirror, storage_budget, joined: BTreeSet::new() };
+            Self { nodes: vec![ledger], links: vec![], accounts: 0, mirror: topology.mirror, joined: BTreeSet::new() };
         let mut villages = vec![Vec::new(); valleys * each];
         for phone in 0..phones {
             let village = phone * villages.len() / phones;

@@ -64,8 +64,6 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
-    /// The bytes of log past which each phone prunes. The ledger then stamps snapshots often.
-    pub storage_budget: Option<u64>,
     /// On many machines, each of these targets has one to itself.
     pub apart: Vec<String>,
 }
@@ -205,7 +203,6 @@ impl Default for Topology {
             neighbours: 4,
             bridges: 2,
             mirror: true,
-            storage_budget: None,
             apart: Vec::new(),
         }
     }

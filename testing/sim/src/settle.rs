@@ -10,7 +10,7 @@ use tokio::task::{JoinError, JoinSet};
 use crate::client::sleep;
 use crate::history::Event;
 use crate::mesh::Mesh;
-use crate::plan::{Plan, Role};
+use crate::plan::Role;
 
 /// More new connections than this at once measure the driver's network, and not the mesh.
 const MOST_QUESTIONS_AT_ONCE: usize = 512;
@@ -49,17 +49,11 @@ impl Mesh {
 
     async fn agreed(self: &Arc<Self>) -> Result<(usize, String)> {
         let (all, mut views) = (self.plan.all(|_| true), BTreeMap::<_, Vec<&str>>::new());
-        let mut whole = 0;
         for (node, call) in self.ask_each(all, |mesh, node| async move { mesh.status(node).await }).await {
             let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
             let is_ready = told.may_sign != Some(false) || !self.plan.nodes[node].is_honest_phone();
             ensure!(is_ready, "{} may not sign yet", self.name(node));
-            // A pruned phone's count says nothing, so it stands with the ledger, which comes first.
-            whole = if node == Plan::LEDGER { told.blocks } else { whole };
-            views
-                .entry((if told.pruned > 0 { whole } else { told.blocks }, told.provisional, told.digest))
-                .or_default()
-                .push(self.name(node));
+            views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
         }
         let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
             let (count, some) = (names.len(), names[..names.len().min(3)].join(", "));
@@ -77,20 +71,14 @@ impl Mesh {
         self.history.record("", Event::Settled);
         let ask = |mesh: Arc<Self>, node| async move {
             let status = mesh.status(node).await;
-            let has_pruned = status.told.as_ref().is_some_and(|told| told.pruned > 0);
             mesh.record(node, Event::Status(status));
             if mesh.plan.nodes[node].role != Role::Ledger {
                 for owner in mesh.plan.all(|other| other.role == Role::Cheat).into_iter().step_by(2).chain([node, 1]) {
                     mesh.account(node, owner).await;
                 }
             }
-            has_pruned
         };
-        let pruned = self.ask_each(self.plan.all(|_| true), ask).await.into_values().filter(|has| *has).count();
-        if self.plan.storage_budget.is_some() && pruned == 0 {
-            self.history
-                .record("", Event::Trouble { what: "no phone pruned, so the run shows nothing of that".into() });
-        }
+        self.ask_each(self.plan.all(|_| true), ask).await;
     }
 
     /// Asks these nodes, many at once.

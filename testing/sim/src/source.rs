@@ -25,10 +25,9 @@ pub const BUILT_IN: &[(&str, &str)] = &[
     ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
     ("walker", include_str!("../../../scenarios/walker.toml")),
     ("chaos", include_str!("../../../scenarios/chaos.toml")),
-    ("chaos-pruning", include_str!("../../../scenarios/chaos-pruning.toml")),
+    ("chaos-far", include_str!("../../../scenarios/chaos-far.toml")),
     ("peak", include_str!("../../../scenarios/peak.toml")),
     ("power-cuts", include_str!("../../../scenarios/power-cuts.toml")),
-    ("power-cuts-pruning", include_str!("../../../scenarios/power-cuts-pruning.toml")),
     ("whole-valley", include_str!("../../../scenarios/whole-valley.toml")),
 ];
 

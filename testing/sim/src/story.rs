@@ -207,7 +207,6 @@ fn words(standing: Standing) -> String {
     let verdict = match standing.verdict {
         Verdict::Applied => "accepted",
         Verdict::Waiting => "waiting",
-        Verdict::Pruned => "pruned",
         Verdict::Lost | Verdict::Unfunded | Verdict::BadSource => "REJECTED",
     };
     format!("{verdict} ({})", if standing.is_final { "final" } else { "provisional" })

@@ -26,11 +26,11 @@ pub(super) fn check(record: &Record, balances: &Balances, findings: &mut Finding
                 is_well_formed(record, entry, call, findings);
                 if let Some(told) = call.told.as_ref().filter(|_| record.is_late(call.sent)) {
                     let expected = (record.ledger.len(), 0, *digest.get_or_insert(&told.digest));
-                    let blocks =
-                        if record.nodes[&entry.node].prunes { told.blocks.max(expected.0) } else { told.blocks };
-                    findings.require((blocks, told.provisional, &told.digest) == expected, Promise::Agreement, || {
-                        format!("{} ended with {told:?}, not {expected:?}", entry.node)
-                    });
+                    findings.require(
+                        (told.blocks, told.provisional, &told.digest) == expected,
+                        Promise::Agreement,
+                        || format!("{} ended with {told:?}, not {expected:?}", entry.node),
+                    );
                 }
             }
             _ => {}

@@ -3,7 +3,6 @@
 mod answers;
 mod payments;
 mod power;
-mod pruned;
 pub mod record;
 mod rule;
 mod settlement;
@@ -79,7 +78,6 @@ pub fn check(record: &Record) -> Findings {
     let balances = settlement::check(record, &outcomes, &mut findings);
     payments::check(record, &mut findings);
     power::check(record, &mut findings);
-    pruned::check(record, &mut findings);
     answers::check(record, &balances, &mut findings);
     findings
 }

@@ -58,7 +58,6 @@ pub(crate) struct Posting {
 pub(crate) struct Life {
     pub role: Role,
     pub address: String,
-    pub prunes: bool,
     pub crashes: Vec<f64>,
     pub disks_lost: Vec<f64>,
     pub reach: Vec<(f64, Reach)>,
@@ -93,8 +92,8 @@ impl Record {
         let (history, ledger) = (history::read(folder)?, dump(&folder.join(DUMP))?);
         let (mut nodes, mut dumps, mut settled) = (BTreeMap::new(), BTreeMap::new(), None);
         for entry in &history {
-            if let Event::Node { role, address, prunes } = entry.event.clone() {
-                let life = Life { role, address, prunes, crashes: vec![], disks_lost: vec![], reach: vec![] };
+            if let Event::Node { role, address } = entry.event.clone() {
+                let life = Life { role, address, crashes: vec![], disks_lost: vec![], reach: vec![] };
                 nodes.insert(entry.node.clone(), life);
             }
         }
@@ -129,12 +128,7 @@ impl Record {
             .filter_map(|entry| if let Event::Pay(pay) = &entry.event { Some((entry, pay)) } else { None })
     }
 
-    /// Those that give a verdict.
     pub(crate) fn sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
-        self.all_sightings().filter(|seen| seen.standing.verdict != Verdict::Pruned)
-    }
-
-    pub(crate) fn all_sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
         self.history.iter().filter_map(|Entry { t, node, event }| {
             let (id, sent, standing) = match event {
                 Event::Pay(pay) => pay.call.told.as_ref().map(|paid| (&paid.id, pay.call.sent, paid.standing))?,
@@ -143,15 +137,6 @@ impl Record {
             };
             Some(Sighting { node, id, sent, t: *t, standing })
         })
-    }
-
-    /// The files that must hold a whole history: the dumps of the nodes that do not prune.
-    pub(crate) fn whole_dumps(&self) -> BTreeSet<&String> {
-        let files = self.history.iter().filter_map(|entry| match &entry.event {
-            Event::Dump { file, .. } if !self.nodes[&entry.node].prunes => Some(file),
-            _ => None,
-        });
-        files.collect()
     }
 
     /// Whether a request left after the mesh had settled.

@@ -54,8 +54,7 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
 
 /// Each other dump follows the rule, and its checkpoints are the ledger's: so no number was used twice.
 fn anchors_stand(record: &Record, findings: &mut Findings) {
-    let whole = record.whole_dumps();
-    for (file, dump) in record.dumps.iter().filter(|(file, _)| whole.contains(file)) {
+    for (file, dump) in &record.dumps {
         rule::check(file, dump, findings);
         for block in dump.values().filter(|block| block.is_final == 1) {
             let last = record.ledger.get(&block.id);
@@ -89,10 +88,10 @@ fn last_dumps_agree(record: &Record, findings: &mut Findings) {
     }
     // Thousands of nodes may share one file, so each file is compared once.
     let mut differences = BTreeMap::new();
-    for (node, life) in &record.nodes {
+    for node in record.nodes.keys() {
         let file = files.get(node);
         findings.require(file.is_some(), Promise::Agreement, || format!("{node} left no last dump"));
-        if let Some(file) = file.filter(|file| **file != DUMP && !life.prunes) {
+        if let Some(file) = file.filter(|file| **file != DUMP) {
             let dump = &record.dumps[*file];
             let differs = || dump.keys().chain(record.ledger.keys()).find(|id| dump.get(*id) != record.ledger.get(*id));
             if let Some(id) = *differences.entry(file).or_insert_with(differs) {

@@ -123,25 +123,6 @@ fn a_saved_payment_must_be_on_two_devices_and_stay() {
 }
 
 #[test]
-fn a_pruned_phone_may_lack_only_the_anchored_blocks_of_others() {
-    let prunes = ("history", "'address':'A'}", "'address':'A','prunes':true}");
-    let dropped = ("a.csv", "B.1.a,B,1,B.0.a,receive,,,A.2.a,2,applied,1\n", "");
-    let said = "{'t':9,'node':'a','event':'payment','id':'G.3.a','sent':8,'status':200,'told':{'verdict':'pruned','final':false}}";
-    let said = ("history", "", said);
-    assert_eq!(judge(&[prunes, dropped, said]).breaches, []);
-    breaks(
-        Promise::Balances,
-        &[
-            ("a lacks", &[prunes, ("a.csv", "C.2.a,C,2,C.1.a,send,B,100,,,lost,1\n", "")]),
-            ("a lacks", &[prunes, ("a.csv", "A.2.a,A,2,A.1.a,send,B,10,,2,applied,1\n", "")]),
-            ("had pruned", &[said]),
-            ("had pruned", &[prunes, said, ("history", "G.3.a", "A.2.a")]),
-        ],
-    );
-    breaks(Promise::Settlement, &[("the ledger", &[prunes, ("a.csv", "4,unfunded", "4,applied")])]);
-}
-
-#[test]
 fn a_power_cut_must_leave_what_was_confirmed() {
     let cut = [
         "{'t':30,'node':'a','event':'dump','file':'dump.csv','last':false,'down_at':10}",

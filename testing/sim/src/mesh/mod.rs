@@ -126,8 +126,7 @@ impl Mesh {
             plan,
         };
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {
-            let (address, prunes) = (mesh.address(node).to_owned(), mesh.plan.budget(node).is_some());
-            mesh.record(node, Event::Node { role: planned.role, address, prunes });
+            mesh.record(node, Event::Node { role: planned.role, address: mesh.address(node).to_owned() });
         }
         Ok(mesh)
     }
