@@ -37,7 +37,7 @@ pub(super) fn take<S: BlockStore>(
 ) -> Result<(), BadRun> {
     let known = lattice.len();
     match bundle::admit_small(lattice, bytes, FORKS_A_MESSAGE) {
-        // A short name may have been read wrongly, or a key be lacking. The large bundle has these blocks too.
+        // A short name may have been read wrongly. The large bundle has these blocks too.
         Ok(_) | Err(Error::PastMissing | Error::Unproved) => {}
         Err(_) => return Err(BadRun::Length),
     }

@@ -1,7 +1,7 @@
 //! Following a series of bundles whose first has no news.
 //!
-//! A round may list blocks that are held here as strays, and they may fill the first bundle. The news is then in a
-//! sequel, where a sample may not show it: it can be a few blocks among many, or only checkpoints. Every round would be
+//! A device that holds next to nothing is sent all blocks, so after a cut it may be answered with a first bundle that
+//! it has admitted already. The news is then in a sequel, where a sample may not show it. Every round would be
 //! answered with the same series, so each of its bundles is fetched in turn, whatever its sample suggests.
 
 use std::collections::BTreeSet;
