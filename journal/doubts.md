@@ -1,5 +1,7 @@
 # Doubts: pruning that drops no loser
 
+> Pruning [has been removed](pruning-removed.md). This entry describes the code as it was at `aa378f8`.
+
 **The problem.** The independent check cut off a valley that held the losing branches of 12 cheats, and brought it back
 through a pruned neighbour. Its phones adopted the snapshot and dropped 218 of those 224 blocks. The ledger never saw
 one. Balances and digests agreed, which was all that the pruning seeds compared, so they had passed.

@@ -1,5 +1,7 @@
 # A new phone
 
+> Pruning [has been removed](pruning-removed.md). This entry describes the code as it was at `aa378f8`.
+
 **The problem.** A new phone should be ready to pay after a snapshot of at most 32 MB, plus what is unsettled. With 400,000
 accounts that is 80 bytes each, and a snapshot took 167: 128 for the key, 32 for the head's hash. Worse, a phone took no
 snapshot at all until history would overflow its budget. In the first days, when most phones are new, it fetched every
@@ -7,7 +9,7 @@ snapshot at all until history would overflow its budget. In the first days, when
 
 **Chosen: the snapshot has addresses, and a key is fetched when a proof first needs it.** An address is the hash of its
 key, so a key proves itself. No address, bundle or round changed. And a phone whose owner has never signed takes a
-snapshot whenever there is one. [merging.md](../docs/merging.md#keys) has the protocol.
+snapshot whenever there is one. `docs/merging.md` at that commit has the protocol.
 
 **It is a gain only while settlement keeps up.** After three days nearly every account has signed something. The phone
 then needs every key, and has paid for the addresses as well: 13% more bytes than before.

@@ -1,5 +1,7 @@
 # Snapshots and pruning
 
+> Pruning [has been removed](pruning-removed.md). This entry describes the code as it was at `aa378f8`.
+
 **The problem.** A live block takes 192 bytes of log: a 64-byte record and 128 of signatures. Its place in a checkpoint
 adds 68, since at one checkpoint a second nearly every block is a head. That is a gigabyte a day at the target load.
 The unsettled three days alone are 2.3 GB, so dropping settled history is not enough.

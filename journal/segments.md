@@ -1,5 +1,7 @@
 # A month on a cheap phone
 
+> Pruning [has been removed](pruning-removed.md). This entry describes the code as it was at `aa378f8`.
+
 **The problem.** The first pruning copied all that stays into a second log, renumbered it, and read it again
 ([pruning](pruning.md) has its figures). At full size that took 2.6 GB of disk while it lasted, against a limit of 1.5.
 The phone paused for 4 to 60 s and dropped its links five times a day. One flipped bit lost the whole pruned log.
