@@ -1,7 +1,7 @@
 # Holding back one cheat who floods
 
 ## The problem
-Any enrolled key could sign blocks without end, and every device took them all. `crates/hostile` has a cheat that sends
+Any enrolled key could sign blocks without end, and every device took them all. `testing/adversary` has a cheat that sends
 as fast as loopback carries, to two phones of a chain of three phones, a gateway and the ledger. The phones each pay ten
 times a second for ten seconds. A payment is timed from when it was due. Before there were budgets (3323f08):
 
@@ -32,7 +32,7 @@ for thirty days come to about 410,000. That is arithmetic: I did not run rounds 
 
 ## After
 One run each, in a debug build, on a machine with a load of 100 to 170 on 32 cores, so the tails are noisy.
-`cargo run -p kestrel-hostile --example siege -- target/debug/kestrel 10` repeats it. Heap is the highest `RssAnon` of
+`cargo run -p kestrel-adversary --example floods -- target/debug/kestrel 10` repeats it. Heap is the highest `RssAnon` of
 any node. The honest nodes hold 1,019 blocks with no flood.
 
 | Flood | Offered | Blocks held | Saved p50, ms | p99, ms | All final after, s | Heap, MB |

@@ -10,15 +10,15 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crate::cluster::{self, Cluster, Process, eventually};
 use crate::flood::{self, Flood};
-use crate::valley::{self, Process, Valley, eventually};
 
 const PAY_EVERY: Duration = Duration::from_millis(100);
 
 /// The honest nodes.
-pub struct Siege {
+pub struct FloodTest {
     nodes: Vec<Process>,
-    valley: Valley,
+    cluster: Cluster,
     cheats: usize,
 }
 
@@ -35,27 +35,28 @@ pub struct Outcome {
     pub heap: u64,
 }
 
-impl Siege {
+impl FloodTest {
     /// Starts them, and waits until they may pay.
     pub fn new(binary: &Path) -> Self {
-        let valley = Valley::new(binary);
+        let cluster = Cluster::new(binary);
         let nodes: Vec<_> =
-            (0..).zip([&[][..], &[2], &[3], &[4], &[0]]).map(|(node, dials)| valley.start(node, dials)).collect();
+            (0..).zip([&[][..], &[2], &[3], &[4], &[0]]).map(|(node, dials)| cluster.start(node, dials)).collect();
         eventually("all may sign", || nodes[1..].iter().all(|node| node.status()["may_sign"] == true));
-        Self { nodes, valley, cheats: 0 }
+        Self { nodes, cluster, cheats: 0 }
     }
 
     /// A new cheat floods. Phones pay for this long, and the flood goes on until all their payments are final.
-    pub fn withstand(&mut self, flood: Flood, duration: Duration) -> Outcome {
+    pub fn run(&mut self, flood: Flood, duration: Duration) -> Outcome {
         self.cheats += 1;
-        let (badges, victims) = (
-            [4, 5].map(|first| self.valley.badge(first + self.cheats)),
+        let (members, victims) = (
+            [4, 5].map(|first| self.cluster.member(first + self.cheats)),
             [1, 2].map(|node| self.nodes[node].address.clone()),
         );
         let (this, stop) = (&*self, &AtomicBool::new(false));
         thread::scope(|scope| {
-            let cheat = scope
-                .spawn(move || flood::run(badges, &this.valley.log(), flood, &victims, this.valley.addresses[1], stop));
+            let cheat = scope.spawn(move || {
+                flood::run(members, &this.cluster.log(), flood, &victims, this.cluster.addresses[1], stop)
+            });
             let heap = scope.spawn(|| {
                 let sample = || {
                     thread::sleep(Duration::from_millis(5));
@@ -80,7 +81,7 @@ impl Siege {
 
     /// Waits until all agree, and returns how many blocks they hold.
     pub fn agree(&self) -> u64 {
-        valley::agree(&self.nodes.iter().collect::<Vec<_>>());
+        cluster::agree(&self.nodes.iter().collect::<Vec<_>>());
         self.nodes[0].status()["blocks"].as_u64().unwrap()
     }
 
@@ -111,7 +112,7 @@ impl Siege {
 
     /// Each payment is timed from when it was due, so one that stalls counts against those behind it too.
     fn pay(&self, payer: usize, duration: Duration) -> Vec<(String, Duration)> {
-        let (began, to) = (Instant::now(), self.valley.addresses[payer % 3 + 1]);
+        let (began, to) = (Instant::now(), self.cluster.addresses[payer % 3 + 1]);
         let pay = |number: u32| {
             let due = began + PAY_EVERY * number;
             thread::sleep(due.saturating_duration_since(Instant::now()));

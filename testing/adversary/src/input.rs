@@ -1,11 +1,11 @@
 //! A fuzzer's bytes, read as choices. Once they run out, every choice is zero.
 
-pub struct Dice<'a>(pub &'a [u8]);
+pub struct Input<'a>(pub &'a [u8]);
 
 /// The numbers at which arithmetic goes wrong.
 const EDGES: [u64; 8] = [0, 1 << 16, (1 << 31) - 1, 1 << 31, (1 << 32) - 2, (1 << 32) - 1, (1 << 63) - 1, u64::MAX];
 
-impl Dice<'_> {
+impl Input<'_> {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -24,7 +24,7 @@ impl Dice<'_> {
     }
 
     /// Changes one thing. Swapping a varint for another keeps postcard's structure, so the change gets past it.
-    pub fn spoil(&mut self, bytes: &mut Vec<u8>) {
+    pub fn mutate(&mut self, bytes: &mut Vec<u8>) {
         if bytes.is_empty() {
             return bytes.push(self.byte());
         }

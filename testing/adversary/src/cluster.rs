@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use kestrel_lattice::Address;
+use kestrel_lattice::{Address, Network, PublicKey};
+use kestrel_link::Gate;
 use kestrel_node::files::{self, KeyFile};
+use kestrel_wallet::{Credential, Identity};
 use serde_json::{Value, json};
-
-use crate::flood::Badge;
 
 /// Enough for the largest aggregate.
 const PEOPLE: usize = 140;
@@ -21,7 +21,7 @@ const KEYS: usize = 20;
 pub const GRANT: u64 = 5000;
 
 /// A network in which everybody has had a grant. Node `n` has account `n`, and node 0 is the ledger.
-pub struct Valley {
+pub struct Cluster {
     binary: PathBuf,
     folder: tempfile::TempDir,
     /// A loopback address of its own, so that no other test can take its ports.
@@ -39,7 +39,28 @@ pub struct Process {
     pub data: PathBuf,
 }
 
-impl Valley {
+/// An enrolled key, which can authenticate links.
+#[derive(Clone)]
+pub struct Member {
+    /// Where it is enrolled.
+    pub network: Network,
+    /// The key.
+    pub identity: Identity,
+}
+
+impl Gate for Member {
+    type Peer = PublicKey;
+
+    fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
+        postcard::to_stdvec(&self.identity.credential(&self.network, link_key)).unwrap()
+    }
+
+    fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
+        postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
+    }
+}
+
+impl Cluster {
     /// Forges the network.
     pub fn new(binary: &Path) -> Self {
         let (folder, binary) = (tempfile::tempdir().unwrap(), binary.canonicalize().unwrap());
@@ -56,10 +77,23 @@ impl Valley {
     }
 
     /// What an account needs to make links.
-    pub fn badge(&self, account: usize) -> Badge {
-        let net = self.folder.path().join("net");
+    pub fn member(&self, account: usize) -> Member {
+        let net = self.folder();
         let identity = KeyFile::read(&net.join(format!("keys/{account}.key"))).unwrap().open("").unwrap();
-        Badge { network: files::read_network(&net.join("network.json")).unwrap(), identity }
+        Member { network: files::read_network(&net.join("network.json")).unwrap(), identity }
+    }
+
+    /// Runs `kestrel` in the network's folder, and returns what it printed. Panics if it fails.
+    #[track_caller]
+    pub fn command(&self, arguments: &[&str]) -> String {
+        let output = Command::new(&self.binary).current_dir(self.folder()).args(arguments).output().unwrap();
+        assert!(output.status.success(), "{arguments:?} failed: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// The folder with `network.json`, the keys, and each node's data.
+    pub fn folder(&self) -> PathBuf {
+        self.folder.path().join("net")
     }
 
     /// The log that every node starts with.
@@ -76,7 +110,7 @@ impl Valley {
     pub fn start_within(&self, node: usize, dials: &[usize], room: Option<u64>) -> Process {
         let place = |node: usize| format!("{}:{}", self.host, 9000 + node);
         let (role, name) = if node == 0 { ("ledger", "ledger".into()) } else { ("node", node.to_string()) };
-        let (net, address) = (self.folder.path().join("net"), place(node));
+        let (net, address) = (self.folder(), place(node));
         let data = net.join(&name);
         if !data.exists() {
             fs::create_dir(&data).unwrap();
@@ -151,7 +185,7 @@ impl Drop for Process {
     }
 }
 
-const PATIENCE: Duration = Duration::from_secs(180);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Waits for something, and panics if it takes minutes.
 #[track_caller]
@@ -169,5 +203,13 @@ pub fn agree(nodes: &[&Process]) {
     eventually("they agree", || {
         let views: Vec<_> = nodes.iter().map(|node| node.status()).collect();
         views.iter().all(|view| (&view["blocks"], &view["digest"]) == (&views[0]["blocks"], &views[0]["digest"]))
+    });
+}
+
+/// Waits until these nodes have counted a checkpoint, and all that they hold is final.
+#[track_caller]
+pub fn settle(nodes: &[&Process]) {
+    eventually("all is final", || {
+        nodes.iter().map(|node| node.status()).all(|status| status["provisional"] == 0 && status["checkpoint"] != 0)
     });
 }

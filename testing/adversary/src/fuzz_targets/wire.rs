@@ -10,16 +10,16 @@ use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
 use kestrel_sync::difference::Round;
 use kestrel_wallet::Credential;
 
-use crate::dice::Dice;
-use crate::flood::Badge;
+use crate::cluster::Member;
+use crate::input::Input;
 use crate::world::{CHEAT, VICTIM, WORLD};
 
 const ROUTE: Route =
     Route { remote: std::net::SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1), local: None };
 
-fn hub(who: usize) -> (Hub, Badge) {
-    let badge = Badge { network: WORLD.fixture.network.clone(), identity: WORLD.people[who].clone() };
-    (Hub::new(&badge).unwrap(), badge)
+fn hub(who: usize) -> (Hub, Member) {
+    let member = Member { network: WORLD.fixture.network.clone(), identity: WORLD.people[who].clone() };
+    (Hub::new(&member).unwrap(), member)
 }
 
 /// What a stranger can send: a datagram, and the proof inside a handshake.
@@ -28,10 +28,10 @@ pub fn link(bytes: &[u8]) {
         postcard::from_bytes::<Credential>(bytes).ok().and_then(|proof| proof.check(&WORLD.fixture.network, &[0; 32]));
     assert!(key.is_none_or(|key| key == WORLD.people[CHEAT].key.public()), "a proof was forged");
 
-    let ((mut hub, badge), now) = (hub(VICTIM), Instant::now());
+    let ((mut hub, member), now) = (hub(VICTIM), Instant::now());
     hub.receive(now, ROUTE, bytes);
     hub.tick(now);
-    assert!(hub.event(now, &badge).is_none());
+    assert!(hub.event(now, &member).is_none());
     let (mut reply, mut sent) = (Vec::new(), 0);
     while hub.transmit(now, &mut reply).is_some() {
         sent += reply.len();
@@ -54,11 +54,11 @@ pub fn link_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-/// A round between two real ends, with some notes spoiled on the way. Whatever it concludes is then packed.
+/// A round between two real ends, with some notes mutated on the way. Whatever it concludes is then packed.
 pub fn round(bytes: &[u8]) {
-    let mut dice = Dice(bytes);
-    let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - dice.below(WORLD.blocks.len())));
-    let (leader, first) = match dice.byte() {
+    let mut input = Input(bytes);
+    let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - input.below(WORLD.blocks.len())));
+    let (leader, first) = match input.byte() {
         cut @ 0..100 => Round::lead_at(&lattices[0], [1; 16], cut.into()),
         key => Round::lead(&lattices[0], [key; 16]),
     };
@@ -67,7 +67,7 @@ pub fn round(bytes: &[u8]) {
     while let Some((to, message)) = flying.pop_front() {
         let (number, ends, mut note): (u32, bool, Vec<u8>) =
             postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap();
-        (4..dice.below(8)).for_each(|_| dice.spoil(&mut note));
+        (4..input.below(8)).for_each(|_| input.mutate(&mut note));
         let message = postcard::from_bytes(&postcard::to_stdvec(&(number, ends, note)).unwrap()).unwrap();
         flying.extend(rounds[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
         if let Some(outcome) = rounds[to].take_outcome() {

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use kestrel_hostile::targets::TARGETS;
+use kestrel_adversary::fuzz_targets::TARGETS;
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]

@@ -9,7 +9,7 @@ use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, Run, merge};
 use kestrel_wallet::Order;
 
-use crate::dice::Dice;
+use crate::input::Input;
 use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
 
 const STEP: Duration = Duration::from_millis(400);
@@ -32,8 +32,8 @@ impl Pair {
         pair
     }
 
-    /// Both ends do what is due. `meddle` says what the victim gets in place of each message.
-    pub fn step(&mut self, mut meddle: impl FnMut(Message) -> Vec<Vec<u8>>) {
+    /// Both ends do what is due. `tamper` says what the victim gets in place of each message.
+    pub fn step(&mut self, mut tamper: impl FnMut(Message) -> Vec<Vec<u8>>) {
         self.now += STEP;
         for from in [1, 0] {
             for action in self.devices[from].flush(self.now).unwrap() {
@@ -41,7 +41,7 @@ impl Pair {
                     Action::Send(link, message) if from == 0 => {
                         self.devices[1].receive(link, &message.encode(), self.now)
                     }
-                    Action::Send(_, message) => meddle(message).into_iter().for_each(|bytes| self.tell(bytes)),
+                    Action::Send(_, message) => tamper(message).into_iter().for_each(|bytes| self.tell(bytes)),
                     _ => {}
                 }
             }
@@ -72,28 +72,30 @@ impl Pair {
     }
 
     /// The cheat signs a block after any of its own, and may ask the victim to keep it.
-    fn sign(&mut self, dice: &mut Dice) {
+    fn sign(&mut self, input: &mut Input) {
         let (cheat, lattice) = (&WORLD.people[CHEAT], self.devices[1].lattice());
         let held: Vec<BlockId> = (0..lattice.len()).rev().map(|at| lattice.id(Ref(at))).collect();
         let own: Vec<_> = held.iter().filter(|id| id.account == cheat.address()).collect();
-        let (prev, other) = (*own[dice.below(own.len())], held[dice.below(held.len())]);
-        let body = match dice.below(5) {
-            0 => send(other.account, dice.edge().clamp(1, Amount::MOST)),
-            1 => send(WORLD.people[[VICTIM, CHEAT][dice.below(2)]].address(), 1 + dice.below(9) as u64),
+        let (prev, other) = (*own[input.below(own.len())], held[input.below(held.len())]);
+        let body = match input.below(5) {
+            0 => send(other.account, input.edge().clamp(1, Amount::MOST)),
+            1 => send(WORLD.people[[VICTIM, CHEAT][input.below(2)]].address(), 1 + input.below(9) as u64),
             2 => Body::Send {
-                to: kestrel_lattice::Address([dice.byte(); 32]),
+                to: kestrel_lattice::Address([input.byte(); 32]),
                 amount: 1.try_into().unwrap(),
-                minute: dice.edge() as u32,
+                minute: input.edge() as u32,
             },
             3 => Body::Receive { source: other },
-            _ => Body::Receive { source: BlockId { seq: dice.edge() as u32, hash: Hash([dice.byte(); 32]), ..other } },
+            _ => {
+                Body::Receive { source: BlockId { seq: input.edge() as u32, hash: Hash([input.byte(); 32]), ..other } }
+            }
         };
         let block = Block::after(&prev, body.clone());
         let id = lattice.network().id(&block);
         let mut signed = cheat.key.sign_block(&id);
-        signed.bls.iter_mut().for_each(|share| share.0[0] ^= dice.byte() & 0x20);
+        signed.bls.iter_mut().for_each(|share| share.0[0] ^= input.byte() & 0x20);
         self.devices[1].admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(signed))));
-        if dice.below(2) == 1 {
+        if input.below(2) == 1 {
             let proof = Some(Proof::Signed(signed));
             self.tell(
                 Message::Keep(Run { account: id.account, seq: id.seq, prev: prev.hash, bodies: vec![body], proof })
@@ -125,19 +127,19 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.
 /// Afterwards the victim must hold nothing forged, and must come to agree with an honest neighbour.
 pub fn cheat(bytes: &[u8]) {
-    let (mut dice, mut pair) = (Dice(bytes), Pair::new(MemoryDisk::default(), CHEAT));
+    let (mut input, mut pair) = (Input(bytes), Pair::new(MemoryDisk::default(), CHEAT));
     for _ in 0..60 {
-        match dice.below(16) {
-            _ if dice.is_empty() => break,
-            0..=2 => pair.sign(&mut dice),
-            3 => pair.pay(dice.below(2), dice.byte()),
+        match input.below(16) {
+            _ if input.is_empty() => break,
+            0..=2 => pair.sign(&mut input),
+            3 => pair.pay(input.below(2), input.byte()),
             4 => pair.relink(),
-            5 => pair.now += STEP * dice.below(256) as u32,
-            6 => pair.heard.get(dice.below(pair.heard.len())).cloned().into_iter().for_each(|old| pair.tell(old)),
-            _ => pair.step(|message| match dice.below(16) {
+            5 => pair.now += STEP * input.below(256) as u32,
+            6 => pair.heard.get(input.below(pair.heard.len())).cloned().into_iter().for_each(|old| pair.tell(old)),
+            _ => pair.step(|message| match input.below(16) {
                 15 => Vec::new(),
                 14 => vec![message.encode(); 2],
-                11.. => vec![spoil(&mut dice, message)],
+                11.. => vec![mutate(&mut input, message)],
                 _ => vec![message.encode()],
             }),
         }
@@ -154,14 +156,14 @@ pub fn cheat(bytes: &[u8]) {
 }
 
 /// Bytes that are no message would only end the link, so they are not sent.
-fn spoil(dice: &mut Dice, mut message: Message) -> Vec<u8> {
+fn mutate(input: &mut Input, mut message: Message) -> Vec<u8> {
     if let Message::Merge(merge::Message::Word { word: merge::Word::Answer { bundle, .. }, .. }) = &mut message
         && let merge::Delivery::Inline(bytes) = bundle
     {
-        dice.spoil(bytes);
+        input.mutate(bytes);
         return message.encode();
     }
     let mut bytes = message.encode();
-    dice.spoil(&mut bytes);
+    input.mutate(&mut bytes);
     Message::decode(&bytes).unwrap_or(message).encode()
 }

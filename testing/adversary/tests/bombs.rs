@@ -2,7 +2,7 @@
 //! counts for the whole process.
 #![allow(clippy::unwrap_used)]
 
-use kestrel_hostile::bomb::{Bomb, Shape};
+use kestrel_adversary::bomb::{Bomb, Shape};
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Lattice, MemoryStore};
 use kestrel_sync::bundle::{Decoded, Error};

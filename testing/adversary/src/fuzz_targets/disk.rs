@@ -5,7 +5,7 @@ use kestrel_node::files::{self, KeyFile};
 use kestrel_store::MemoryDisk;
 
 use super::peer::Pair;
-use crate::dice::Dice;
+use crate::input::Input;
 use crate::world::{VICTIM, WITNESS, WORLD};
 
 thread_local! {
@@ -23,9 +23,9 @@ thread_local! {
 
 /// A device starts from a damaged folder, and holds nothing that was not written there.
 pub fn folder(bytes: &[u8]) {
-    let (mut dice, disk) = (Dice(bytes), USED.with(MemoryDisk::copy));
-    while !dice.is_empty() {
-        disk.tamper(|_, file, _| (1..dice.below(3)).for_each(|_| dice.spoil(file)));
+    let (mut input, disk) = (Input(bytes), USED.with(MemoryDisk::copy));
+    while !input.is_empty() {
+        disk.tamper(|_, file, _| (1..input.below(3)).for_each(|_| input.mutate(file)));
     }
     let Ok(mut device) = WORLD.open_device(VICTIM, disk) else { return };
     device.flush(std::time::Duration::ZERO).unwrap();

@@ -3,7 +3,7 @@
 
 use std::sync::LazyLock;
 
-use kestrel_hostile::targets::TARGETS;
+use kestrel_adversary::fuzz_targets::TARGETS;
 
 static RUN: LazyLock<fn(&[u8])> = LazyLock::new(|| {
     let name = std::env::var("TARGET").unwrap_or_default();

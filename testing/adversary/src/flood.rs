@@ -1,6 +1,6 @@
 //! A cheat with one enrolled key, who sends as fast as its links will carry.
 //!
-//! It runs a real device, which learns the valley's blocks and takes part in rounds, and sends its flood beside that.
+//! It runs a real device, which learns the cluster's blocks and takes part in rounds, and sends its flood beside that.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{
-    Address, Aggregate, Block, BlockId, BlsSignature, Body, Domain, Hash, Network, Proof, PublicKey, Signed,
-    StoredProof,
+    Address, Aggregate, Block, BlockId, BlsSignature, Body, Domain, Hash, Proof, Signed, StoredProof,
 };
-use kestrel_link::{Event, Gate, LinkId, Links};
+use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::{Action, Device, Evidence, Message};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer, Item, Wish};
 use kestrel_sync::{Peer, Run, feed};
-use kestrel_wallet::{Credential, Identity};
+use kestrel_wallet::Identity;
+
+use crate::cluster::Member;
 
 /// What the cheat sends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,7 +39,7 @@ pub enum Flood {
     /// Questions with long answers, and news that is dear to look up.
     Requests,
     /// Dozens of links at once, each dropped as soon as it is up.
-    Knocks,
+    Reconnects,
     /// Messages of the largest size, which take far more memory once read.
     Bloat,
     /// Rivals of one block, by rounds and bundles.
@@ -65,7 +66,7 @@ impl Flood {
             Aggregates,
             TrueAggregates,
             Requests,
-            Knocks,
+            Reconnects,
             Bloat,
             BundledForks,
             BundledDust,
@@ -74,27 +75,6 @@ impl Flood {
             Dust,
         ]
     };
-}
-
-/// An enrolled key, as a link's gate.
-#[derive(Clone)]
-pub struct Badge {
-    /// Where it is enrolled.
-    pub network: Network,
-    /// The key.
-    pub identity: Identity,
-}
-
-impl Gate for Badge {
-    type Peer = PublicKey;
-
-    fn prove(&self, link_key: &[u8; 32]) -> Vec<u8> {
-        postcard::to_stdvec(&self.identity.credential(&self.network, link_key)).unwrap()
-    }
-
-    fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
-        postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
-    }
 }
 
 /// The cheat's own lattice takes no more blocks than this, to spare the machine that runs the test.
@@ -109,14 +89,14 @@ struct Cheat {
     /// Its last block, once it has learned of it.
     head: Option<BlockId>,
     serial: u32,
-    hoard_at: Duration,
+    stockpile_at: Duration,
     /// A new link is the quickest way to a round.
     relinks: bool,
 }
 
 /// Floods the nodes at `victims` until `stop` is set. Returns how many messages, blocks or links it came up with.
 pub fn run(
-    [badge, accomplice]: [Badge; 2],
+    [member, accomplice]: [Member; 2],
     log: &[u8],
     flood: Flood,
     victims: &[String],
@@ -128,19 +108,19 @@ pub fn run(
         // A bundle would bring it aggregates, and it needs the shares.
         disk.open("blocks.log").unwrap().append(log).unwrap();
     }
-    let device = Device::open(disk, &badge.network, badge.identity.clone(), rand::random()).unwrap();
-    let signer = if Flood::RELAYED.contains(&flood) { accomplice.identity } else { badge.identity.clone() };
+    let device = Device::open(disk, &member.network, member.identity.clone(), rand::random()).unwrap();
+    let signer = if Flood::RELAYED.contains(&flood) { accomplice.identity } else { member.identity.clone() };
     let mut cheat =
-        Cheat { device, flood, signer, payee, head: None, serial: 0, hoard_at: Duration::ZERO, relinks: false };
+        Cheat { device, flood, signer, payee, head: None, serial: 0, stockpile_at: Duration::ZERO, relinks: false };
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), badge).unwrap();
-        let dials = if flood == Flood::Knocks { 40 } else { 1 };
+        let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), member).unwrap();
+        let dials = if flood == Flood::Reconnects { 40 } else { 1 };
         victims.iter().cycle().take(dials * victims.len()).for_each(|victim| _ = links.dial(victim.clone()));
         let (began, mut up) = (Instant::now(), BTreeSet::new());
         while !stop.load(Ordering::Relaxed) {
             while let Ok(event) = events.try_recv() {
                 match event {
-                    Event::Up { link, .. } if flood == Flood::Knocks => {
+                    Event::Up { link, .. } if flood == Flood::Reconnects => {
                         cheat.serial += 1;
                         links.close(link);
                     }
@@ -172,7 +152,7 @@ pub fn run(
             if std::mem::take(&mut cheat.relinks) {
                 up.iter().for_each(|link| links.close(*link));
                 // Ever longer, so that however slow the machine is, a bundle gets across in the end.
-                cheat.hoard_at = 2 * began.elapsed() + Duration::from_secs(2);
+                cheat.stockpile_at = 2 * began.elapsed() + Duration::from_secs(2);
             }
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -190,7 +170,7 @@ impl Cheat {
         }
         let Some(head) = self.head else { return Vec::new() };
         match self.flood {
-            Flood::Nothing | Flood::Knocks => Vec::new(),
+            Flood::Nothing | Flood::Reconnects => Vec::new(),
             Flood::Dust | Flood::Orphans => [1, 1, 1, 1, 200].map(|length| Message::Keep(self.run(length))).into(),
             Flood::Forks | Flood::RelayedDust | Flood::RelayedOrphans => {
                 let length = if self.flood == Flood::Forks { 1 } else { 64 };
@@ -211,9 +191,9 @@ impl Cheat {
                 let news = vec![Item::Checkpoint { number: 1, hash: [0; 4] }; 690_000];
                 [gossip::Message::Runs(runs), have(news)].map(Message::Gossip).into()
             }
-            Flood::BundledForks => self.hoard(now, 500, 1),
-            Flood::BundledOrphans => self.hoard(now, 40_000, 1000),
-            Flood::BundledDust => self.hoard(now, 120_000, 1000),
+            Flood::BundledForks => self.stockpile(now, 500, 1),
+            Flood::BundledOrphans => self.stockpile(now, 40_000, 1000),
+            Flood::BundledDust => self.stockpile(now, 120_000, 1000),
         }
     }
 
@@ -245,9 +225,9 @@ impl Cheat {
         Run { account, seq, prev, bodies, proof: Some(Proof::Signed(signed)) }
     }
 
-    /// Adds to its own lattice now and then, and leaves the rest to its device. The first hoard is within its budget.
-    fn hoard(&mut self, now: Duration, blocks: u32, run: usize) -> Vec<Message> {
-        if now < self.hoard_at || self.serial > MOST_BLOCKS {
+    /// Adds to its own lattice now and then, and leaves the rest to its device. The first stockpile is within its budget.
+    fn stockpile(&mut self, now: Duration, blocks: u32, run: usize) -> Vec<Message> {
+        if now < self.stockpile_at || self.serial > MOST_BLOCKS {
             return Vec::new();
         }
         let due = self.serial + if self.serial == 0 { blocks } else { 8 * blocks };

@@ -2,7 +2,7 @@
 
 fn main() -> std::io::Result<()> {
     let root = std::path::PathBuf::from(std::env::args_os().nth(1).expect("seeds FOLDER"));
-    for target in kestrel_hostile::targets::TARGETS {
+    for target in kestrel_adversary::fuzz_targets::TARGETS {
         std::fs::create_dir_all(root.join(target.name))?;
         for (number, seed) in (target.seeds)().iter().enumerate() {
             std::fs::write(root.join(target.name).join(format!("seed-{number}")), seed)?;

@@ -13,7 +13,7 @@ use kestrel_sync::bundle::Draft;
 use kestrel_sync::swarm::{PIECE, Parcel, Sample, Swarm};
 use kestrel_sync::{Lack, Peer, Policy, merge};
 
-use crate::flood::Badge;
+use crate::cluster::Member;
 
 /// What a bomb is full of.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -100,14 +100,14 @@ impl Bomb {
     }
 
     /// Offers `bundle` to a node, and serves it for as long as `goes_on`. False if it is too large to offer.
-    pub fn deliver(&self, bundle: Vec<u8>, badge: Badge, victim: &str, mut goes_on: impl FnMut() -> bool) -> bool {
-        let (lattice, identity, sample) = (&self.0, &badge.identity, Sample::of(&self.0, &self.forgeries()));
-        let parcel = Parcel::wrap(&badge.network, &identity.key, identity.enrolment.clone(), sample, bundle, PIECE);
+    pub fn deliver(&self, bundle: Vec<u8>, member: Member, victim: &str, mut goes_on: impl FnMut() -> bool) -> bool {
+        let (lattice, identity, sample) = (&self.0, &member.identity, Sample::of(&self.0, &self.forgeries()));
+        let parcel = Parcel::wrap(&member.network, &identity.key, identity.enrolment.clone(), sample, bundle, PIECE);
         let Some(parcel) = parcel else { return false };
         let (mut swarm, began) =
             (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, Policy::MESH), Instant::now());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), badge).unwrap();
+            let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), member).unwrap();
             links.dial(victim.to_owned());
             while goes_on() {
                 while let Ok(event) = events.try_recv() {

@@ -1,15 +1,15 @@
 //! `bomb KESTREL SHAPE COUNT` has one cheat send a false bundle to a real phone, and prints that phone's highest heap.
 
-use kestrel_hostile::bomb::{Bomb, Shape};
-use kestrel_hostile::valley::Valley;
+use kestrel_adversary::bomb::{Bomb, Shape};
+use kestrel_adversary::cluster::Cluster;
 use kestrel_lattice::{Block, Lattice, MemoryStore};
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [binary, name, count] = &arguments[..] else { return eprintln!("bomb KESTREL SHAPE COUNT") };
     let shape = Shape::ALL.into_iter().find(|shape| format!("{shape:?}") == *name).expect("a shape");
-    let valley = Valley::new(binary.as_ref());
-    let (phone, cheat, wronged) = (valley.start(1, &[]), valley.badge(2), valley.badge(3));
+    let cluster = Cluster::new(binary.as_ref());
+    let (phone, cheat, wronged) = (cluster.start(1, &[]), cluster.member(2), cluster.member(3));
 
     let mut lattice = Lattice::new(cheat.network.clone(), MemoryStore::default());
     let open = Block::open(wronged.identity.enrolment.expect("it is enrolled"));

@@ -1,0 +1,151 @@
+//! An enrolled key that signs whatever a test tells it to, and sends that to real processes over real links.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredProof};
+use kestrel_link::{Event, Events, LinkId, Links};
+use kestrel_node::{Action, Device, Message};
+use kestrel_store::{Disk, File, MemoryDisk};
+use kestrel_sync::{Peer, Run};
+
+use crate::cluster::{Cluster, Member, PATIENCE, Process};
+
+/// The owner of one account of a [`Cluster`].
+pub struct Cheat {
+    /// Its last block in the history that all nodes start with. Its grant has been claimed by then.
+    pub head: BlockId,
+    member: Member,
+    device: Device<MemoryDisk>,
+}
+
+/// A send at this minute. Sends that differ only in the minute are rivals with different hashes.
+pub fn send(to: Address, cents: u64, minute: u32) -> Body {
+    Body::Send { to, amount: cents.try_into().unwrap(), minute }
+}
+
+/// The minute that an honest wallet would put in a send now.
+pub fn minute() -> u32 {
+    (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 60) as u32
+}
+
+impl Cheat {
+    /// Takes over an account whose node is not running.
+    pub fn new(cluster: &Cluster, account: usize) -> Self {
+        let (member, mut disk) = (cluster.member(account), MemoryDisk::default());
+        disk.open("blocks.log").unwrap().append(&cluster.log()).unwrap();
+        let device = Device::open(disk, &member.network, member.identity.clone(), rand::random()).unwrap();
+        let lattice = device.lattice();
+        let account = lattice.account(&member.identity.address()).unwrap();
+        let head = lattice.id(lattice.winner(account, lattice.height(account) - 1).unwrap());
+        Self { head, member, device }
+    }
+
+    /// The id of its `open`.
+    pub fn open(&self) -> BlockId {
+        self.member.network.open_id(self.head.account)
+    }
+
+    /// The id of the block that says `body` after `prev`.
+    pub fn id(&self, prev: &BlockId, body: &Body) -> BlockId {
+        self.member.network.id(&Block::after(prev, body.clone()))
+    }
+
+    /// Signs blocks that follow `prev`, and returns them with the id of the last.
+    pub fn sign(&self, prev: &BlockId, bodies: Vec<Body>) -> (BlockId, Run) {
+        let last = bodies.iter().fold(*prev, |at, body| self.id(&at, body));
+        let proof = Some(Proof::Signed(self.member.identity.key.sign_block(&last)));
+        (last, Run { account: prev.account, seq: prev.seq + 1, prev: prev.hash, bodies, proof })
+    }
+
+    /// Two rival blocks after `prev` whose hashes start with the same four bytes, the lower hash first. `body` is given
+    /// a number to vary. It takes about 80,000 hashes.
+    pub fn colliding(&self, prev: &BlockId, body: impl Fn(u32) -> Body) -> [(BlockId, Run); 2] {
+        let mut seen = BTreeMap::new();
+        let collides = |n| Some([seen.insert(*self.id(prev, &body(n)).hash.0.first_chunk::<4>()?, n)?, n]);
+        let mut pair = (0..).find_map(collides).unwrap().map(|n| self.sign(prev, vec![body(n)]));
+        pair.sort_by_key(|(id, _)| id.hash);
+        pair
+    }
+
+    /// Gives a node runs of this account, each of at most 4,096 blocks, and waits for its receipt for each.
+    /// The node must hold the block before each run.
+    pub fn give(&self, node: &Process, runs: impl IntoIterator<Item = Run>) {
+        on_link(&self.member, node, async |links, link, _, events| {
+            for run in runs {
+                let id = run.last_id(self.device.lattice()).unwrap();
+                transmit(links, link, &Message::Keep(run));
+                loop {
+                    let event = events.recv().await.unwrap();
+                    let Event::Message { bytes, .. } = event else { panic!("the node hung up:\n{}", node.log()) };
+                    if matches!(Message::decode(&bytes), Some(Message::Receipt(receipt)) if receipt.id == id) {
+                        break;
+                    }
+                }
+            }
+        });
+    }
+
+    /// Sends a node any messages, and hangs up once `is_done`.
+    pub fn say(&self, node: &Process, messages: &[Message], mut is_done: impl FnMut() -> bool) {
+        on_link(&self.member, node, async |links, link, _, events| {
+            messages.iter().for_each(|message| transmit(links, link, message));
+            while !is_done() {
+                while events.try_recv().is_ok() {}
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+
+    /// Puts a run of any length into its own device, for [`Cheat::synchronise`].
+    pub fn hold(&mut self, run: &Run) {
+        let Some(Proof::Signed(signed)) = run.proof else { panic!("the run is not signed") };
+        let (mut prev, proof) =
+            (BlockId { account: run.account, seq: run.seq - 1, hash: run.prev }, StoredProof::Signed(signed));
+        self.device.admit(|lattice| {
+            for (count, body) in (1..).zip(&run.bodies) {
+                let block = Block::after(&prev, body.clone());
+                prev = lattice.network().id(&block);
+                lattice.insert(&prev, &block, (count == run.bodies.len()).then_some(&proof));
+            }
+        });
+    }
+
+    /// Runs its own device on a link to a node, as an honest phone would, until `is_done`.
+    pub fn synchronise(&mut self, node: &Process, mut is_done: impl FnMut() -> bool) {
+        let (device, began) = (&mut self.device, Instant::now());
+        on_link(&self.member, node, async |links, link, key, events| {
+            let peer = Peer(rand::random());
+            device.link_up(peer, key);
+            while !is_done() {
+                while let Ok(Event::Message { bytes, .. }) = events.try_recv() {
+                    device.receive(peer, &bytes, began.elapsed());
+                }
+                for action in device.flush(began.elapsed()).unwrap() {
+                    let Action::Send(_, message) = action else { continue };
+                    transmit(links, link, &message);
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            device.link_down(peer);
+        });
+    }
+}
+
+/// Dials a node, does `work` on the link, and hangs up.
+fn on_link(member: &Member, node: &Process, work: impl AsyncFnOnce(&Links, LinkId, PublicKey, &mut Events<PublicKey>)) {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), member.clone()).unwrap();
+        links.dial(node.address.clone());
+        let linked = async {
+            let Some(Event::Up { link, peer, .. }) = events.recv().await else { panic!("the link never came up") };
+            work(&links, link, peer, &mut events).await;
+        };
+        tokio::time::timeout(PATIENCE, linked).await.expect("the node never did what the cheat waited for");
+        links.shutdown().await;
+    });
+}
+
+fn transmit(links: &Links, link: LinkId, message: &Message) {
+    links.send(link, message.lane(), message.encode());
+}
