@@ -116,5 +116,9 @@ fn write<T>(code: impl FnOnce(&mut Writer) -> Result<T, Error>) -> Vec<u8> {
 }
 
 fn both<A: Send, B: Send>(shape: &Shape, a: impl FnOnce() -> A + Send, b: impl FnOnce() -> B + Send) -> (A, B) {
-    if shape.steps < STEPS_WORTH_THREADS { (a(), b()) } else { rayon::join(a, b) }
+    if shape.steps >= STEPS_WORTH_THREADS {
+        #[cfg(feature = "parallel")]
+        return rayon::join(a, b);
+    }
+    (a(), b())
 }

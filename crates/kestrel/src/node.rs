@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use kestrel_node::{Config, Node, files};
+use kestrel_node::{Node, Options, files};
 
 use crate::{client, key, memory};
 
@@ -43,7 +43,7 @@ pub struct DeviceArgs {
 
 pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
     let is_gateway = !ledger.is_empty();
-    let config = Config { discover, ..device.config([peer, ledger].concat())? };
+    let config = Options { discover, ..device.config([peer, ledger].concat())? };
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     let has_console = is_gateway || config.identity.is_registrar(&config.network);
 
@@ -58,9 +58,9 @@ pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
 }
 
 impl DeviceArgs {
-    pub fn config(self, dial: Vec<String>) -> Result<Config> {
+    pub fn config(self, dial: Vec<String>) -> Result<Options> {
         let Self { network, key, data, listen, api } = self;
-        Ok(Config {
+        Ok(Options {
             network: files::read_network(&network)?,
             identity: key.open()?,
             data,

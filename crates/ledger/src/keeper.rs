@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use kestrel_lattice::SecretKey;
 use kestrel_node::api::Site;
-use kestrel_node::{Config, Handle, Node, Stopped};
+use kestrel_node::{Handle, Node, Options, Stopped};
 
 use crate::{Books, Pace, Settlement, State};
 
 /// Serves until SIGTERM, Ctrl-C or a failure of the disk. `key` is the ledger's, as is the one that `config` names.
 pub fn run(
-    config: &Config,
+    config: &Options,
     books: Box<dyn Books + Send>,
     pace: Pace,
     site: impl FnOnce(Handle) -> Site,

@@ -4,9 +4,8 @@
 //! runs one on a real disk, real links and an HTTP API. A gateway is a node that dials the ledger.
 
 pub mod api;
-mod device;
 pub mod files;
 mod shell;
 
-pub use device::{Action, Device, Evidence, Message, SettlementState, Uplink};
-pub use shell::{Config, Error, Handle, Node, Stopped, fetch_voucher};
+pub use kestrel_device::{Action, Device, Evidence, Lane, Message, SettlementState, Uplink};
+pub use shell::{Error, Handle, Node, Options, Stopped, fetch_voucher, lane};

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
-use kestrel_sync::swarm::{Depot, Name};
+use kestrel_sync::transfer::{Depot, Name};
 
 /// A folder with one file for each bundle. It is made when the first arrives.
 pub struct BundleFolder(pub(crate) PathBuf);

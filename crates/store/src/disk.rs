@@ -4,7 +4,7 @@
 
 use std::io;
 
-use kestrel_sync::swarm::Depot;
+use kestrel_sync::transfer::Depot;
 
 /// A flat folder of append-only files.
 pub trait Disk {

@@ -4,10 +4,12 @@
 //! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
 //! their way lie in a [`BundleFolder`] beside them.
 
+#[cfg(feature = "folder")]
 mod depot;
 mod diary;
 mod disk;
 mod entry;
+#[cfg(feature = "folder")]
 mod folder;
 mod log;
 mod log_file;
@@ -15,9 +17,11 @@ mod memory;
 mod recovery;
 mod rest;
 
+#[cfg(feature = "folder")]
 pub use depot::BundleFolder;
 pub use diary::Diary;
 pub use disk::{Disk, File};
+#[cfg(feature = "folder")]
 pub use folder::{Folder, MappedFile};
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};

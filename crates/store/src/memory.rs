@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
-use kestrel_sync::swarm::{Depot, Name};
+use kestrel_sync::transfer::{Depot, Name};
 
 use crate::{Disk, File};
 

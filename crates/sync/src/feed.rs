@@ -11,7 +11,7 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{self, Draft};
-use crate::{Lack, Peer, Policy};
+use crate::{Lack, Peer, Role};
 
 /// How long the neighbour that we follow may bring nothing while somebody is known to be ahead.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -106,8 +106,8 @@ impl Source {
 
 impl Feed {
     /// A feed with no peers.
-    pub fn new(policy: Policy) -> Self {
-        Self { relays_blocks: policy.relays_blocks, ..Self::default() }
+    pub fn new(role: Role) -> Self {
+        Self { relays_blocks: role.relays_blocks(), ..Self::default() }
     }
 
     /// A link has come up.

@@ -6,23 +6,26 @@
 mod bounded;
 mod budget;
 pub mod bundle;
-pub mod difference;
+mod config;
 pub mod feed;
 pub mod gossip;
 mod lack;
-pub mod merge;
 mod meter;
-mod policy;
+mod parallel;
+pub mod reconcile;
+mod request;
 mod run;
-mod scale;
-pub mod swarm;
+pub mod session;
+mod timer;
+pub mod transfer;
 
 pub use budget::Budgets;
+pub use config::{Config, Role};
 pub use lack::Lack;
 pub use meter::Meter;
-pub use policy::Policy;
+pub use request::Requests;
 pub use run::{BadRun, Run};
-pub use scale::Scale;
+pub use timer::{Clock, Timer};
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

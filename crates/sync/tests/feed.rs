@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Checkpoint, Lattice, MemoryStore};
 use kestrel_sync::feed::{Feed, Form, Message};
-use kestrel_sync::{Peer, Policy};
+use kestrel_sync::{Peer, Role};
 
 /// Whether a follower is pushed a checkpoint of so many enrolments, and whether it is left to a merge.
 fn fate_of(enrolments: u64) -> (bool, bool) {
@@ -19,7 +19,7 @@ fn fate_of(enrolments: u64) -> (bool, bool) {
     lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, 1, prev, heads));
     lattice.update();
 
-    let mut feed = Feed::new(Policy::LEDGER);
+    let mut feed = Feed::new(Role::Ledger);
     feed.link_up(follower);
     feed.receive(Duration::ZERO, &mut lattice, follower, Message::Follow(Some(Form::Full)));
     let is_pushed =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
 use kestrel_sync::gossip::{Gossip, Item, Message};
-use kestrel_sync::{Peer, Policy};
+use kestrel_sync::{Peer, Role};
 
 const TELLER: Peer = Peer(0);
 const UPSTREAM: Peer = Peer(1);
@@ -20,8 +20,8 @@ struct Phone {
 impl Phone {
     /// In a wide mesh, most blocks come by the feed.
     fn new(is_wide: bool) -> Self {
-        let (fixture, mut gossip) = (Fixture::new(1), Gossip::new(Policy::MESH));
-        [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.link_up(peer, Policy::MESH));
+        let (fixture, mut gossip) = (Fixture::new(1), Gossip::new(Role::Mesh));
+        [TELLER, UPSTREAM, OTHER].into_iter().for_each(|peer| gossip.link_up(peer, Role::Mesh));
         let mut phone =
             Self { lattice: Lattice::new(fixture.network.clone(), MemoryStore::default()), fixture, gossip };
         let open = phone.fixture.open(1);

@@ -10,8 +10,8 @@ use kestrel_lattice::{
 use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::bundle::Draft;
-use kestrel_sync::swarm::{PIECE, Parcel, Sample, Swarm};
-use kestrel_sync::{Lack, Peer, Policy, merge};
+use kestrel_sync::transfer::{PIECE, Parcel, Sample, Swarm};
+use kestrel_sync::{Lack, Peer, Role, session};
 
 use crate::cluster::Member;
 
@@ -104,8 +104,7 @@ impl Bomb {
         let (lattice, identity, sample) = (&self.0, &member.identity, Sample::of(&self.0, &self.forgeries()));
         let parcel = Parcel::wrap(&member.network, &identity.key, identity.enrolment.clone(), sample, bundle, PIECE);
         let Some(parcel) = parcel else { return false };
-        let (mut swarm, began) =
-            (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, Policy::MESH), Instant::now());
+        let (mut swarm, began) = (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, Role::Mesh), Instant::now());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), member).unwrap();
             links.dial(victim.to_owned());
@@ -117,7 +116,7 @@ impl Bomb {
                             swarm.add(began.elapsed(), Peer(link.0), &parcel);
                         }
                         Event::Message { link, bytes } => {
-                            if let Some(Message::Merge(merge::Message::Swarm(message))) = Message::decode(&bytes) {
+                            if let Some(Message::Session(session::Message::Swarm(message))) = Message::decode(&bytes) {
                                 swarm.receive(began.elapsed(), lattice, Peer(link.0), message);
                             }
                         }
@@ -125,8 +124,8 @@ impl Bomb {
                     }
                 }
                 for (peer, message) in swarm.take_messages() {
-                    let message = Message::Merge(merge::Message::Swarm(message));
-                    links.send(LinkId(peer.0), message.lane(), message.encode());
+                    let message = Message::Session(session::Message::Swarm(message));
+                    links.send(LinkId(peer.0), kestrel_node::lane(&message), message.encode());
                 }
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }

@@ -147,5 +147,5 @@ fn on_link(member: &Member, node: &Process, work: impl AsyncFnOnce(&Links, LinkI
 }
 
 fn transmit(links: &Links, link: LinkId, message: &Message) {
-    links.send(link, message.lane(), message.encode());
+    links.send(link, kestrel_node::lane(message), message.encode());
 }

@@ -139,14 +139,14 @@ pub fn run(
             }
             for action in cheat.device.flush(began.elapsed()).unwrap() {
                 if let Action::Send(peer, message) = action {
-                    links.send(LinkId(peer.0), message.lane(), message.encode());
+                    links.send(LinkId(peer.0), kestrel_node::lane(&message), message.encode());
                 }
             }
             let has_room =
                 |link: &LinkId| links.stats(*link).is_some_and(|stats| stats.queued.iter().sum::<usize>() < 1 << 18);
             if !up.is_empty() && up.iter().all(has_room) {
                 for message in cheat.next(began.elapsed()) {
-                    up.iter().for_each(|link| links.send(*link, message.lane(), message.encode()));
+                    up.iter().for_each(|link| links.send(*link, kestrel_node::lane(&message), message.encode()));
                 }
             }
             if std::mem::take(&mut cheat.relinks) {

@@ -7,7 +7,7 @@ use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Ref, StoredProof};
 use kestrel_node::Device;
 use kestrel_store::MemoryDisk;
-use kestrel_sync::{Lack, Scale};
+use kestrel_sync::{Config, Lack};
 use kestrel_wallet::Identity;
 
 pub const PEOPLE: usize = 12;
@@ -76,7 +76,15 @@ impl World {
 
     pub fn open_device(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {
         let mut device = Device::open(disk, &self.fixture.network, self.people[who].clone(), [who as u8; 32])?;
-        device.set_scale(Scale { inline: 1000, piece: 256, heavy: 16, few: 16, aggregate: 4, slice: 16, bundle: 200 });
+        device.set_config(Config {
+            inline_bytes: 1000,
+            piece_bytes: 256,
+            large_blocks: 16,
+            gossip_blocks: 16,
+            aggregate_heads: 4,
+            slice_blocks: 16,
+            bundle_blocks: 200,
+        });
         Ok(device)
     }
 

@@ -4,8 +4,8 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, Checkpoint, StoredProof};
 use kestrel_node::Message;
-use kestrel_sync::merge::{self, Delivery, Word};
-use kestrel_sync::swarm;
+use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::transfer;
 
 use crate::world::World;
 use crate::{Checked, Seen};
@@ -38,10 +38,13 @@ impl World {
     pub fn mangle(&mut self, message: &Message, bytes: &mut Vec<u8>) {
         let mut message = message.clone();
         let cargo = match &mut message {
-            Message::Merge(merge::Message::Word {
-                word: Word::Answer { bundle: Delivery::Inline(cargo), .. }, ..
+            Message::Session(session::Message::Word {
+                word: Word::Answer { bundle: Delivery::Inline(cargo), .. },
+                ..
             }) => Some((cargo, Seen::BadBundle)),
-            Message::Merge(merge::Message::Swarm(swarm::Message::Piece(_, _, cargo))) => Some((cargo, Seen::BadPiece)),
+            Message::Session(session::Message::Swarm(transfer::Message::Piece(_, _, cargo))) => {
+                Some((cargo, Seen::BadPiece))
+            }
             _ => None,
         };
         if let Some((cargo, kind)) = cargo.filter(|_| self.dice.percent(25)) {

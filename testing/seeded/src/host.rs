@@ -116,7 +116,7 @@ impl World {
         self.coverage.note_if(is_cut_short, Seen::Resumed);
         let unproved = self.truth.unproved(device.lattice());
         ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
-        device.set_scale(self.plan.scale);
+        device.set_config(self.plan.config);
         // A wallet listens for a while after each start. In so short a storm that would leave it no time to pay.
         let leap = if self.dice.percent(80) { self.dice.millis(10_000..=13_000) } else { Duration::ZERO };
         trace!(self, "{} starts with {} blocks", self.hosts[host].name, device.lattice().len());

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use kestrel_link::Lane;
-use kestrel_node::Message;
-use kestrel_sync::merge::{self, Delivery, Word};
-use kestrel_sync::{Peer, feed, swarm};
+use kestrel_node::{Lane, Message};
+use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::{Peer, feed, transfer};
 
 use crate::dice::Dice;
 use crate::world::World;
@@ -160,17 +159,17 @@ impl World {
 
 /// Which of the rarer ways of travelling a message shows to have been taken.
 fn path_of(message: &Message) -> Option<Seen> {
-    let Message::Merge(message) = message else {
+    let Message::Session(message) = message else {
         return matches!(message, Message::Feed(feed::Message::Settled(_))).then_some(Seen::Pushed);
     };
     match message {
-        merge::Message::Word { word: Word::Answer { bundle: Delivery::Inline(_), .. }, .. } => Some(Seen::Inline),
-        merge::Message::Swarm(swarm::Message::Offer(..)) => Some(Seen::Offer),
-        merge::Message::Swarm(swarm::Message::Piece(..)) => Some(Seen::Piece),
-        merge::Message::Again(..) => Some(Seen::Again),
-        merge::Message::Forks(_) => Some(Seen::ForksFirst),
-        merge::Message::Plea(..) => Some(Seen::Plea),
-        merge::Message::Mend(_, Some(_)) => Some(Seen::Mend),
+        session::Message::Word { word: Word::Answer { bundle: Delivery::Inline(_), .. }, .. } => Some(Seen::Inline),
+        session::Message::Swarm(transfer::Message::Offer(..)) => Some(Seen::Offer),
+        session::Message::Swarm(transfer::Message::Piece(..)) => Some(Seen::Piece),
+        session::Message::Again(..) => Some(Seen::Again),
+        session::Message::Forks(_) => Some(Seen::ForksFirst),
+        session::Message::Plea(..) => Some(Seen::Plea),
+        session::Message::Mend(_, Some(_)) => Some(Seen::Mend),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_ledger::Pace;
-use kestrel_sync::Scale;
+use kestrel_sync::Config;
 
 use crate::dice::Dice;
 use crate::faults::FAULTS;
@@ -20,7 +20,7 @@ pub struct Plan {
     pub agency_cheats: bool,
     pub is_mirrored: bool,
     pub pace: Pace,
-    pub scale: Scale,
+    pub config: Config,
     pub storm: Duration,
     pub bursts: u64,
     pub cheatings: u64,
@@ -47,15 +47,27 @@ impl Plan {
             agency_cheats: cheats > 0 && dice.percent(15),
             is_mirrored: dice.percent(60),
             pace: Pace { interval: dice.millis(300..=4000), most: dice.skewed(2..=500) as usize, ..Pace::REDUNDANT },
-            scale: Scale {
-                inline: if dice.percent(50) { dice.skewed(0..=2000) as usize } else { Scale::REAL.inline },
-                piece: dice.within(64..=800) as usize,
-                heavy: dice.skewed(0..=100) as usize,
-                few: dice.skewed(2..=256) as u32,
+            config: Config {
+                inline_bytes: if dice.percent(50) {
+                    dice.skewed(0..=2000) as usize
+                } else {
+                    Config::DEFAULT.inline_bytes
+                },
+                piece_bytes: dice.within(64..=800) as usize,
+                large_blocks: dice.skewed(0..=100) as usize,
+                gossip_blocks: dice.skewed(2..=256) as u32,
                 // An aggregate takes a long time to check, so few seeds have them.
-                aggregate: if dice.percent(25) { dice.within(2..=4) as usize } else { Scale::REAL.aggregate },
-                slice: dice.skewed(1..=60) as usize,
-                bundle: if dice.percent(30) { dice.skewed(5..=200) as usize } else { Scale::REAL.bundle },
+                aggregate_heads: if dice.percent(25) {
+                    dice.within(2..=4) as usize
+                } else {
+                    Config::DEFAULT.aggregate_heads
+                },
+                slice_blocks: dice.skewed(1..=60) as usize,
+                bundle_blocks: if dice.percent(30) {
+                    dice.skewed(5..=200) as usize
+                } else {
+                    Config::DEFAULT.bundle_blocks
+                },
             },
             storm: dice.millis(6_000..=30_000),
             bursts: dice.within(4..=20),

@@ -9,12 +9,12 @@ use kestrel_lattice::{BlockId, PublicKey};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_store::Folder;
 use kestrel_sync::Peer;
-use kestrel_sync::merge::{Finished, Job};
+use kestrel_sync::session::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
 use super::tray::Tray;
 use super::turns::Turns;
-use crate::{Action, Device};
+use crate::{Action, Device, Lane, Message};
 
 const TICK: Duration = Duration::from_millis(100);
 /// A batch ends after this long, so that a busy link cannot keep a client waiting.
@@ -182,12 +182,21 @@ impl Driver {
         let mut messages = Vec::new();
         for action in actions {
             match action {
-                Action::Send(peer, message) => messages.push((LinkId(peer.0), message.lane(), message.encode())),
+                Action::Send(peer, message) => messages.push((LinkId(peer.0), lane(&message), message.encode())),
                 Action::Close(peer) => self.links.close(LinkId(peer.0)),
                 Action::Saved(id) => _ = self.saved.send(id),
             }
         }
         self.links.send_all(&messages);
+    }
+}
+
+/// The lane of a QUIC link that carries this message.
+pub fn lane(message: &Message) -> kestrel_link::Lane {
+    match message.lane() {
+        Lane::Urgent => kestrel_link::Lane::Urgent,
+        Lane::News => kestrel_link::Lane::News,
+        Lane::Bulk => kestrel_link::Lane::Bulk,
     }
 }
 

@@ -12,7 +12,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread::JoinHandle;
 
-pub use drive::{Handle, Stopped};
+pub use drive::{Handle, Stopped, lane};
 use kestrel_lattice::Network;
 use kestrel_link::Links;
 use kestrel_store::Folder;
@@ -27,7 +27,7 @@ use crate::{Device, api};
 
 /// How to run a node.
 #[derive(Clone)]
-pub struct Config {
+pub struct Options {
     /// The network.
     pub network: Network,
     /// This device's key.
@@ -83,7 +83,7 @@ pub struct Node {
 
 impl Node {
     /// Recovers the device and opens the sockets. Nothing is heard or answered before [`Node::run`].
-    pub fn start(config: &Config) -> Result<Self, Error> {
+    pub fn start(config: &Options) -> Result<Self, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let _inside = runtime.enter();
         let signals = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];

@@ -79,7 +79,7 @@ pub fn fetch_voucher(
             loop {
                 match events.recv().await? {
                     Event::Up { link, .. } => {
-                        links.send(link, Message::WantVoucher.lane(), Message::WantVoucher.encode())
+                        links.send(link, crate::lane(&Message::WantVoucher), Message::WantVoucher.encode())
                     }
                     Event::Message { bytes, .. } => match Message::decode(&bytes) {
                         Some(Message::Voucher(ours)) if ours.key == key.public() && network.enrols(&ours) => {

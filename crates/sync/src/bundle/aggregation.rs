@@ -1,7 +1,7 @@
 //! Replacing the signatures of many heads by a few aggregates.
 
+use crate::parallel::*;
 use kestrel_lattice::{BlsSignature, Signed, StoredProof};
-use rayon::prelude::*;
 
 use super::contents::{AggregateStub, Contents, NONE};
 

@@ -108,12 +108,12 @@ impl Draft {
 
     /// The bytes.
     pub fn encode(self) -> Vec<u8> {
-        self.encode_at(crate::Scale::REAL)
+        self.encode_at(crate::Config::DEFAULT)
     }
 
     /// The bytes, with aggregates of another size.
-    pub fn encode_at(mut self, scale: crate::Scale) -> Vec<u8> {
-        aggregation::aggregate(&mut self.contents, scale.aggregate);
+    pub fn encode_at(mut self, config: crate::Config) -> Vec<u8> {
+        aggregation::aggregate(&mut self.contents, config.aggregate_heads);
         thinning::thin(&mut self.contents);
         format::encode(self.contents)
     }

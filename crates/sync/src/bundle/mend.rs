@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use crate::parallel::*;
 use kestrel_lattice::{Aggregate, BlockId, BlockStore, BlsSignature, Lattice, PublicKey, Ref, Signed, StoredProof};
-use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::contents::AggregateStub;

@@ -57,8 +57,8 @@ impl Roster {
 
 /// Each prefix is its length, and its distance from the end of the one before.
 struct Prefixes {
-    /// The list has about 2^scale of them, so the bits of a distance below 2^-scale are noise.
-    scale: u32,
+    /// The list has about 2^config of them, so the bits of a distance below 2^-config are noise.
+    config: u32,
     usual_len: i64,
     last: Option<Prefix>,
     /// Two close neighbours need the same length, and the first of them ends in 0.
@@ -72,8 +72,8 @@ impl Prefixes {
     fn new(coder: &mut impl Coder, given: &[Prefix]) -> Self {
         let total_len: u64 = given.iter().map(|prefix| u64::from(prefix.len)).sum();
         let usual_len = coder.below(65, total_len / given.len().max(1) as u64) as i64;
-        let scale = coder.below(32, given.len().max(1).ilog2().into()) as u32;
-        Self { scale, usual_len, last: None, lens: Default::default(), gaps: Default::default() }
+        let config = coder.below(32, given.len().max(1).ilog2().into()) as u32;
+        Self { config, usual_len, last: None, lens: Default::default(), gaps: Default::default() }
     }
 
     fn class(&self, len: u32) -> usize {
@@ -88,7 +88,7 @@ impl Prefixes {
 
         let lowest = self.last.map_or(0, |last| u128::from(last.range().end() >> (64 - len)) + 1);
         let gap = u128::from(prefix.bits).saturating_sub(lowest) as u64;
-        let noise = len.saturating_sub(self.scale + 2);
+        let noise = len.saturating_sub(self.config + 2);
         let may_be_twin = last.len == len && last.bits & 1 == 0;
         let gaps = &mut self.gaps[self.class(len)][usize::from(may_be_twin)];
         let high = gaps.code(coder, (gap >> noise).wrapping_add(u64::from(gap > 0)));

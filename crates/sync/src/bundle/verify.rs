@@ -2,8 +2,8 @@
 //!
 //! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
 
+use crate::parallel::*;
 use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
-use rayon::prelude::*;
 
 use super::contents::unanchored_heads;
 use super::graph::{Hashed, Target};

@@ -1,6 +1,6 @@
 //! The live path: tell every neighbour what is new in a few bytes, and fetch each thing from just one of them.
 //!
-//! It is only an effort. Whatever it drops, or is tricked into ignoring, a [`crate::merge`] finds.
+//! It is only an effort. Whatever it drops, or is tricked into ignoring, a [`crate::session`] finds.
 
 mod brief;
 mod extent;
@@ -20,7 +20,7 @@ pub use message::{Answer, Message, Offence, Wish};
 use untold::{NEAR, Untold};
 use withheld::Withheld;
 
-use crate::{BadRun, Peer, Policy, Run};
+use crate::{BadRun, Peer, Role, Run};
 
 /// News waits this long after the last that a peer was sent, so that a busy mesh sends few, full packets.
 const TELL_EVERY: Duration = Duration::from_millis(300);
@@ -41,7 +41,7 @@ const ANSWER_SIZE: usize = 64;
 
 /// One node's gossip with all its peers.
 pub struct Gossip {
-    policy: Policy,
+    role: Role,
     peers: BTreeMap<Peer, Neighbour>,
     fetching: BTreeMap<Item, Fetch>,
     extent: Extent,
@@ -97,9 +97,9 @@ impl Neighbour {
 
 impl Gossip {
     /// Gossip with no peers.
-    pub fn new(policy: Policy) -> Self {
+    pub fn new(role: Role) -> Self {
         Self {
-            policy,
+            role,
             peers: BTreeMap::new(),
             fetching: BTreeMap::new(),
             extent: Extent::default(),
@@ -111,10 +111,10 @@ impl Gossip {
     }
 
     /// A link has come up.
-    pub fn link_up(&mut self, peer: Peer, theirs: Policy) {
+    pub fn link_up(&mut self, peer: Peer, theirs: Role) {
         self.peers.insert(
             peer,
-            Neighbour { aggregates: theirs.aggregates, relays: theirs.relays_blocks, ..Neighbour::default() },
+            Neighbour { aggregates: theirs.aggregates(), relays: theirs.relays_blocks(), ..Neighbour::default() },
         );
     }
 
@@ -182,7 +182,7 @@ impl Gossip {
             // The feed brings the checkpoints ahead far more cheaply. One that is not ahead may be a rival.
             let is_fed = matches!(item, Item::Checkpoint { number, .. } if number > lattice.last_checkpoint().0);
             if neighbour.offered.len() < BACKLOG
-                && (self.policy.chases_checkpoints || !is_fed)
+                && (self.role.chases_checkpoints() || !is_fed)
                 && !item.is_held(lattice)
             {
                 neighbour.offered.push_back(Offered { item, hops: hops.saturating_add(1), from: None });
@@ -314,7 +314,7 @@ impl Gossip {
             let has_rested = neighbour.told_at.is_none_or(|at| now >= at + TELL_EVERY);
             let is_due = is_sparing && is_beat || has_rested && (!is_sparing || neighbour.is_pressing);
             if is_due && !neighbour.is_on_hold && neighbour.untold.len() > 0 {
-                let news = neighbour.untold.take(lattice, self.policy.relays_blocks, is_fed);
+                let news = neighbour.untold.take(lattice, self.role.relays_blocks(), is_fed);
                 (neighbour.told_at, neighbour.is_pressing) = (Some(now), neighbour.untold.len() > 0);
                 self.outbox.extend((!news.is_empty()).then_some((peer, Message::Have(news))));
             }

@@ -3,7 +3,7 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Aggregate, BlockStore, BlsSignature, Proof, Ref, Signed, StoredProof};
 use kestrel_sync::bundle::{Checked, Decoded, Doubted, Draft, Error, Mend};
-use kestrel_sync::{BadRun, Run, Scale};
+use kestrel_sync::{BadRun, Config, Run};
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
 
@@ -176,10 +176,11 @@ fn a_bundle_of_many_aggregates_has_larger_ones() {
     let packer = busy(&world, |_, share| Some(share));
     let heads_a_aggregate = |aggregate| {
         let mut peer = world.enrolled();
-        let bytes = Draft::extract(&packer, &lack(&packer, &peer)).encode_at(Scale { aggregate, ..Scale::REAL });
+        let bytes = Draft::extract(&packer, &lack(&packer, &peer))
+            .encode_at(Config { aggregate_heads: aggregate, ..Config::DEFAULT });
         unpack(&bytes, &mut peer).unwrap();
         peer.store().aggregate(0).heads.len()
     };
     assert_eq!([2, 3].map(heads_a_aggregate), [4, 3]);
-    const { assert!(2 * Scale::REAL.aggregate <= Aggregate::MOST_HEADS) };
+    const { assert!(2 * Config::DEFAULT.aggregate_heads <= Aggregate::MOST_HEADS) };
 }

@@ -17,7 +17,7 @@ use axum::http::StatusCode;
 use kestrel_agency::Money;
 use kestrel_lattice::Address;
 use kestrel_node::api::{Problem, Site};
-use kestrel_node::{Config, Device, Handle};
+use kestrel_node::{Device, Handle, Options};
 use kestrel_store::Folder;
 use serde::Serialize;
 use tokio::sync::Mutex;
@@ -29,7 +29,7 @@ use utoipa_axum::routes;
 const SLICE: usize = 5_000;
 
 /// The page at `/console`, and its calls.
-pub fn site(handle: Handle, config: &Config) -> Site {
+pub fn site(handle: Handle, config: &Options) -> Site {
     let role = match config.identity.key.public() {
         key if key == *config.network.ledger() => Role::Ledger,
         key if key == *config.network.agency() => Role::Agency,

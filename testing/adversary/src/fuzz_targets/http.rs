@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use kestrel_node::{Config, Node, files};
+use kestrel_node::{Node, Options, files};
 
 use crate::world::{VICTIM, WORLD};
 
@@ -13,7 +13,7 @@ use crate::world::{VICTIM, WORLD};
 static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
     let (folder, anywhere) = (tempfile::tempdir().unwrap(), ([127, 0, 0, 1], 0).into());
     let (network, identity) = (WORLD.fixture.network.clone(), WORLD.people[VICTIM].clone());
-    let config = Config {
+    let config = Options {
         network,
         identity,
         data: folder.path().into(),

@@ -6,7 +6,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, Proof, Ref, StoredProof};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
-use kestrel_sync::{Peer, Run, merge};
+use kestrel_sync::{Peer, Run, session};
 use kestrel_wallet::Order;
 
 use crate::input::Input;
@@ -157,8 +157,8 @@ pub fn cheat(bytes: &[u8]) {
 
 /// Bytes that are no message would only end the link, so they are not sent.
 fn mutate(input: &mut Input, mut message: Message) -> Vec<u8> {
-    if let Message::Merge(merge::Message::Word { word: merge::Word::Answer { bundle, .. }, .. }) = &mut message
-        && let merge::Delivery::Inline(bytes) = bundle
+    if let Message::Session(session::Message::Word { word: session::Word::Answer { bundle, .. }, .. }) = &mut message
+        && let session::Delivery::Inline(bytes) = bundle
     {
         input.mutate(bytes);
         return message.encode();

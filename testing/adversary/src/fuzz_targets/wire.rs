@@ -7,7 +7,7 @@ use kestrel_coder::{Bodies, Lane, Step};
 use kestrel_lattice::PublicKey;
 use kestrel_link::{Hub, Route};
 use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
-use kestrel_sync::difference::Round;
+use kestrel_sync::reconcile::Round;
 use kestrel_wallet::Credential;
 
 use crate::cluster::Member;

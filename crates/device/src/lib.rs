@@ -1,0 +1,343 @@
+//! The protocol as a state machine: events and the time go in, actions come out.
+//!
+//! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
+
+mod door;
+mod issuing;
+mod merging;
+mod message;
+mod paying;
+mod recall;
+mod settlement;
+mod uplink;
+mod witness;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
+use kestrel_store::{Diary, Disk, Log};
+use kestrel_sync::feed::{self, Feed};
+use kestrel_sync::gossip::{self, Gossip};
+use kestrel_sync::session::{Job, Merge};
+use kestrel_sync::{Clock, Meter, Peer, Role};
+use kestrel_wallet::{Identity, Wallet};
+pub use message::{Evidence, Lane, Message};
+pub use settlement::SettlementState;
+pub use uplink::Uplink;
+
+/// What the world is to do for a device.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Send this.
+    Send(Peer, Message),
+    /// Hang up: the peer has broken the protocol.
+    Close(Peer),
+    /// Tell whoever waits that this payment is saved.
+    Saved(BlockId),
+}
+
+/// One node's state. Times are measured from its start.
+pub struct Device<D: Disk> {
+    identity: Identity,
+    lattice: Lattice<Log<D::File>>,
+    /// The ledger has none.
+    owner: Option<Owner<D>>,
+    neighbours: BTreeMap<Peer, Neighbour>,
+    knocks: Meter,
+    gossip: Gossip,
+    feed: Feed,
+    merge: Merge<D::Depot>,
+    jobs: Vec<Job>,
+    /// The latest time that it was told, and when it next wants waking.
+    clock: Clock,
+    actions: Vec<Action>,
+    /// Receipts, which may leave only if the next commit succeeds.
+    promises: Vec<Action>,
+    /// The blocks below this are durable in the log, or are this wallet's own and in its diary.
+    grounded: u32,
+    /// The log has a block of this wallet's that may not be durable there. Tools read only the log.
+    must_sync: bool,
+    /// A sync that failed. The next flush reports it, and lets nothing out.
+    failure: Option<io::Error>,
+    storage_full: bool,
+    alarmed: bool,
+    heard: BTreeMap<&'static str, u64>,
+    /// Only the ledger has them.
+    books: Option<settlement::Books>,
+    /// Last, so that the folder stays locked until its files are closed.
+    disk: D,
+}
+
+struct Owner<D: Disk> {
+    wallet: Wallet,
+    diary: Diary<D::File>,
+    memory: recall::Memory,
+    /// How many payments of each payer have been claimed lately.
+    claimed: Meter,
+    last_signed: Option<BlockId>,
+    /// Whether a block has been signed since the diary was last synced.
+    has_signed: bool,
+}
+
+struct Neighbour {
+    key: PublicKey,
+    recall: recall::Conversation,
+    witness: witness::Conversation,
+    uplink: uplink::Conversation,
+}
+
+impl<D: Disk> Device<D> {
+    /// Recovers a device from its disk. `seed` is secret, and fresh at each start.
+    pub fn open(
+        mut disk: D,
+        network: &Network,
+        identity: Identity,
+        seed: [u8; 32],
+    ) -> Result<Self, kestrel_store::Error> {
+        let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
+        merging::resume(&mut lattice);
+        let (mut owner, mut must_sync) = (None, false);
+        if let Some(open) = identity.enrolment.clone().map(Block::open) {
+            let open = lattice.insert(&network.id(&open), &open, None);
+            let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
+            let (diary, notes) = Diary::open(&mut disk, &identity.address())?;
+            must_sync = !notes.is_empty();
+            for note in notes {
+                wallet.record(&mut lattice, note);
+            }
+            lattice.update();
+            let memory = recall::Memory::new(lattice.store().is_caught_up());
+            owner =
+                Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
+        }
+        let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
+        let role = Role::of(network, &identity.address());
+        Ok(Self {
+            merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
+            gossip: Gossip::new(role),
+            identity,
+            lattice,
+            owner,
+            neighbours: BTreeMap::new(),
+            feed: Feed::new(role),
+            knocks: door::knocks(),
+            jobs: Vec::new(),
+            clock: Clock::default(),
+            actions: Vec::new(),
+            promises: Vec::new(),
+            grounded: 0,
+            must_sync,
+            failure: None,
+            storage_full: false,
+            alarmed: false,
+            heard: BTreeMap::new(),
+            books,
+            disk,
+        })
+    }
+
+    /// A link has come up to a device that proved it holds `key`.
+    pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        if !self.lets_in(&key) {
+            return self.actions.push(Action::Close(peer));
+        }
+        self.neighbours.insert(
+            peer,
+            Neighbour { key, recall: Default::default(), witness: Default::default(), uplink: Default::default() },
+        );
+        self.gossip.link_up(peer, Role::of(self.lattice.network(), &key.address()));
+        self.feed.link_up(peer);
+        self.merge.link_up(self.clock.now(), peer, key.address());
+    }
+
+    /// A link has gone down.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.neighbours.remove(&peer);
+        self.gossip.link_down(peer);
+        self.feed.link_down(peer);
+        self.merge.link_down(self.clock.now(), peer);
+    }
+
+    /// Handles a peer's bytes.
+    pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
+        self.clock.advance(now);
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+        neighbour.uplink.heard_at = Some(now);
+        let key = neighbour.key;
+        let message = Message::decode(bytes);
+        *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
+        tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
+        let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
+        self.lattice.update();
+        if let Err(offence) = handled {
+            tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
+            self.shut_out(&key);
+        }
+    }
+
+    /// Does what is due, makes it durable, and returns what the world is to do. Call it after each batch of events,
+    /// and ten times a second. After an error the device must not be used again.
+    pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
+        self.clock.advance(now);
+        self.keep_up();
+        self.recall(now);
+        self.claim();
+        self.seek_witnesses(now);
+        self.watch_for_schism();
+        self.report_backlog(now);
+
+        self.commit();
+        if !self.storage_full && (std::mem::take(&mut self.must_sync) || !self.promises.is_empty()) {
+            self.sync_log();
+            self.actions.append(&mut self.promises);
+        }
+        self.promises.clear();
+        self.failure.take().map_or(Ok(()), Err)?;
+        for (peer, message) in self.feed.poll(now, &self.lattice, |at| self.gossip.withholds(at)) {
+            self.send(peer, Message::Feed(message));
+        }
+        self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
+        for (peer, message) in self.gossip.poll(now, &self.lattice, self.feed.upstream(now)) {
+            self.send(peer, Message::Gossip(message));
+        }
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    /// Makes durable all that has been written.
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.lattice.store_mut().sync()?;
+        self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
+    }
+
+    /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts.
+    pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
+        let inserted = insert(&mut self.lattice);
+        self.lattice.update();
+        inserted
+    }
+
+    /// All that it holds, with the verdicts up to date.
+    pub fn lattice(&self) -> &Lattice<Log<D::File>> {
+        &self.lattice
+    }
+
+    /// Who it is.
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// The keys at the other ends of its links.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
+        self.neighbours.values().map(|neighbour| &neighbour.key)
+    }
+
+    /// The bytes received since the start, by [`Message::purpose`].
+    pub fn heard(&self) -> &BTreeMap<&'static str, u64> {
+        &self.heard
+    }
+
+    /// Whether checkpoints are arriving.
+    pub fn is_fed(&self) -> bool {
+        self.feed.is_flowing(self.clock.now())
+    }
+
+    /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
+    pub fn is_storage_full(&self) -> bool {
+        self.storage_full
+    }
+
+    fn handle(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
+        if !message.has_runs() {
+            return self.dispatch(peer, message, now);
+        }
+        let (key, known) = (self.neighbours[&peer].key.address(), self.lattice.len());
+        if !self.merge.budgets().has_some(self.clock.now(), &key) {
+            return Ok(());
+        }
+        let handled = self.dispatch(peer, message, now);
+        self.merge.budgets().charge(self.clock.now(), &self.lattice, key, known);
+        handled
+    }
+
+    fn dispatch(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
+        match message {
+            Message::Keep(_)
+            | Message::Feed(feed::Message::Settled(_))
+            | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
+                if self.storage_full => {}
+            Message::Keep(run) => self.keep(peer, &run)?,
+            Message::KeepFrom(seq) => self.resend_from(peer, seq),
+            Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
+            Message::WantVoucher => self.return_voucher(peer),
+            Message::Voucher(_) => {}
+            Message::Backlog(blocks) => {
+                _ = self.neighbours.entry(peer).and_modify(|it| it.uplink.backlog = Some(blocks))
+            }
+            Message::Recall(height) => self.answer_recall(peer, height),
+            Message::Recalled { caught_up, head, evidence } => {
+                self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
+            }
+            Message::Gossip(message) => self.gossip.receive(now, &mut self.lattice, peer, message)?,
+            Message::Feed(message) => self.feed.receive(now, &mut self.lattice, peer, message),
+            Message::Session(message) => {
+                let handled = self.merge.receive(self.clock.now(), &mut self.lattice, &mut self.gossip, peer, message);
+                handled.map_err(gossip::Offence::Run)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn watch_for_schism(&mut self) {
+        if let Some(number) = self.lattice.schism().filter(|_| !self.alarmed) {
+            self.alarmed = true;
+            tracing::error!(
+                number,
+                "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
+            );
+        }
+    }
+
+    /// Writes the log, once the diary is sure of every block in it that was signed here.
+    fn commit(&mut self) {
+        if let Some(owner) = self.owner.as_mut().filter(|owner| owner.has_signed) {
+            owner.has_signed = false;
+            self.failure = self.failure.take().or(owner.diary.sync().err());
+        }
+        if self.failure.is_some() {
+            return;
+        }
+        let failure = self.lattice.store_mut().commit().err();
+        if let Some(error) = failure.as_ref().filter(|_| !self.storage_full) {
+            tracing::error!("cannot write the log, so taking no more blocks for now: {error}");
+        }
+        self.storage_full = failure.is_some();
+    }
+
+    fn sync_log(&mut self) {
+        self.failure = self.failure.take().or(self.lattice.store_mut().sync().err());
+        if !self.storage_full {
+            self.grounded = self.lattice.len();
+        }
+    }
+
+    fn send(&mut self, peer: Peer, message: Message) {
+        self.actions.push(Action::Send(peer, message));
+    }
+}
+
+/// What no honest peer sends.
+#[derive(Debug, thiserror::Error)]
+enum Offence {
+    #[error("bytes that are no message")]
+    Garbled,
+    #[error("another account's blocks to witness")]
+    NotItsOwn,
+    #[error("a receipt that it did not sign")]
+    Receipt,
+    #[error("false evidence of what this wallet has signed")]
+    Evidence,
+    #[error(transparent)]
+    Gossip(#[from] gossip::Offence),
+}

@@ -1,0 +1,125 @@
+//! All that one device can say to another. Any of it may be lost, repeated or overtaken.
+
+use kestrel_lattice::{Checkpoint, Enrolment, PublicKey};
+use kestrel_sync::gossip::{self, Item};
+use kestrel_sync::{Run, feed, session, transfer};
+use kestrel_wallet::Receipt;
+use serde::{Deserialize, Serialize};
+
+/// One message on a link, in postcard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Be the witness of these blocks of mine.
+    Keep(Run),
+    /// I cannot yet: start from this sequence number.
+    KeepFrom(u32),
+    /// They are on my disk.
+    Receipt(Receipt),
+    /// What do you hold of my account? I hold a chain this long.
+    Recall(u32),
+    /// The answer.
+    Recalled {
+        /// Whether I have caught up since I was last empty. If not, my not knowing of a block means nothing.
+        caught_up: bool,
+        /// Your highest head, if I hold any block of yours.
+        head: Option<Item>,
+        /// Why you should believe me, if it is beyond your chain.
+        evidence: Option<Box<Evidence>>,
+    },
+    /// I have lost my voucher: give me the one in my `open`.
+    WantVoucher,
+    /// The answer.
+    Voucher(Box<Enrolment>),
+    /// The live path.
+    Gossip(gossip::Message),
+    /// Checkpoints, as they start to count.
+    Feed(feed::Message),
+    /// Catching up in bulk.
+    Session(session::Message),
+    /// From a gateway to the ledger: I hold this many blocks that are not final.
+    Backlog(u32),
+}
+
+/// Shows a wallet that it signed a block which it has forgotten.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Evidence {
+    /// The block, under the wallet's own signature. Any blocks before it that the sender cannot make durable come too.
+    Signed(Run),
+    /// A checkpoint that names it, since settled blocks travel without their signatures; and those after that as far as
+    /// one that is signed.
+    Anchored(Vec<Checkpoint>),
+    /// The same under an aggregate, and the keys in that aggregate, which a wallet with an empty disk does not know.
+    Aggregated(Run, Vec<PublicKey>),
+}
+
+/// A link's three streams, most urgent first. Each is reliable and ordered for as long as the link is up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    /// Somebody is waiting for this.
+    Urgent,
+    /// Small, fresh things.
+    News,
+    /// Whatever room is left.
+    Bulk,
+}
+
+impl Message {
+    /// The bytes for the link.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always serialises")
+    }
+
+    /// Reads a peer's bytes.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// What it is for, in a word, to account for bytes.
+    pub fn purpose(&self) -> &'static str {
+        match self {
+            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Want(_)) => "news",
+            Self::Gossip(_) => "runs",
+            Self::Feed(_) => "feed",
+            Self::Session(session::Message::Swarm(_)) => "swarm",
+            Self::Session(_) => "rounds",
+            _ => "wallet",
+        }
+    }
+
+    /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
+    pub(super) fn has_runs(&self) -> bool {
+        matches!(
+            self,
+            Self::Keep(_) | Self::Gossip(gossip::Message::Runs(_)) | Self::Session(session::Message::Forks(_))
+        )
+    }
+
+    /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.
+    pub fn can_wait(&self) -> bool {
+        matches!(
+            self,
+            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_))
+                | Self::Feed(feed::Message::Counted(_))
+                | Self::Session(session::Message::Pulse(_))
+        )
+    }
+
+    /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
+                Lane::Urgent
+            }
+            Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
+            Self::Feed(feed::Message::Settled(_)) => Lane::News,
+            Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
+            Self::Session(session::Message::Swarm(transfer::Message::Ask(..))) => Lane::Urgent,
+            Self::Session(session::Message::Swarm(transfer::Message::Piece(..))) => Lane::Bulk,
+            // They go before their bundle's pieces, and what is said about that bundle goes past them.
+            Self::Session(session::Message::Forks(_)) => Lane::Bulk,
+            // On a full link these pile up, and the round that would put an end to that must not wait behind them.
+            Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
+            Self::Gossip(_) | Self::Session(_) => Lane::News,
+        }
+    }
+}

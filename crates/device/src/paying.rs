@@ -1,0 +1,102 @@
+//! Signing: payments when a client asks, and receives by itself.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Body, Ref};
+use kestrel_store::Disk;
+use kestrel_sync::Meter;
+use kestrel_sync::gossip::Item;
+use kestrel_wallet::{Note, Order, Refusal, Wallet};
+
+use super::Device;
+
+/// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
+const CLAIMS_A_FLUSH: usize = 64;
+
+/// Every receive must reach a witness before the next payment can be saved. So one payer's payments are claimed no
+/// faster than a radio link can carry the claims.
+pub(super) fn claims() -> Meter {
+    Meter::new(2048, Duration::from_millis(16))
+}
+
+impl<D: Disk> Device<D> {
+    /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
+    pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
+        if let Some(id) = self.already_paid(order)? {
+            return Ok(id);
+        }
+        self.sign(self.ready_wallet()?.pay(&self.lattice, order)?)
+    }
+
+    /// The block that was signed for this order before, if one was.
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet.already_paid(order)
+    }
+
+    pub(super) fn ready_wallet(&self) -> Result<&Wallet, Refusal> {
+        self.owner.as_ref().filter(|_| self.may_sign()).map(|owner| &owner.wallet).ok_or(Refusal::NotReady)
+    }
+
+    /// Whether a witness has this payment, if this wallet remembers making it.
+    pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
+        self.owner.as_ref()?.wallet.is_saved(id)
+    }
+
+    /// How many of this wallet's payments have no witness yet.
+    pub fn unsaved(&self) -> usize {
+        self.owner.as_ref().map_or(0, |owner| owner.wallet.unsaved().len())
+    }
+
+    /// Makes durable all the blocks held, and says whether that worked.
+    pub fn keep_all(&mut self) -> bool {
+        self.commit();
+        self.sync_log();
+        !self.storage_full && self.failure.is_none()
+    }
+
+    pub(super) fn claim(&mut self) {
+        if let Some(owner) = &mut self.owner {
+            owner.wallet.place(&mut self.lattice);
+            self.lattice.update();
+        }
+        for _ in 0..CLAIMS_A_FLUSH {
+            let may_sign = self.may_sign();
+            let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| {
+                owner.wallet.claim(&self.lattice, |payer| owner.claimed.take(self.clock.now(), payer))
+            });
+            if receive.is_none_or(|note| self.sign(note).is_err()) {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
+        let at = self.sign_quietly(note)?;
+        self.gossip.announce(Item::head(&self.lattice, at), None);
+        Ok(self.lattice.id(at))
+    }
+
+    /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
+    /// the block's past, its note in the diary, and the block in the log. Otherwise recovery could find a receive
+    /// without its send, or a payment without the key that stops a retry from paying again.
+    pub(super) fn sign_quietly(&mut self, note: Note) -> Result<Ref, Refusal> {
+        let Note::Signed { block, .. } = &note else { unreachable!("the wallet proposes only blocks") };
+        let id = self.lattice.network().id(block);
+        let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
+        let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
+        if !extends_last && self.grounded < self.lattice.len() {
+            self.commit();
+            self.sync_log();
+        }
+        let owner = self.owner.as_mut().expect("only a wallet signs");
+        if self.storage_full || self.failure.is_some() || owner.diary.write(&note).is_err() {
+            return Err(Refusal::StorageFull);
+        }
+        (owner.last_signed, owner.has_signed) = (Some(id), true);
+        self.must_sync = true;
+        self.grounded += u32::from(self.grounded == self.lattice.len());
+        owner.wallet.record(&mut self.lattice, note);
+        self.lattice.update();
+        Ok(self.lattice.find(&id).expect("a new block follows a held one"))
+    }
+}

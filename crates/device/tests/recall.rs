@@ -1,0 +1,111 @@
+//! What a wallet with an old disk is told of its own chain.
+#![allow(clippy::unwrap_used)]
+
+use std::time::Duration;
+
+use kestrel_device::{Action, Device, Evidence, Message};
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Aggregate, Block, BlockId, Checkpoint, Proof, StoredProof};
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Peer, Run};
+use kestrel_wallet::Identity;
+
+const LINK: Peer = Peer(0);
+
+fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<MemoryDisk> {
+    let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
+    let mut device = Device::open(disk.clone(), &fixture.network, identity, [0; 32]).unwrap();
+    device.admit(|lattice| {
+        lattice.insert(&fixture.network.id(&fixture.open(other)), &fixture.open(other), None);
+        lattice.store_mut().set_caught_up(true);
+    });
+    assert!(device.keep_all());
+    device.link_up(LINK, fixture.key(other).public());
+    device
+}
+
+/// Passes on only the questions and answers about a chain.
+fn talk(from: &mut Device<MemoryDisk>, to: &mut Device<MemoryDisk>, seconds: u64) {
+    let now = Duration::from_secs(seconds);
+    for action in from.flush(now).unwrap() {
+        if let Action::Send(_, message @ (Message::Recall(_) | Message::Recalled { .. })) = action {
+            to.receive(LINK, &message.encode(), now);
+        }
+    }
+}
+
+#[test]
+fn blocks_that_only_a_full_disk_knew_of_outlive_its_power_cut() {
+    for is_aggregated in [false, true] {
+        let (fixture, disk) = (Fixture::new(1), MemoryDisk::default());
+        let (mut wallet, mut witness) = (start(&fixture, 1, &MemoryDisk::default(), 2), start(&fixture, 2, &disk, 1));
+        disk.set_room(Some(0));
+        let mut head = fixture.network.id(&fixture.open(1));
+        witness.admit(|lattice| {
+            for cents in 1..=3 {
+                let block = Block::after(&head, send(fixture.address(2), cents));
+                head = fixture.network.id(&block);
+                let signed = fixture.key(1).sign_block(&head);
+                let aggregate = Aggregate { heads: vec![head], sum: signed.bls.unwrap() };
+                let proof =
+                    if is_aggregated { lattice.insert_aggregate(&aggregate) } else { StoredProof::Signed(signed) };
+                lattice.insert(&head, &block, Some(&proof));
+            }
+        });
+        talk(&mut wallet, &mut witness, 0);
+        talk(&mut witness, &mut wallet, 0);
+
+        disk.set_room(None);
+        let mut witness = start(&fixture, 2, &disk, 1);
+        assert_eq!(witness.lattice().find(&head), None);
+        wallet.link_down(LINK);
+        wallet.link_up(LINK, fixture.key(2).public());
+        for seconds in 1..15 {
+            talk(&mut wallet, &mut witness, seconds);
+            talk(&mut witness, &mut wallet, seconds);
+        }
+        assert!(wallet.may_sign() && wallet.lattice().find(&head).is_some());
+    }
+}
+
+#[test]
+fn a_false_aggregate_as_evidence_ends_the_link() {
+    let fixture = Fixture::new(1);
+    let mut wallet = start(&fixture, 1, &MemoryDisk::default(), 2);
+    let block = Block::after(&fixture.network.id(&fixture.open(1)), send(fixture.address(2), 1));
+    let id @ BlockId { account, seq, .. } = fixture.network.id(&block);
+    let aggregate = Aggregate { heads: vec![id], sum: fixture.key(2).sign_block(&id).bls.unwrap() };
+    let run =
+        Run { account, seq, prev: block.prev, bodies: vec![block.body], proof: Some(Proof::Aggregated(aggregate)) };
+    let evidence = Some(Evidence::Aggregated(run, vec![fixture.key(1).public()]).into());
+    wallet.receive(LINK, &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+    assert!(wallet.flush(Duration::ZERO).unwrap().contains(&Action::Close(LINK)));
+    assert_eq!(wallet.lattice().find(&id), None);
+}
+
+#[test]
+fn an_unsigned_checkpoint_is_evidence_only_together_with_the_one_that_covers_it() {
+    let fixture = Fixture::new(1);
+    let Fixture { network, ledger, .. } = &fixture;
+    let block = Block::after(&network.id(&fixture.open(1)), send(fixture.address(2), 1));
+    let first = Checkpoint::sign(network, ledger, 1, Default::default(), vec![network.id(&block)]);
+    let first = Checkpoint { signature: Default::default(), ..first };
+    let second = Checkpoint::sign(network, ledger, 2, first.hash(network), vec![network.id(&fixture.open(2))]);
+
+    let [mut believer, mut doubter] = [(); 2].map(|()| start(&fixture, 1, &MemoryDisk::default(), 2));
+    let mut witness = start(&fixture, 2, &MemoryDisk::default(), 1);
+    witness.admit(|lattice| {
+        lattice.insert(&network.id(&block), &block, None);
+        [&first, &second].into_iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
+    });
+    talk(&mut believer, &mut witness, 0);
+    talk(&mut witness, &mut believer, 0);
+    let lie = Evidence::Anchored(vec![first]);
+    for (wallet, evidence, may_sign) in [(&mut believer, None, false), (&mut doubter, Some(lie.into()), true)] {
+        // Another neighbour knows of nothing, which would be enough.
+        wallet.link_up(Peer(1), fixture.key(3).public());
+        wallet.receive(Peer(1), &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+        (1..30).for_each(|seconds| _ = wallet.flush(Duration::from_secs(seconds)).unwrap());
+        assert_eq!(wallet.may_sign(), may_sign);
+    }
+}

@@ -1,0 +1,106 @@
+//! All that makes one device's protocol differ from another's: the sizes that it chooses, and the role that its key
+//! gives it. The times are in [`crate::Timer`].
+
+use kestrel_lattice::{Address, Network};
+
+/// The sizes at which the protocol changes its ways. Each device chooses for itself, and peers need not know.
+///
+/// Tests choose small ones, so that a few dozen blocks take the paths of millions.
+#[derive(Debug, Clone, Copy)]
+pub struct Config {
+    /// A bundle of up to this many bytes is sent as one message. The default is five seconds of a radio link.
+    pub inline_bytes: usize,
+    /// A larger one is transferred in pieces of this size. A cut wastes half of one, and each costs about 60 bytes.
+    pub piece_bytes: usize,
+    /// A bundle of more blocks than this is large: it needs the job permit, and is relayed as it arrives.
+    pub large_blocks: usize,
+    /// Up to this many blocks and checkpoints from a bundle are gossiped on. More start a session with each peer.
+    pub gossip_blocks: u32,
+    /// A large bundle is admitted this many blocks at a time, so that no payment waits for it (`journal/merge.md`).
+    pub slice_blocks: usize,
+    /// A large bundle holds about this many blocks at most. The default is what a phone has memory for.
+    pub bundle_blocks: usize,
+    /// How many heads go under one aggregate signature, or twice as many in a large bundle (`journal/signatures.md`).
+    pub aggregate_heads: usize,
+}
+
+impl Config {
+    /// What every real device uses.
+    pub const DEFAULT: Self = Self {
+        inline_bytes: 96 << 10,
+        piece_bytes: crate::transfer::PIECE,
+        large_blocks: 4096,
+        gossip_blocks: 256,
+        slice_blocks: 25_000,
+        bundle_blocks: crate::bundle::MOST_BLOCKS,
+        aggregate_heads: 64,
+    };
+}
+
+/// What a node spends its links on. Its peers know this from its key, and go along with it.
+///
+/// The methods list every way in which the ledger differs from a phone. `journal/uplinks.md` has the measurements.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// A phone or a gateway. Radio is free, and contacts are short.
+    Mesh,
+    /// The ledger. Its links are many, and are paid for by the byte.
+    Ledger,
+}
+
+impl Role {
+    /// The role of the node with this address.
+    pub fn of(network: &Network, address: &Address) -> Self {
+        if network.ledger().address() == *address { Self::Ledger } else { Self::Mesh }
+    }
+
+    /// It passes on the live blocks that nobody contests. Without that, they reach its peers anchored, by the feed.
+    pub fn relays_blocks(self) -> bool {
+        self == Self::Mesh
+    }
+
+    /// It fetches any checkpoint that it hears of, since it must see one that it has forgotten.
+    pub fn chases_checkpoints(self) -> bool {
+        self == Self::Ledger
+    }
+
+    /// It has a use for the BLS signature that comes beside an Ed25519 one.
+    pub fn aggregates(self) -> bool {
+        self == Self::Mesh
+    }
+
+    /// It decides when each peer may have a session, and asks for a manifest even of a small bundle.
+    pub fn controls_admission(self) -> bool {
+        self == Self::Ledger
+    }
+
+    /// It gives all the heights in a reconciliation, so that its peer sends little.
+    pub fn answers_all(self) -> bool {
+        self == Self::Ledger
+    }
+
+    /// It tells of a bundle even peers who have not spoken of it.
+    pub fn advertises(self) -> bool {
+        self == Self::Mesh
+    }
+
+    /// A bundle waits for another that shares a tenth of its blocks, and not only for one that has most of them.
+    pub fn shuns_overlap(self) -> bool {
+        self == Self::Ledger
+    }
+
+    /// How soon a piece may be asked of a second link.
+    pub fn second_ask(self) -> std::time::Duration {
+        std::time::Duration::from_secs(if self == Self::Mesh { 2 } else { 15 })
+    }
+
+    /// How many large bundles it knows of.
+    pub fn most_bundles(self) -> usize {
+        if self == Self::Mesh { 32 } else { 512 }
+    }
+
+    /// How many of the largest bundles would fill its room for pieces.
+    pub fn room(self) -> usize {
+        if self == Self::Mesh { 2 } else { 16 }
+    }
+}

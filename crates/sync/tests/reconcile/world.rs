@@ -1,0 +1,189 @@
+//! Random forests of blocks, devices that hold parts of them, and the naive answer.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Ref};
+use kestrel_sync::reconcile::{Asker, Error, Message, Outcome, Round};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub type Device = Lattice<MemoryStore>;
+
+/// Every block that anyone signed, each after its prev.
+pub struct World {
+    pub rng: StdRng,
+    pub blocks: Vec<(BlockId, Block)>,
+    /// Each account's blocks, as indices.
+    pub accounts: Vec<Vec<usize>>,
+    fixture: Fixture,
+    open: Body,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let fixture = Fixture::new(1);
+        let open = fixture.open(0).body;
+        Self { rng: StdRng::seed_from_u64(seed), blocks: Vec::new(), accounts: Vec::new(), fixture, open }
+    }
+
+    /// A lattice checks no voucher, so an address can be anything: a twin has the last one's prefix.
+    pub fn enrol(&mut self, twin: bool) {
+        let mut account = Address(self.rng.random());
+        if twin && let Some(last) = self.accounts.last() {
+            account.0[..8].copy_from_slice(&self.blocks[last[0]].0.account.0[..8]);
+        }
+        self.accounts.push(Vec::new());
+        self.push(self.accounts.len() - 1, Block { account, seq: 0, prev: Hash::default(), body: self.open.clone() });
+    }
+
+    /// Follows an account's latest block, or with `fork` any of its blocks. Some payees and sources exist nowhere.
+    pub fn sign(&mut self, account: usize, fork: bool) {
+        let own = &self.accounts[account];
+        let prev = self.blocks[own[if fork { self.rng.random_range(0..own.len()) } else { own.len() - 1 }]].0;
+        let other = self.blocks[self.rng.random_range(0..self.blocks.len())].0;
+        let body = match self.rng.random_range(0..40) {
+            0 => send(Address(self.rng.random()), 1),
+            1 => Body::Receive { source: BlockId { hash: Hash(self.rng.random()), ..other } },
+            2..10 => Body::Receive { source: other },
+            _ => send(other.account, self.rng.random_range(1..1 << 40)),
+        };
+        self.push(account, Block::after(&prev, body));
+    }
+
+    /// Signs `count` blocks among some accounts, and returns their indices.
+    pub fn trade(&mut self, accounts: std::ops::Range<usize>, count: usize, forks: f64) -> Vec<usize> {
+        let start = self.blocks.len();
+        for _ in 0..count {
+            let (account, fork) = (self.rng.random_range(accounts.clone()), self.rng.random_bool(forks));
+            self.sign(account, fork);
+        }
+        (start..self.blocks.len()).collect()
+    }
+
+    pub fn device(&self, offered: impl IntoIterator<Item = usize>) -> Device {
+        let mut device = Lattice::new(self.fixture.network.clone(), MemoryStore::default());
+        self.offer(&mut device, offered);
+        device
+    }
+
+    /// As a node does, it takes only the blocks whose prev it holds.
+    pub fn offer(&self, device: &mut Device, offered: impl IntoIterator<Item = usize>) {
+        for (id, block) in offered.into_iter().map(|index| &self.blocks[index]) {
+            if block.prev_id().is_none_or(|prev| device.find(&prev).is_some()) {
+                device.insert(id, block, None);
+            }
+        }
+        device.update();
+    }
+
+    fn push(&mut self, account: usize, block: Block) {
+        self.accounts[account].push(self.blocks.len());
+        self.blocks.push((self.fixture.network.id(&block), block));
+    }
+}
+
+/// A round between a leader, end 0, and a follower, with the messages on their way to each.
+pub struct Wire {
+    pub rounds: [Round; 2],
+    pub queues: [VecDeque<Message>; 2],
+    pub bytes: [usize; 2],
+    pub messages: usize,
+}
+
+impl Wire {
+    pub fn new(ends: &[Device; 2], key: [u8; 16], cut: Option<u32>) -> Self {
+        let (leader, first) = cut.map_or_else(|| Round::lead(&ends[0], key), |cut| Round::lead_at(&ends[0], key, cut));
+        Self::begun(ends, leader, first)
+    }
+
+    pub fn asked_by(ends: &[Device; 2], key: [u8; 16], asker: Asker) -> Self {
+        let (leader, first) = Round::lead_below(&ends[0], ends[0].len(), key, asker);
+        Self::begun(ends, leader, first)
+    }
+
+    fn begun(ends: &[Device; 2], leader: Round, first: Vec<Message>) -> Self {
+        assert!(first[0].opens());
+        let rounds = [leader, Round::follow(&ends[1])];
+        Self { rounds, queues: [VecDeque::new(), first.into()], bytes: [0; 2], messages: 0 }
+    }
+
+    /// An end that has a message waiting.
+    pub fn ready(&self, rng: &mut StdRng) -> Option<usize> {
+        let first = rng.random_range(0..2);
+        [first, 1 - first].into_iter().find(|end| !self.queues[*end].is_empty())
+    }
+
+    pub fn deliver(&mut self, ends: &[Device; 2], to: usize) -> Result<(), Error> {
+        let bytes = postcard::to_stdvec(&self.queues[to].pop_front().expect("ready")).expect("written");
+        assert!(bytes.len() <= 16_384);
+        self.bytes[1 - to] += bytes.len();
+        self.messages += 1;
+        let replies = self.rounds[to].receive(&ends[to], postcard::from_bytes(&bytes).expect("read"))?;
+        assert!(!replies.iter().any(Message::opens));
+        self.queues[1 - to].extend(replies);
+        Ok(())
+    }
+}
+
+/// Compares an end's outcome with a plain difference of the sets that were held below `marks`.
+pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome) {
+    let held = |end: usize| (0..marks[end]).map(|at| ends[end].id(Ref(at))).collect::<BTreeSet<_>>();
+    let places = |ids: &BTreeSet<BlockId>| ids.iter().map(|id| (id.account, id.seq)).collect::<BTreeSet<_>>();
+    let (device, ours, theirs) = (&ends[end], held(end), held(1 - end));
+    let (our_places, their_places) = (places(&ours), places(&theirs));
+    let lack = &outcome.lack;
+
+    let lacked: Vec<Ref> = (0..marks[end]).map(Ref).filter(|at| !theirs.contains(&device.id(*at))).collect();
+    assert_eq!((lack.mark, &lack.blocks), (marks[end], &lacked));
+    assert_eq!(outcome.wanted as usize, theirs.difference(&ours).count());
+
+    // Twins count as one account, so they may be called forked when they are not.
+    let opens: Vec<Address> = ours.union(&theirs).filter(|id| id.seq == 0).map(|id| id.account).collect();
+    let twins: BTreeSet<u64> =
+        opens.windows(2).filter(|two| two[0].prefix() == two[1].prefix()).map(|two| two[0].prefix()).collect();
+    let is_twin = |account: &Address| twins.contains(&account.prefix());
+
+    let rivals = theirs.difference(&ours).filter(|id| our_places.contains(&(id.account, id.seq)));
+    let lowest = |id: &BlockId| lack.forked.get(&device.account(&id.account)?);
+    assert!(rivals.clone().all(|id| lowest(id).is_some_and(|lowest| id.seq >= *lowest)), "a rival is lower than said");
+    let forked: BTreeSet<Address> = rivals.map(|id| id.account).collect();
+    let said: BTreeSet<Address> = lack.forked.keys().map(|account| device.address(*account)).collect();
+    assert!(said.is_superset(&forked) && said.difference(&forked).all(is_twin), "{said:?} are not {forked:?}");
+
+    let is_point = |at: &Ref| {
+        let block = device.block(*at);
+        their_places.contains(&(block.account, block.seq)) && block.prev_id().is_some_and(|prev| theirs.contains(&prev))
+    };
+    let points = outcome.fork_points.iter().filter(|at| is_point(at) || !is_twin(&device.id(**at).account));
+    assert_eq!(points.collect::<Vec<_>>(), lacked.iter().filter(|at| is_point(at)).collect::<Vec<_>>());
+
+    let strangers: BTreeSet<u64> =
+        theirs.difference(&ours).filter(|id| id.seq == 0).map(|id| id.account.prefix()).collect();
+    assert!(lack.strangers.is_sorted_by(|a, b| a < b) && lack.strangers.iter().all(|one| strangers.contains(one)));
+    for prefix in ours.iter().filter(|id| id.seq == 0).map(|id| id.account.prefix()).filter(|one| !twins.contains(one))
+    {
+        let (before, after) = (strangers.range(..prefix).next_back(), strangers.range(prefix..).next());
+        let mut next = before.into_iter().chain(after).filter(|one| !twins.contains(one));
+        assert!(next.all(|one| lack.strangers.binary_search(one).is_ok()), "a neighbour is missing");
+    }
+    for twin in ours.iter().filter(|id| id.seq == 0 && strangers.contains(&id.account.prefix())) {
+        assert!(lack.strangers.contains(&twin.account.prefix()), "a twin is missing");
+    }
+}
+
+/// Runs an undisturbed round and checks both outcomes.
+pub fn reconcile(ends: &[Device; 2], rng: &mut StdRng, cut: Option<u32>) -> Wire {
+    finish(Wire::new(ends, rng.random(), cut), ends, rng)
+}
+
+/// The same, for a round that has begun.
+pub fn finish(mut wire: Wire, ends: &[Device; 2], rng: &mut StdRng) -> Wire {
+    while let Some(end) = wire.ready(rng) {
+        wire.deliver(ends, end).expect("an honest round succeeds");
+    }
+    for end in 0..2 {
+        check(ends, [ends[0].len(), ends[1].len()], end, &wire.rounds[end].take_outcome().expect("it is done"));
+    }
+    wire
+}

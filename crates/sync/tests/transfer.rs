@@ -1,0 +1,443 @@
+//! Swarms on simulated links. The bundles are noise, with the samples of real blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
+use kestrel_sync::transfer::{Message, Name, PIECE, Parcel, Sample, Swarm};
+use kestrel_sync::{Peer, Role};
+
+const SLOW: (f64, f64) = (20_000.0, 0.15);
+const FAST: (f64, f64) = (20_000_000.0, 0.001);
+const PIECES: usize = 200;
+/// How long a slow link takes to carry one bundle.
+const ALONE: f64 = (PIECES * PIECE) as f64 / SLOW.0;
+
+struct Phone {
+    lattice: Lattice<MemoryStore>,
+    swarm: Swarm<BTreeMap<Name, Vec<u8>>>,
+    unpacked: Vec<Name>,
+}
+
+struct Wire {
+    ends: [usize; 2],
+    profile: (f64, f64),
+    busy_until: [f64; 2],
+    bytes: usize,
+    up: bool,
+}
+
+type Meddler = Box<dyn FnMut(usize, &mut Message) -> bool>;
+
+struct Mesh {
+    fixture: Fixture,
+    phones: Vec<Phone>,
+    wires: Vec<Wire>,
+    /// By time of arrival in microseconds, and order of sending.
+    flying: BTreeMap<(u64, usize), (Peer, usize, Message)>,
+    sent: usize,
+    now: Duration,
+    /// How many payments each sound bundle brings.
+    contents: BTreeMap<Name, u64>,
+    /// Sees who sends what, may change it, and says whether it goes.
+    meddler: Meddler,
+}
+
+impl Mesh {
+    fn new(phones: usize) -> Self {
+        let fixture = Fixture::new(1);
+        let phone = |seed| {
+            let lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
+            Phone {
+                swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, Role::Mesh),
+                lattice,
+                unpacked: Vec::new(),
+            }
+        };
+        let phones = (0..phones as u64).map(phone).collect();
+        let (flying, contents, meddler) = (BTreeMap::new(), BTreeMap::new(), Box::new(|_, _: &mut Message| true));
+        let mut mesh = Self { fixture, phones, wires: vec![], flying, sent: 0, now: Duration::ZERO, contents, meddler };
+        (0..mesh.phones.len()).for_each(|phone| mesh.give(phone, 0));
+        mesh
+    }
+
+    fn give(&mut self, phone: usize, payments: u64) {
+        let (mut block, payee) = (self.fixture.open(1), self.fixture.address(2));
+        for _ in 0..=payments {
+            let id = self.fixture.network.id(&block);
+            self.phones[phone].lattice.insert(&id, &block, None);
+            block = Block::after(&id, send(payee, 1));
+        }
+        self.phones[phone].lattice.update();
+    }
+
+    fn join(&mut self, a: usize, b: usize, profile: (f64, f64)) -> Peer {
+        let link = Peer(self.wires.len() as u64);
+        self.wires.push(Wire { ends: [a, b], profile, busy_until: [0.0; 2], bytes: 0, up: true });
+        for (near, far) in [(a, b), (b, a)] {
+            self.phones[near].swarm.link_up(self.now, link, self.fixture.address(10 + far as u64));
+        }
+        link
+    }
+
+    fn cut(&mut self, link: Peer) {
+        self.wires[link.0 as usize].up = false;
+        self.wires[link.0 as usize].ends.iter().for_each(|end| self.phones[*end].swarm.link_down(self.now, link));
+    }
+
+    /// Packs the first `payments`. Only a bundle of `noise` 0 unpacks.
+    fn pack(&mut self, phone: usize, link: Peer, payments: u64, noise: u64) -> Name {
+        self.give(phone, payments);
+        let mut bytes = vec![0; PIECES * PIECE - 7];
+        blake3::Hasher::new().update(&(payments << 32 | noise).to_le_bytes()).finalize_xof().fill(&mut bytes);
+        let sample = Sample::of(&self.phones[phone].lattice, &(1..=payments as u32).map(Ref).collect::<Vec<_>>());
+        let (fixture, key) = (&self.fixture, 10 + phone as u64);
+        let parcel =
+            Parcel::wrap(&fixture.network, &fixture.key(key), Some(fixture.enrolment(key)), sample, bytes, PIECE);
+        let parcel = parcel.expect("it is not too large");
+        assert!(self.phones[phone].swarm.add(self.now, link, &parcel));
+        self.contents.extend((noise == 0).then_some((parcel.name(), payments)));
+        parcel.name()
+    }
+
+    /// Packs a bundle of one piece. Phone 0 must hold its blocks.
+    fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<(Name, u32)>, end: Option<u32>) -> Parcel {
+        let (fixture, lattice) = (&self.fixture, &self.phones[0].lattice);
+        let sample = Sample::of(lattice, &blocks.map(Ref).collect::<Vec<_>>());
+        let sample = sample.between(lattice, after.map(|(name, last)| (name, Ref(last))), end.map(Ref).as_slice());
+        let (key, enrolment) = (fixture.key(packer), Some(fixture.enrolment(packer)));
+        Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small")
+    }
+
+    fn restart(&mut self, index: usize, damage: impl Fn(&mut Vec<u8>)) {
+        let Phone { lattice, swarm, unpacked } = self.phones.remove(index);
+        let mut depot = swarm.close();
+        depot.values_mut().for_each(damage);
+        self.phones
+            .insert(index, Phone { swarm: Swarm::open(self.now, &lattice, depot, 99, Role::Mesh), lattice, unpacked });
+    }
+
+    /// Runs until every phone has the news, or for `seconds`. Returns how long it ran.
+    fn run(&mut self, seconds: f64) -> f64 {
+        let began = self.now;
+        while (self.now - began).as_secs_f64() < seconds && self.phones.iter().any(|phone| phone.lattice.len() < 900) {
+            (0..self.phones.len()).for_each(|phone| self.flush(phone));
+            let tick = Duration::from_secs(self.now.as_secs() + 1);
+            if let Some(next) = self.flying.first_entry().filter(|next| next.key().0 < tick.as_micros() as u64) {
+                let ((at, _), (link, to, message)) = next.remove_entry();
+                self.now = self.now.max(Duration::from_micros(at));
+                let phone = &mut self.phones[to];
+                if self.wires[link.0 as usize].up {
+                    phone.swarm.receive(self.now, &phone.lattice, link, message);
+                }
+            } else {
+                self.now = tick;
+                self.phones.iter_mut().for_each(|phone| phone.swarm.tick(tick, &phone.lattice));
+            }
+        }
+        (self.now - began).as_secs_f64()
+    }
+
+    fn flush(&mut self, from: usize) {
+        if let Some((name, ..)) = self.phones[from].swarm.ripe(self.now, |_| true) {
+            let payments = self.contents.get(&name).copied();
+            self.give(from, payments.unwrap_or(0));
+            let Phone { lattice, swarm, unpacked } = &mut self.phones[from];
+            unpacked.push(name);
+            match payments {
+                Some(_) => swarm.admitted(self.now, lattice, name),
+                None => swarm.failed(self.now, lattice, name),
+            }
+        }
+        for (link, mut message) in self.phones[from].swarm.take_messages() {
+            if !(self.meddler)(from, &mut message) {
+                continue;
+            }
+            let size = postcard::to_stdvec(&message).expect("it is plain data").len();
+            let (wire, now) = (&mut self.wires[link.0 as usize], self.now.as_secs_f64());
+            let way = usize::from(wire.ends[0] == from);
+            wire.busy_until[way] = wire.busy_until[way].max(now) + size as f64 / wire.profile.0;
+            let leaves = if matches!(message, Message::Piece(..)) { wire.busy_until[way] } else { now };
+            (wire.bytes, self.sent) = (wire.bytes + size, self.sent + 1);
+            self.flying.insert((((leaves + wire.profile.1) * 1e6) as u64, self.sent), (link, wire.ends[way], message));
+        }
+    }
+
+    /// How many bundles' worth of bytes the slow links carried.
+    fn carried(&self) -> f64 {
+        let slow = self.wires.iter().filter(|wire| wire.profile == SLOW);
+        slow.map(|wire| wire.bytes).sum::<usize>() as f64 / (PIECES * PIECE) as f64
+    }
+
+    /// Phones 0 to 3 are one valley and 4 to 7 another. Returns the slow links between them.
+    fn valleys() -> (Self, Vec<Peer>) {
+        let mut mesh = Self::new(8);
+        for phone in [0, 1, 2, 4, 5, 6] {
+            mesh.join(phone, phone + 1, FAST);
+        }
+        (0..4).for_each(|phone| mesh.give(phone, 1010));
+        let slow = (0..4).map(|phone| mesh.join(phone, phone + 4, SLOW)).collect();
+        (mesh, slow)
+    }
+}
+
+#[track_caller]
+fn at_most(measured: f64, bound: f64) {
+    println!("{measured:.3} of at most {bound:.3}");
+    assert!(measured <= bound);
+}
+
+#[test]
+fn a_line_of_slow_links_takes_little_longer_than_one() {
+    let mut mesh = Mesh::new(5);
+    let links: Vec<_> = (0..4).map(|phone| mesh.join(phone, phone + 1, SLOW)).collect();
+    mesh.pack(0, links[0], 1000, 0);
+    at_most(mesh.run(999.0) / ALONE, 1.07);
+    at_most(mesh.carried(), 4.05);
+}
+
+#[test]
+fn four_links_carry_different_pieces_of_the_bundle_that_four_phones_packed() {
+    let (mut mesh, slow) = Mesh::valleys();
+    let names: BTreeSet<_> = (0..4).map(|phone| mesh.pack(phone, slow[phone], 1000, 0)).collect();
+    assert_eq!(names.len(), 1);
+    at_most(mesh.run(999.0) / ALONE, 0.30);
+    at_most(mesh.carried(), 1.17);
+}
+
+#[test]
+fn a_valley_settles_on_one_of_four_near_duplicates_and_uses_every_link_for_it() {
+    let (mut mesh, slow) = Mesh::valleys();
+    let mut took = 0.0;
+    for (phone, link) in slow.into_iter().enumerate() {
+        mesh.pack(phone, link, 1000 + phone as u64, 0);
+        took += mesh.run(1.0);
+    }
+    at_most((took + mesh.run(999.0)) / ALONE, 0.33);
+    at_most(mesh.carried(), 1.25);
+    assert!(mesh.phones[4..].iter().all(|phone| phone.unpacked == mesh.phones[4].unpacked[..1]));
+}
+
+#[test]
+fn a_transfer_resumes_after_cuts_and_restarts_and_refetches_what_the_disk_spoilt() {
+    let mut mesh = Mesh::new(2);
+    let mut link = mesh.join(0, 1, SLOW);
+    mesh.pack(0, link, 1000, 0);
+    for round in 0..4 {
+        mesh.run(30.0);
+        mesh.cut(link);
+        mesh.run(40.0);
+        mesh.restart(round % 2, |file| *file.last_mut().unwrap() ^= (round % 2) as u8);
+        link = mesh.join(0, 1, SLOW);
+    }
+    at_most(mesh.run(999.0), 1.05 * ALONE - 110.0);
+}
+
+#[test]
+fn requests_that_are_lost_after_a_long_sleep_are_soon_made_again() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, SLOW);
+    mesh.pack(0, link, 1000, 0);
+    mesh.run(30.0);
+    // The pieces on their way now seem to have taken an hour.
+    mesh.now += Duration::from_secs(3600);
+    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Ask(..)));
+    mesh.run(5.0);
+    mesh.meddler = Box::new(|_, _| true);
+    at_most(mesh.run(999.0), ALONE + 120.0);
+}
+
+#[test]
+fn the_packers_neighbour_takes_over() {
+    let mut mesh = Mesh::new(3);
+    mesh.give(1, 1010);
+    let (near, far) = (mesh.join(0, 1, FAST), mesh.join(0, 2, SLOW));
+    mesh.pack(0, far, 1000, 0);
+    mesh.run(ALONE / 2.0);
+    mesh.cut(near);
+    mesh.cut(far);
+    mesh.run(400.0);
+    mesh.join(1, 2, SLOW);
+    at_most(mesh.run(999.0) / ALONE, 0.53);
+}
+
+#[test]
+fn a_spare_copy_does_not_take_up_a_slow_link() {
+    let mut mesh = Mesh::new(3);
+    mesh.give(1, 1010);
+    let (_, far) = (mesh.join(0, 1, SLOW), mesh.join(0, 2, SLOW));
+    mesh.pack(0, far, 1000, 0);
+    mesh.run(999.0);
+    at_most(mesh.carried(), 1.05);
+}
+
+#[test]
+fn lost_messages_cost_only_time() {
+    let (mut mesh, slow) = Mesh::valleys();
+    let mut count = 0u32;
+    mesh.meddler = Box::new(move |_, _| {
+        count += 1;
+        blake3::hash(&count.to_le_bytes()).as_bytes()[0] > 25
+    });
+    mesh.pack(0, slow[0], 1000, 0);
+    at_most(mesh.run(9999.0), 9000.0);
+}
+
+/// Phone 0 is hostile and gets a head start; phone 1 is honest; phone 2 needs the news.
+fn despite(noise: u64, mut meddle: impl FnMut(&mut Message) -> bool + 'static) -> f64 {
+    let mut mesh = Mesh::new(3);
+    let hostile = mesh.join(0, 2, (2.0 * SLOW.0, SLOW.1));
+    mesh.meddler = Box::new(move |from, message| from != 0 || meddle(message));
+    mesh.pack(0, hostile, 1000, noise);
+    mesh.run(10.0);
+    let honest = mesh.join(1, 2, SLOW);
+    mesh.pack(1, honest, 1000, 0);
+    mesh.run(9999.0) / ALONE
+}
+
+#[test]
+fn a_peer_that_stalls_forges_or_packs_rubbish_does_not_stop_an_honest_one() {
+    for noise in [0, 1] {
+        at_most(despite(noise, |message| !matches!(message, Message::Piece(_, piece, _) if *piece % 16 > 12)), 1.3);
+        let forge = |message: &mut Message| {
+            if let Message::Piece(_, 1.., bytes) = message {
+                bytes[0] ^= 1;
+            }
+            true
+        };
+        at_most(despite(noise, forge), 1.1);
+    }
+    at_most(despite(1, |_| true), 1.5);
+}
+
+#[test]
+fn a_flood_of_manifests_is_bounded_and_displaces_nobody_elses() {
+    let mut mesh = Mesh::new(3);
+    let (hostile, honest) = (mesh.join(0, 2, FAST), mesh.join(1, 2, SLOW));
+    mesh.meddler = Box::new(|from, message| from != 0 || !matches!(message, Message::Piece(_, 1.., _)));
+    mesh.pack(1, honest, 1000, 0);
+    let mut took = mesh.run(5.0);
+    for noise in 1..50 {
+        mesh.pack(0, hostile, 1000, noise);
+        took += mesh.run(1.0);
+    }
+    at_most((took + mesh.run(999.0)) / ALONE, 1.1);
+    assert!(mesh.phones.remove(2).swarm.close().len() <= 32);
+}
+
+#[test]
+fn a_thrifty_swarm_takes_each_piece_once_over_sixty_links() {
+    let mut mesh = Mesh::new(61);
+    mesh.phones[0].swarm = Swarm::open(Duration::ZERO, &mesh.phones[0].lattice, BTreeMap::new(), 0, Role::Ledger);
+    for gateway in 1..=60 {
+        let link = mesh.join(gateway, 0, (10_000.0, 0.7));
+        mesh.pack(gateway, link, 1010, 0);
+    }
+    let pieces = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = pieces.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Piece(..))));
+        true
+    });
+    assert!(mesh.run(ALONE) < 30.0);
+    assert_eq!(pieces.get(), PIECES + 1);
+}
+
+#[test]
+fn a_piece_that_was_coming_to_a_relay_is_asked_of_it_as_soon_as_it_has_all() {
+    let mut mesh = Mesh::new(3);
+    let (first, _) = (mesh.join(0, 1, (1e8, 0.001)), mesh.join(1, 2, (1e7, 0.001)));
+    mesh.pack(0, first, 1000, 0);
+    at_most(mesh.run(99.0), 1.0);
+}
+
+#[test]
+fn the_answer_to_a_round_is_not_pushed_out_by_its_sequels_before_its_pieces_come() {
+    let (mut mesh, link) = (Mesh::new(2), Peer(0));
+    mesh.give(0, 50);
+    let parcels: Vec<Parcel> = (1..=50).map(|block| mesh.wrap(3, block..=block, None, None)).collect();
+    let Mesh { fixture, phones, .. } = &mut mesh;
+    let [giver, getter] = &mut phones[..] else { unreachable!() };
+    giver.swarm.link_up(Duration::ZERO, link, fixture.address(4));
+    getter.swarm.link_up(Duration::ZERO, link, fixture.address(3));
+    let mut answer = None;
+    for (moment, parcel) in (1..).zip(parcels) {
+        let now = Duration::from_millis(moment);
+        giver.swarm.add(now, link, &parcel);
+        let offers = giver.swarm.take_messages().into_iter().filter(|(_, said)| matches!(said, Message::Offer(..)));
+        offers.for_each(|(_, offer)| getter.swarm.receive(now, &getter.lattice, link, offer));
+        if answer.is_none() {
+            getter.swarm.insist(now, &getter.lattice, link, *answer.insert(parcel.name()), 1);
+        }
+    }
+    let said = getter.swarm.take_messages();
+    let gone: Vec<Name> =
+        said.iter().filter_map(|(_, said)| if let Message::Gone(name) = said { Some(*name) } else { None }).collect();
+    assert!(!gone.is_empty() && gone.iter().all(|name| Some(*name) != answer));
+}
+
+#[test]
+fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_they_are_taken() {
+    let mut mesh = Mesh::new(2);
+    let (link, absent) = (mesh.join(0, 1, FAST), Peer(9));
+    mesh.give(0, 100);
+    for block in 1..=32 {
+        let stale = mesh.wrap(20 + u64::from(block), 0..=0, Some((Name([0; 16]), block)), None);
+        mesh.phones[0].swarm.add(Duration::ZERO, absent, &stale);
+    }
+    let mut series = Vec::new();
+    while mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link) {
+        let block = series.len() as u32 + 1;
+        let parcel = mesh.wrap(10, block..=block, series.last().map(|before| (*before, block - 1)), Some(100));
+        mesh.now += Duration::from_millis(1);
+        mesh.phones[0].swarm.add(mesh.now, link, &parcel);
+        mesh.contents.insert(parcel.name(), block.into());
+        series.push(parcel.name());
+        assert!(series.iter().all(|name| mesh.phones[0].swarm.is_admitted(*name)), "at {block}");
+    }
+    mesh.run(30.0);
+    assert_eq!(mesh.phones[1].unpacked, series);
+    assert!(series.len() > 1 && mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link));
+}
+
+#[test]
+fn the_sequels_of_an_admitted_answer_are_all_fetched_whatever_their_samples_show() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, FAST);
+    mesh.give(0, 20);
+    // Of the second little is lacked. The third is offered late, and has no new block, but it might have checkpoints.
+    let first = mesh.wrap(10, 1..=10, None, Some(10));
+    let second = mesh.wrap(10, 1..=12, Some((first.name(), 10)), Some(10));
+    let third = mesh.wrap(10, 1..=5, Some((second.name(), 10)), None);
+    let names = [&first, &second, &third].map(Parcel::name);
+    mesh.contents.extend(names.into_iter().zip([10, 12, 5]));
+    let is_whole = |mesh: &Mesh| mesh.phones[1].swarm.is_admitted_with_sequels(link, names[0]);
+    [first, second].iter().for_each(|parcel| assert!(mesh.phones[0].swarm.add(mesh.now, link, parcel)));
+    mesh.run(5.0);
+    assert!(mesh.phones[1].unpacked == names[..1] && !is_whole(&mesh));
+
+    let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
+    swarm.insist(mesh.now, lattice, link, names[0], lattice.len());
+    mesh.run(5.0);
+    assert!(mesh.phones[1].unpacked == names[..2] && !is_whole(&mesh));
+    mesh.phones[0].swarm.add(mesh.now, link, &third);
+    mesh.run(5.0);
+    assert!(mesh.phones[1].unpacked == names && is_whole(&mesh));
+}
+
+#[test]
+fn sequels_that_are_never_taken_hold_back_neither_another_peer_nor_the_next_answer() {
+    let mut mesh = Mesh::new(3);
+    let (idle, keen) = (mesh.join(0, 1, FAST), mesh.join(0, 2, FAST));
+    mesh.give(0, 20);
+    for block in 1..=20 {
+        let parcel = mesh.wrap(10, block..=block, None, None);
+        mesh.phones[0].swarm.add(mesh.now, if block < 20 { idle } else { keen }, &parcel);
+    }
+    let giver = &mut mesh.phones[0].swarm;
+    assert!(giver.has_room_for_sequel(mesh.now, keen) && !giver.has_room_for_sequel(mesh.now, idle));
+    giver.release(idle);
+    assert!(giver.has_room_for_sequel(mesh.now, idle));
+}
