@@ -17,6 +17,7 @@ macro_rules! kinds {
 kinds! {
     Message: "messages sent",
     Dropped: "messages lost",
+    Retransmitted: "losses that held up a reliable lane",
     Duplicated: "messages repeated",
     Overtaken: "messages overtaken",
     Partition: "full partitions",

@@ -39,6 +39,11 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         trace!(self, "THE STORM ENDS");
         self.is_calm = true;
+        for edge in 0..self.edges.len() {
+            if self.edges[edge].is_damaged {
+                self.hang_up(edge);
+            }
+        }
         for host in 0..self.hosts.len() {
             if self.hosts[host].disk.has_failed() {
                 self.crash(host)?;
@@ -112,6 +117,7 @@ impl World {
             let sides = self.edges[edge].ends.map(|end| inside[end]);
             for side in (0..2).filter(|side| sides[0] != sides[1] && mute.is_none_or(|mute| mute == sides[*side])) {
                 self.edges[edge].cuts[side] += 1;
+                self.edges[edge].cut_until[side] = self.edges[edge].cut_until[side].max(self.now + lasts);
                 self.after(lasts, move |world| {
                     world.edges[edge].cuts[side] -= 1;
                     Ok(())

@@ -1,4 +1,8 @@
-//! Links, which lose, repeat and reorder whole messages, and whose two ends learn of their fate at different times.
+//! Links, whose two ends learn of their fate at different times.
+//!
+//! A real link is reliable and ordered within each lane until it ends. Half of the seeds have such links: a loss or a
+//! partition holds up the lane. In the other half, links also lose, repeat and reorder whole messages, which must break
+//! no promise either. Devices do not retransmit, so a link that has done that ends with the storm at the latest.
 
 use std::time::Duration;
 
@@ -18,20 +22,37 @@ pub struct Edge {
     pub ends: [usize; 2],
     /// How many partitions are in the way.
     pub cuts: [u32; 2],
+    /// When the last of those ends.
+    pub cut_until: [Duration; 2],
     /// Until then, only what is urgent gets through.
     pub congested_until: Duration,
     link: Option<Peer>,
     latency: Duration,
     bytes_a_second: u32,
     busy_until: [Duration; 2],
+    /// When the last message of each lane arrives.
+    lanes: [[Duration; 3]; 2],
+    /// The link has lost, repeated or reordered a message.
+    pub is_damaged: bool,
 }
 
 impl Edge {
     pub fn new(ends: [usize; 2], dice: &mut Dice) -> Self {
         let latency = Duration::from_millis(dice.skewed(1..=400));
         let bytes_a_second = dice.skewed(5_000..=1_000_000) as u32;
-        let (congested_until, busy_until) = Default::default();
-        Self { ends, cuts: [0; 2], congested_until, link: None, latency, bytes_a_second, busy_until }
+        let (cuts, cut_until, congested_until, busy_until, lanes, is_damaged) = Default::default();
+        Self {
+            ends,
+            cuts,
+            cut_until,
+            congested_until,
+            link: None,
+            latency,
+            bytes_a_second,
+            busy_until,
+            lanes,
+            is_damaged,
+        }
     }
 }
 
@@ -45,7 +66,8 @@ impl World {
             self.hang_up(edge);
         } else if is_clear && link.is_none() {
             let peer = Peer(self.serial());
-            self.edges[edge].link = Some(peer);
+            let fresh = &mut self.edges[edge];
+            (fresh.link, fresh.lanes, fresh.is_damaged) = (Some(peer), Default::default(), false);
             for [host, other] in [ends, [ends[1], ends[0]]] {
                 let delay = self.dice.millis(0..=latency.as_millis() as u64);
                 self.on(host, delay, move |world| {
@@ -112,29 +134,46 @@ impl World {
         let side = usize::from(edge.ends[1] == from);
         let to = edge.ends[1 - side];
         let is_stormy = !self.is_calm;
-        let is_cut = edge.link != Some(peer) || is_stormy && edge.cuts[side] > 0;
+        let is_cut = is_stormy && edge.cuts[side] > 0;
         let is_lost = !is_cut && is_stormy && self.dice.percent(self.plan.loss);
-        let fate = if is_cut || is_lost { " (lost)" } else { "" };
+        let is_dropped = edge.link != Some(peer) || (is_cut || is_lost) && !self.plan.has_reliable_links;
+        let fate = if is_dropped { " (lost)" } else { "" };
         trace!(self, "  {} > {}{fate}: {:.300}", self.hosts[from].name, self.hosts[to].name, format!("{message:?}"));
-        self.coverage.note_if(is_lost, Seen::Dropped);
-        if is_cut || is_lost {
+        self.coverage.note_if(is_lost && is_dropped, Seen::Dropped);
+        if is_dropped {
+            edge.is_damaged |= edge.link == Some(peer);
             return Ok(());
         }
         let on_the_wire = Duration::from_secs(bytes.len() as u64) / edge.bytes_a_second;
         edge.busy_until[side] = edge.busy_until[side].max(self.now) + on_the_wire;
-        let queued_until = if message.lane() == Lane::Urgent { self.now } else { edge.congested_until };
-        let delay = edge.busy_until[side].max(queued_until) - self.now + edge.latency;
+        let mut leaves = edge.busy_until[side];
+        if message.lane() != Lane::Urgent {
+            leaves = leaves.max(edge.congested_until);
+        }
+        if is_cut {
+            leaves = leaves.max(edge.cut_until[side].min(self.plan.storm));
+        }
+        if is_lost {
+            self.coverage.note(Seen::Retransmitted);
+            leaves += 2 * edge.latency + Duration::from_millis(self.dice.skewed(0..=2000));
+        }
+        let arrives = &mut edge.lanes[side][message.lane() as usize];
+        *arrives = (leaves + edge.latency).max(*arrives);
+        let delay = *arrives - self.now;
 
+        let is_unreliable = is_stormy && !self.plan.has_reliable_links;
+        let is_repeated = is_unreliable && self.dice.percent(self.plan.duplication);
+        let is_late = is_unreliable && self.dice.percent(self.plan.reordering);
+        edge.is_damaged |= is_repeated || is_late;
         if from >= self.plan.honest() {
             self.mangle(message, &mut bytes);
         }
         let knows = self.knowledge_in(message, from, peer);
-        if is_stormy && self.dice.percent(self.plan.duplication) {
+        if is_repeated {
             self.coverage.note(Seen::Duplicated);
             let later = Duration::from_millis(self.dice.skewed(0..=8000));
             self.deliver(to, peer, bytes.clone(), knows, delay + later);
         }
-        let is_late = is_stormy && self.dice.percent(self.plan.reordering);
         self.coverage.note_if(is_late, Seen::Overtaken);
         let later = Duration::from_millis(if is_late { self.dice.skewed(20..=5000) } else { 0 });
         self.deliver(to, peer, bytes, knows, delay + later);

@@ -26,6 +26,8 @@ pub struct Plan {
     pub cheatings: u64,
     pub faults: u64,
     pub fault_weights: Vec<u64>,
+    /// See [`crate::net`].
+    pub has_reliable_links: bool,
     /// These four are in percent.
     pub loss: u64,
     pub duplication: u64,
@@ -74,6 +76,7 @@ impl Plan {
             cheatings: cheats as u64 * dice.within(1..=5),
             faults: dice.within(2..=24),
             fault_weights: FAULTS.iter().map(|_| dice.sometimes(1..=4)).collect(),
+            has_reliable_links: dice.percent(50),
             loss: dice.sometimes(1..=30),
             duplication: dice.sometimes(1..=20),
             reordering: dice.sometimes(1..=40),
