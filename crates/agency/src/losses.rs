@@ -92,16 +92,37 @@ pub(crate) fn follow(Found { forks, mut steps, unpayable }: Found) -> Vec<Double
     for (fork, spend) in spends.iter().enumerate() {
         places.extend(spend.flows.iter().enumerate().map(|(index, flow)| (flow.id, (fork, index))));
     }
-    let claim = |(_, step): &(u64, Step)| match step {
+    let claim = |step: &Step| match step {
         Step::Claim { account, source, .. } => Some((*account, *source)),
         Step::Unfunded { .. } => None,
     };
-    let claimed: BTreeSet<(Address, BlockId)> = steps.iter().filter_map(claim).collect();
+    let claimed: BTreeSet<(Address, BlockId)> = steps.values().flatten().filter_map(claim).collect();
 
     // Any causal order keeps each account's own, which is all that the result depends on.
-    steps.sort_by_key(|(order, _)| *order);
+    let unfunded = |step: &Step| if let Step::Unfunded { send, .. } = step { Some(send.id) } else { None };
+    let mut to_come: BTreeSet<BlockId> = steps.values().flatten().filter_map(unfunded).collect();
+    let (mut ordered, mut blocked, mut ready) =
+        (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::from_iter(steps.keys().copied()));
+    while let Some(account) = ready.pop() {
+        let Some(steps) = steps.get_mut(&account) else { continue };
+        while let Some(step) =
+            steps.pop_front_if(|step| claim(step).is_none_or(|(_, source)| !to_come.contains(&source)))
+        {
+            ready.extend(
+                unfunded(&step)
+                    .filter(|id| to_come.remove(id))
+                    .and_then(|id| blocked.remove(&id))
+                    .into_iter()
+                    .flatten(),
+            );
+            ordered.push(step);
+        }
+        if let Some((_, source)) = steps.front().and_then(claim) {
+            blocked.entry(source).or_default().push(account);
+        }
+    }
     let mut purses: BTreeMap<Address, Purse> = BTreeMap::new();
-    for (_, step) in steps {
+    for step in ordered {
         match step {
             Step::Claim { account, source, is_final } => {
                 let Some(&(fork, index)) = places.get(&source) else { continue };

@@ -23,8 +23,8 @@ pub struct Trail {
 pub(crate) struct Found {
     /// Each with the payments of its losing branches.
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
-    /// Rejected winners, each with its place in causal order.
-    pub steps: Vec<(u64, Step)>,
+    /// Rejected winners, account by account.
+    pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Accounts that have forked, and the agency's.
     pub unpayable: BTreeSet<Address>,
 }
@@ -105,7 +105,10 @@ impl Trail {
                 block.source_id().map(|source| Step::Claim { account: block.account, source, is_final })
             }
         };
-        self.found.steps.extend(step.map(|step| (lattice.order(at), step)));
+        if status.verdict != Verdict::Applied {
+            self.walk.balance = self.walk.balance.saturating_add_signed(lattice.change(at));
+        }
+        self.found.steps.entry(lattice.id(at).account).or_default().extend(step);
     }
 
     /// The rule never asks whether a lost send was funded. We must, or a cheat could sign its friends any loss it liked.
@@ -123,7 +126,9 @@ impl Trail {
                     let is_hers =
                         matches!(lattice.record(*send).body, LocalBody::Send { to, .. } if to == record.account);
                     let is_taken = |claim: Ref| lattice.change(claim) > 0 && lattice.record(claim).seq < seq;
-                    is_hers && !lattice.claims(*send).any(is_taken) && self.walk.counted.insert(lattice.id(*send))
+                    is_hers
+                        && !lattice.claim(*send).is_some_and(is_taken)
+                        && self.walk.counted.insert(lattice.id(*send))
                 });
                 balance = balance.saturating_add(send.map_or(0, |send| lattice.change(send).unsigned_abs()));
             }

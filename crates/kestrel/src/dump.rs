@@ -49,7 +49,7 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
-    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final")?;
+    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved")?;
     for (at, anchor) in (0..).map(Ref).zip(anchors) {
         let (id, block, status) = (lattice.id(at), lattice.block(at), lattice.status(at));
         let (kind, to, amount) = match block.body {
@@ -63,8 +63,9 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
         let (account, seq, is_final) = (name(block.account), block.seq, u8::from(status.is_final));
         writeln!(
             out,
-            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{},{is_final}",
-            status.verdict
+            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{},{is_final},{}",
+            status.verdict,
+            lattice.moved(at)
         )?;
     }
     Ok(out.flush()?)

@@ -24,6 +24,6 @@ pub use checkpoint::Checkpoint;
 pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
-pub use posting::Posting;
-pub use rule::{BlockStatus, Lattice, Proposal, RECENTLY_ANCHORED, Verdict};
+pub use posting::{LateCredit, Posting};
+pub use rule::{BlockStatus, Lattice, PostingHistory, Proposal, RECENTLY_ANCHORED, Verdict};
 pub use store::{Acct, BlockStore, LocalBody, MemoryStore, Record, Ref};

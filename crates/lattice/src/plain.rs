@@ -5,7 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::{Address, Amount, Block, BlockId, BlockStatus, BlockStore, Body, Checkpoint, Lattice, Verdict};
 
 type Blocks = BTreeMap<BlockId, Block>;
-type Anchors = BTreeMap<(Address, u32), BlockId>;
+/// For each anchored place: its block, and the number of the checkpoint that anchored it.
+type Anchors = BTreeMap<(Address, u32), (BlockId, u64)>;
+
+const WAITING: BlockStatus = BlockStatus { verdict: Verdict::Waiting, is_final: false };
+const DEAD: BlockStatus = BlockStatus { verdict: Verdict::Lost, is_final: true };
+/// The checkpoint number of a block that is not anchored.
+const NEVER: u64 = u64::MAX;
 
 /// All that the rule says of one set of blocks and checkpoints.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -14,7 +20,9 @@ pub struct Outcome {
     pub counted: u64,
     /// Each block's verdict.
     pub statuses: BTreeMap<BlockId, BlockStatus>,
-    /// The balance and final balance of each account that has a winner.
+    /// The cents that each block took or gave, unless that is zero.
+    pub moved: BTreeMap<BlockId, u64>,
+    /// The balance and settled balance of each account that has a winner.
     pub balances: BTreeMap<Address, (u64, u64)>,
 }
 
@@ -25,8 +33,9 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
     let said = Outcome {
         counted: lattice.last_checkpoint().0,
         statuses: held().map(|at| (lattice.id(at), lattice.status(at))).collect(),
+        moved: held().map(|at| (lattice.id(at), lattice.moved(at))).filter(|(_, moved)| *moved > 0).collect(),
         balances: accounts
-            .filter(|account| !lattice.winners(*account).is_empty())
+            .filter(|account| lattice.height(*account) > 0)
             .map(|account| (lattice.address(account), (lattice.balance(account), lattice.final_balance(account))))
             .collect(),
     };
@@ -35,107 +44,139 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
     (said, decide(&blocks, &checkpoints))
 }
 
+/// One account, as its winners take effect.
+#[derive(Default)]
+struct Account {
+    balance: u64,
+    /// Each winner's change to the balance, with the checkpoint from which that counts towards the settled balance.
+    changes: Vec<(u64, i128)>,
+    claimed: BTreeSet<BlockId>,
+    has_waiting_receive: bool,
+    has_waiting_send: bool,
+}
+
+impl Account {
+    fn settled_at(&self, checkpoint: u64) -> u64 {
+        let settled = self.changes.iter().filter(|(since, _)| *since <= checkpoint).map(|(_, change)| change);
+        u64::try_from(settled.sum::<i128>()).expect("no settled balance is negative")
+    }
+
+    fn send(&mut self, amount: u64, anchored_by: u64) -> (Verdict, u64) {
+        if anchored_by == NEVER && (self.has_waiting_send || self.has_waiting_receive && amount > self.balance) {
+            self.has_waiting_send = true;
+            return (Verdict::Waiting, 0);
+        }
+        let funds = if anchored_by == NEVER { self.balance } else { self.settled_at(anchored_by) };
+        (if amount <= funds { Verdict::Applied } else { Verdict::Unfunded }, amount.min(funds))
+    }
+}
+
 /// Applies the rule. `checkpoints` are those of an honest ledger, from number 1 on with no gap.
 pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
     let (mut outcome, mut anchors) = (Outcome::default(), Anchors::new());
     for checkpoint in checkpoints {
-        let Some(more) = anchored_after(blocks, &anchors, checkpoint) else { break };
-        (anchors, outcome.counted) = (more, outcome.counted + 1);
+        let Some(more) = newly_anchored(blocks, &anchors, checkpoint) else { break };
+        anchors.extend(more);
+        outcome.counted += 1;
     }
+    let anchored_by =
+        |id: &BlockId| anchors.get(&(id.account, id.seq)).filter(|(anchor, _)| anchor == id).map_or(NEVER, |it| it.1);
 
-    let order = connected(blocks, &anchors);
-    let is_dead = |id: &BlockId| is_dead(&anchors, id);
-    let (mut claimed, mut minted) = (BTreeSet::new(), 0);
-    outcome.statuses =
-        blocks.keys().map(|id| (*id, BlockStatus { verdict: Verdict::Waiting, is_final: false })).collect();
-    let mut heirs = BTreeMap::new();
-    for id in order.iter().filter(|id| !is_dead(id)) {
-        let heir = heirs.entry((id.account, blocks[id].prev_id())).or_insert(id);
-        *heir = id.min(heir);
-    }
-    for id in &order {
-        let block = &blocks[id];
-        let before = block.prev_id().and_then(|prev| outcome.statuses.get(&prev).copied());
-        let status = if is_dead(id) || block.prev_id().is_some_and(|prev| is_dead(&prev)) {
-            BlockStatus { verdict: Verdict::Lost, is_final: true }
-        } else if let Some(lost) = before.filter(|before| before.verdict == Verdict::Lost) {
-            lost
-        } else if heirs[&(id.account, block.prev_id())] != id {
-            BlockStatus { verdict: Verdict::Lost, is_final: false }
-        } else {
-            let (balance, final_balance) = outcome.balances.entry(id.account).or_default();
-            let verdict = match &block.body {
-                Body::Open(_) => Verdict::Applied,
-                Body::Mint { amount } if minted + amount.cents() <= Amount::MOST => {
-                    minted += amount.cents();
-                    *balance += amount.cents();
-                    Verdict::Applied
-                }
-                Body::Send { amount, .. } if amount.cents() <= *balance => {
-                    *balance -= amount.cents();
-                    Verdict::Applied
-                }
-                Body::Mint { .. } | Body::Send { .. } => Verdict::Unfunded,
-                Body::Receive { source } => match blocks.get(source).map(|send| &send.body) {
-                    Some(Body::Send { to, amount, .. })
-                        if *to == id.account
-                            && outcome.statuses[source].verdict == Verdict::Applied
-                            && claimed.insert(*source) =>
-                    {
-                        *balance += amount.cents();
-                        Verdict::Applied
-                    }
-                    _ => Verdict::BadSource,
-                },
-            };
-            let is_final = anchors.contains_key(&(id.account, id.seq));
-            if is_final {
-                *final_balance = *balance;
+    let winners = compete(blocks, &anchors, &mut outcome.statuses);
+    let (mut accounts, mut minted) = (BTreeMap::<Address, Account>::new(), 0);
+    for id in causal_order(blocks, &winners) {
+        let account = accounts.entry(id.account).or_default();
+        let (mut settled_by, mut is_final) = (anchored_by(&id), anchored_by(&id) != NEVER);
+        let (verdict, moved) = match &blocks[&id].body {
+            Body::Open(_) => (Verdict::Applied, 0),
+            Body::Mint { amount } if minted + amount.cents() > Amount::MOST => (Verdict::Unfunded, 0),
+            Body::Mint { amount } => {
+                minted += amount.cents();
+                (Verdict::Applied, amount.cents())
             }
-            BlockStatus { verdict, is_final }
+            Body::Send { amount, .. } => account.send(amount.cents(), settled_by),
+            Body::Receive { source } if !account.claimed.insert(*source) => (Verdict::BadSource, 0),
+            Body::Receive { source } => {
+                let unheld = if is_dead(&anchors, source) { DEAD } else { WAITING };
+                let sent = outcome.statuses.get(source).copied().unwrap_or(unheld);
+                let body = blocks.get(source).map(|send| &send.body);
+                let is_ours = matches!(body, Some(Body::Send { to, .. }) if *to == id.account);
+                let moved = outcome.moved.get(source).copied().filter(|_| is_ours).unwrap_or(0);
+                (settled_by, is_final) = (settled_by.max(anchored_by(source)), is_final && sent.is_final);
+                account.has_waiting_receive |= sent.verdict == Verdict::Waiting;
+                match sent.verdict {
+                    Verdict::Waiting => (Verdict::Waiting, 0),
+                    Verdict::Applied if is_ours => (Verdict::Applied, moved),
+                    _ => (Verdict::BadSource, moved),
+                }
+            }
         };
-        outcome.statuses.insert(*id, status);
+        let change = i128::from(moved) * if matches!(blocks[&id].body, Body::Send { .. }) { -1 } else { 1 };
+        account.balance = u64::try_from(i128::from(account.balance) + change).expect("no balance is negative");
+        account.changes.push((settled_by, change));
+        outcome.statuses.insert(id, BlockStatus { verdict, is_final });
+        outcome.moved.extend((moved > 0).then_some((id, moved)));
     }
-    outcome
+    let balances = accounts.iter().map(|(address, it)| (*address, (it.balance, it.settled_at(outcome.counted))));
+    Outcome { balances: balances.collect(), ..outcome }
 }
 
 fn is_dead(anchors: &Anchors, id: &BlockId) -> bool {
-    anchors.get(&(id.account, id.seq)).is_some_and(|anchor| anchor != id)
+    anchors.get(&(id.account, id.seq)).is_some_and(|(anchor, _)| anchor != id)
 }
 
-/// The anchors once this checkpoint counts, unless it cannot.
-fn anchored_after(blocks: &Blocks, anchors: &Anchors, checkpoint: &Checkpoint) -> Option<Anchors> {
-    let mut anchors = anchors.clone();
+/// What this checkpoint adds to the anchors, unless some of it is not held.
+fn newly_anchored(blocks: &Blocks, anchors: &Anchors, checkpoint: &Checkpoint) -> Option<Anchors> {
+    let mut more = Anchors::new();
     for head in &checkpoint.heads {
         let mut next = Some(*head);
         while let Some(id) = next.filter(|id| !anchors.contains_key(&(id.account, id.seq))) {
-            anchors.insert((id.account, id.seq), id);
+            more.insert((id.account, id.seq), (id, checkpoint.number));
             next = blocks.get(&id)?.prev_id();
         }
     }
-    let connected: BTreeSet<BlockId> = connected(blocks, &anchors).into_iter().collect();
-    anchors.values().all(|id| connected.contains(id)).then_some(anchors)
+    Some(more)
 }
 
-/// The connected blocks, each after all that it needs.
-fn connected(blocks: &Blocks, anchors: &Anchors) -> Vec<BlockId> {
-    let (mut order, mut missing, mut waiters) = (Vec::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+/// Step 1. Returns the winners, and gives every block the status of a loser, or else `waiting`.
+fn compete(blocks: &Blocks, anchors: &Anchors, statuses: &mut BTreeMap<BlockId, BlockStatus>) -> BTreeSet<BlockId> {
+    let (mut winners, mut taken) = (BTreeSet::new(), BTreeSet::new());
+    // Ids sort by account, sequence number and hash: parents before children, and the lowest rival first.
     for (id, block) in blocks {
-        let named = [block.prev_id(), block.source_id()].into_iter().flatten();
-        let needs: BTreeSet<_> = named.filter(|need| !is_dead(anchors, id) && !is_dead(anchors, need)).collect();
-        if needs.is_empty() {
-            order.push(*id);
-        }
-        for need in &needs {
-            waiters.entry(*need).or_default().push(*id);
-        }
+        let prev = block.prev_id();
+        let lost_prev = prev.and_then(|prev| statuses.get(&prev).copied()).filter(|it| it.verdict == Verdict::Lost);
+        let status = if is_dead(anchors, id) || prev.is_some_and(|prev| is_dead(anchors, &prev)) {
+            DEAD
+        } else if let Some(lost) = lost_prev {
+            lost
+        } else if prev.is_some_and(|prev| !winners.contains(&prev)) {
+            WAITING
+        } else if taken.insert((id.account, id.seq)) {
+            winners.insert(*id);
+            WAITING
+        } else {
+            BlockStatus { verdict: Verdict::Lost, is_final: false }
+        };
+        statuses.insert(*id, status);
+    }
+    winners
+}
+
+/// Each winner after the one before it, and after its source if that is a winner too.
+fn causal_order(blocks: &Blocks, winners: &BTreeSet<BlockId>) -> Vec<BlockId> {
+    let (mut order, mut missing, mut needed_by) = (Vec::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+    for id in winners {
+        let named = [blocks[id].prev_id(), blocks[id].source_id()].into_iter().flatten();
+        let needs: BTreeSet<_> = named.filter(|need| winners.contains(need)).collect();
+        order.extend(needs.is_empty().then_some(*id));
+        needs.iter().for_each(|need| needed_by.entry(*need).or_default().push(*id));
         missing.insert(*id, needs);
     }
     let mut done = 0;
     while let Some(id) = order.get(done).copied() {
-        for waiter in waiters.remove(&id).unwrap_or_default() {
-            if missing.get_mut(&waiter).is_some_and(|needs| needs.remove(&id) && needs.is_empty()) {
-                order.push(waiter);
+        for later in needed_by.remove(&id).unwrap_or_default() {
+            if missing.get_mut(&later).is_some_and(|needs| needs.remove(&id) && needs.is_empty()) {
+                order.push(later);
             }
         }
         done += 1;

@@ -1,7 +1,8 @@
 //! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
 
 use kestrel_lattice::{
-    Block, BlockStore, Checkpoint, Domain, Hash, Lattice, Network, Posting, Proof, SecretKey, Signature,
+    Block, BlockStore, Body, Checkpoint, Domain, Hash, LateCredit, Lattice, Network, Posting, Proof, SecretKey,
+    Signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +20,20 @@ pub struct Entry {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Content {
     pub checkpoint: Checkpoint,
-    /// The blocks that it anchors, in the order applied, with what each does to its account's balance.
-    pub anchored: Vec<(Block, i64)>,
-    /// The losers that those claim, their past, and the signed descendants that prove them. Parents come first.
+    /// The blocks that it anchors, in the order applied.
+    pub anchored: Vec<Anchored>,
+    /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
+    /// that prove them. Parents come first.
     pub evidence: Vec<(Block, Option<Proof>)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Anchored {
+    pub block: Block,
+    /// What it does to its own account's balance.
+    pub change: i64,
+    /// Whether it is a send whose payee gets the money at once, because her receive is posted already.
+    pub is_late: bool,
 }
 
 impl Content {
@@ -53,10 +64,12 @@ impl Entry {
     /// One posting for each block that it anchors, in the order applied.
     pub fn postings(&self, network: &Network) -> impl ExactSizeIterator<Item = Posting> {
         let checkpoint = self.checkpoint().number;
-        self.content.anchored.iter().map(move |(block, change)| Posting {
-            checkpoint,
-            id: network.id(block),
-            change: *change,
+        self.content.anchored.iter().map(move |Anchored { block, change, is_late }| {
+            let late = match block.body {
+                Body::Send { to, .. } if *is_late => Some(LateCredit { payee: to, cents: change.unsigned_abs() }),
+                _ => None,
+            };
+            Posting { checkpoint, id: network.id(block), change: *change, late }
         })
     }
 
@@ -67,7 +80,7 @@ impl Entry {
 
     /// Gives its blocks to a lattice that has those of all earlier entries.
     pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>) {
-        let anchored = self.content.anchored.iter().map(|(block, _)| (block, None));
+        let anchored = self.content.anchored.iter().map(|anchored| (&anchored.block, None));
         let evidence = self.content.evidence.iter().map(|(block, proof)| (block, proof.as_ref()));
         for (block, proof) in anchored.chain(evidence) {
             lattice.insert_with_proof(&lattice.network().id(block), block, proof);

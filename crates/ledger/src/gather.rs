@@ -2,65 +2,60 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, LocalBody, Record, Ref};
+use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdict};
 
-use crate::entry::Content;
+use crate::entry::{Anchored, Content};
 
 /// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the books.
 ///
-/// `anchored` lists what it anchors, in the order applied, with each change. `before` tells how many of an account's blocks earlier
+/// `postings` lists what it anchors, in the order applied. `before` tells how many of an account's blocks earlier
 /// checkpoints anchor. Blocks that are `kept` in that way already are left out.
+///
+/// No checkpoint needs a loser. But where a receive's source has lost, the ledger has stopped waiting for that money,
+/// and may be rejecting a send for want of it. So the entry keeps that source and the rival that beat it: a ledger
+/// that is rebuilt from its entries must never let the source win.
 pub fn gather<S: BlockStore>(
     lattice: &Lattice<S>,
     checkpoint: Checkpoint,
-    anchored: &[(Ref, i64)],
+    postings: &[(Ref, Posting)],
     before: impl Fn(Acct) -> u32,
     kept: &BTreeSet<Ref>,
 ) -> (Content, BTreeSet<Ref>) {
-    // An applied receive claims a send that is anchored no later than it, so only the rejected ones lead further.
-    let rejected = anchored.iter().filter(|(_, change)| *change == 0);
-    let claimed: Vec<Ref> = rejected.filter_map(|(at, _)| lattice.source(*at, &lattice.record(*at))).collect();
+    let records = postings.iter().map(|(at, _)| lattice.record(*at));
+    let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
+    let earlier = advanced.keys().flat_map(|account| lattice.unsettled_receives(*account));
+    let unpaid = postings.iter().filter(|(_, posting)| posting.change == 0).map(|(at, _)| *at).chain(earlier);
+    let sources = unpaid.filter_map(|at| lattice.source(at, &lattice.record(at)));
+    let mut queue: Vec<Ref> = sources.filter(|source| lattice.status(*source).verdict == Verdict::Lost).collect();
+
     let mut past = BTreeSet::new();
-    if !claimed.is_empty() {
-        let records = anchored.iter().map(|(at, _)| lattice.record(*at));
-        let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
-        let is_settled = |record: &Record| {
-            record.seq < advanced.get(&record.account).copied().unwrap_or_else(|| before(record.account))
-        };
-        past = past_of(lattice, claimed, is_settled, kept);
+    while let Some(at) = queue.pop() {
+        let record = lattice.record(at);
+        let height = advanced.get(&record.account).copied().unwrap_or_else(|| before(record.account));
+        let is_anchored = record.seq < height && lattice.is_winner(at);
+        if is_anchored || kept.contains(&at) || !past.insert(at) {
+            continue;
+        }
+        let prev = lattice.prev(at, &record);
+        queue.extend(prev);
+        if !lattice.is_winner(at) && prev.is_some_and(|prev| lattice.is_winner(prev)) {
+            queue.extend(lattice.winner(record.account, record.seq));
+        }
     }
 
     let mut parents_first: Vec<Ref> = past.union(&proofs_of(lattice, &past)).copied().collect();
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
+    let anchored = |(at, posting): &(Ref, Posting)| Anchored {
+        block: lattice.block(*at),
+        change: posting.change,
+        is_late: posting.late.is_some(),
+    };
     let content = Content {
         checkpoint,
-        anchored: anchored.iter().map(|(at, change)| (lattice.block(*at), *change)).collect(),
+        anchored: postings.iter().map(anchored).collect(),
         evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))).collect(),
     };
     (content, past)
-}
-
-/// These blocks and what they need in order to connect, short of what is anchored.
-fn past_of<S: BlockStore>(
-    lattice: &Lattice<S>,
-    mut queue: Vec<Ref>,
-    is_settled: impl Fn(&Record) -> bool,
-    kept: &BTreeSet<Ref>,
-) -> BTreeSet<Ref> {
-    let mut past = BTreeSet::new();
-    while let Some(at) = queue.pop() {
-        let record = lattice.record(at);
-        let is_anchored = is_settled(&record) && lattice.winners(record.account)[record.seq as usize] == at;
-        if is_anchored || kept.contains(&at) || !past.insert(at) {
-            continue;
-        }
-        // The rule does not need a dead block, but a device takes no block without the one before it.
-        queue.extend(lattice.prev(at, &record));
-        if matches!(record.body, LocalBody::Receive { .. }) && !is_settled(&record) {
-            queue.extend(lattice.source(at, &record));
-        }
-    }
-    past
 }
 
 /// What leads from each head of `past` to a signature, so that a device restored from the books can pass it on.
@@ -90,52 +85,4 @@ fn signed_descendant<S: BlockStore>(lattice: &Lattice<S>, of: Ref) -> Option<Ref
         queue.extend(lattice.children(at));
     }
     None
-}
-
-/// How many of each account's blocks were anchored at some past checkpoint, which the lattice does not remember.
-#[derive(Default)]
-pub struct Heights {
-    through: u64,
-    heights: BTreeMap<Acct, u32>,
-}
-
-impl Heights {
-    /// Moves towards checkpoint `number`, which counts, by about `most` heads. True once it is there.
-    pub fn seek<S: BlockStore>(&mut self, lattice: &Lattice<S>, number: u64, most: usize) -> bool {
-        if self.through > number {
-            *self = Self::default();
-        }
-        let mut work = 0;
-        while self.through < number && work < most {
-            self.through += 1;
-            for (account, seq) in heads(lattice, &counted(lattice, self.through)) {
-                self.heights.insert(account, seq + 1);
-                work += 1;
-            }
-        }
-        self.through == number
-    }
-
-    pub fn of(&self, account: Acct) -> u32 {
-        self.heights.get(&account).copied().unwrap_or(0)
-    }
-
-    /// The next checkpoint, which counts, and the blocks that it anchored, in an order to apply them in.
-    pub fn next<S: BlockStore>(&self, lattice: &Lattice<S>) -> (Checkpoint, Vec<(Ref, i64)>) {
-        let checkpoint = counted(lattice, self.through + 1);
-        let mut anchored: Vec<Ref> = heads(lattice, &checkpoint)
-            .flat_map(|(account, seq)| &lattice.winners(account)[self.of(account) as usize..=seq as usize])
-            .copied()
-            .collect();
-        anchored.sort_unstable_by_key(|at| lattice.order(*at));
-        (checkpoint, anchored.into_iter().map(|at| (at, lattice.change(at))).collect())
-    }
-}
-
-fn counted<S: BlockStore>(lattice: &Lattice<S>, number: u64) -> Checkpoint {
-    lattice.checkpoints_numbered(number).next().expect("a checkpoint that counts is held")
-}
-
-fn heads<S: BlockStore>(lattice: &Lattice<S>, counted: &Checkpoint) -> impl Iterator<Item = (Acct, u32)> {
-    counted.heads.iter().map(|head| (lattice.account(&head.account).expect("an anchored block is held"), head.seq))
 }

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Checkpoint, Lattice, Ref, SecretKey};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, Ref, SecretKey};
 use kestrel_node::SettlementState as State;
 
 use crate::entry::Content;
 use crate::errand::{Done, Task, restore};
-use crate::gather::{Heights, gather, is_proved};
+use crate::gather::{gather, is_proved};
 use crate::{BooksError, Errand, Outcome, Tip};
 
 /// How often and how much the ledger settles.
@@ -46,7 +46,7 @@ pub struct Settlement {
     away: Option<Away>,
     /// Unanchored blocks that are in the books with their past, so that a long lost branch is written only once.
     kept: BTreeSet<Ref>,
-    heights: Heights,
+    history: PostingHistory,
 }
 
 /// An errand that has not come back.
@@ -70,7 +70,7 @@ impl Settlement {
             shown_at_read: 0,
             away: None,
             kept: BTreeSet::new(),
-            heights: Heights::default(),
+            history: PostingHistory::default(),
         }
     }
 
@@ -170,23 +170,33 @@ impl Settlement {
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
         let proposal = lattice.propose(self.pace.most);
-        if proposal.blocks.is_empty() {
+        if proposal.postings.is_empty() {
             return None;
         }
         let checkpoint = Checkpoint::sign(lattice.network(), &self.key, tip.number + 1, tip.hash, proposal.heads);
-        let anchored: Vec<_> = proposal.blocks.into_iter().zip(proposal.changes).collect();
-        let gathered = gather(lattice, checkpoint, &anchored, |account| lattice.anchored(account), &self.kept);
+        let gathered = gather(lattice, checkpoint, &proposal.postings, |account| lattice.anchored(account), &self.kept);
         self.commit(lattice, gathered, proposal.is_partial, is_admitting)
     }
 
     /// Writes down a checkpoint that counts here and that the books have lost.
     fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
-        if !self.heights.seek(lattice, tip.number, self.pace.most) {
-            self.due = Duration::ZERO;
-            return None;
+        if self.history.passed() > tip.number {
+            self.history = PostingHistory::default();
         }
-        let (checkpoint, anchored) = self.heights.next(lattice);
-        let gathered = gather(lattice, checkpoint, &anchored, |account| self.heights.of(account), &self.kept);
+        let mut work = 0;
+        let checkpoint = loop {
+            let next = self.history.next(lattice).expect("a later checkpoint counts");
+            if next.number > tip.number {
+                break next;
+            } else if work >= self.pace.most {
+                self.due = Duration::ZERO;
+                return None;
+            }
+            work += next.heads.len();
+            self.history.pass(lattice, &next);
+        };
+        let postings = self.history.postings(lattice, &checkpoint);
+        let gathered = gather(lattice, checkpoint, &postings, |account| self.history.height(account), &self.kept);
         self.commit(lattice, gathered, true, is_admitting)
     }
 

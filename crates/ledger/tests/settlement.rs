@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
-use kestrel_lattice::fixture::{mint, send};
+use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::*;
 use kestrel_ledger::*;
 use rand::Rng;
@@ -88,7 +88,7 @@ fn two_processes_settle(seed: u64, books: &mut dyn Books) {
     economy.show(&mut last.lattice);
     last.finish(books);
     assert!(released.values().zip(last.checkpoints()).all(|(early, late)| *early == late), "seed {seed}");
-    assert!(last.lattice.propose(1).blocks.is_empty() && last.lattice.provisional() == 0, "seed {seed}");
+    assert!(last.lattice.propose(1).heads.is_empty() && last.lattice.provisional() == 0, "seed {seed}");
     audit(books, &last.lattice);
 }
 
@@ -181,52 +181,92 @@ fn nothing_is_signed_during_a_schism() {
     assert_eq!((process.settlement.state(), books.tip()), (State::Schism(1), tip));
 }
 
+/// Adds a signed block to a ledger's lattice.
+fn add(process: &mut Process, fixture: &Fixture, account: u64, after: BlockId, body: Body) -> BlockId {
+    let block = Block::after(&after, body);
+    let id = fixture.network.id(&block);
+    process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(account).sign_block(&id))));
+    process.lattice.update();
+    id
+}
+
 /// The cheat pays, the money goes round and round, and the cheat then wins the old fork by claiming the last of it.
 #[test]
-fn a_knot_tied_by_one_cheat_does_not_make_one_huge_checkpoint() {
+fn a_fork_won_by_a_block_that_descends_from_the_loser_makes_no_large_checkpoint() {
     let economy = Economy::new(0);
-    let fixture = &economy.fixture;
-    // The block that lost to the knot: funded or not, and as a first claim or a second.
-    for (kind, change) in [(0, -10), (1, 0), (2, 7), (3, 0), (4, 5), (5, 0)] {
-        let (mut process, mut books) = (Process::new(fixture), in_memory(&fixture.network));
-        economy.show(&mut process.lattice);
-        let mut heads: Vec<BlockId> = economy.blocks[..3].iter().map(|(id, ..)| *id).collect();
-        heads[0] = economy.blocks[ACCOUNTS as usize].0;
-        let mut add = |account: u64, after: BlockId, body| {
-            let block = Block::after(&after, body);
-            let id = fixture.network.id(&block);
-            process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(account).sign_block(&id))));
-            id
-        };
-        let to = |account| fixture.address(account);
-        let claimed = add(0, heads[0], send(to(0), 3));
-        let unclaimed = add(0, claimed, send(to(0), 7));
-        let fork = add(0, unclaimed, Body::Receive { source: claimed });
-        let claims = [unclaimed, claimed].map(|source| Body::Receive { source });
-        let mints = [5, Amount::MOST - 999].map(mint);
-        let body = [[send(to(2), 10), send(to(2), 994)], claims, mints].concat().swap_remove(kind);
-        let loser = add(0, fork, body);
-        let mut source = add(0, loser, send(to(1), 1));
-        for (payee, next) in (0..100).flat_map(|_| [(1, 2), (2, 1)]) {
-            let receive = add(payee, heads[payee as usize], Body::Receive { source });
-            source = add(payee, receive, send(to(next), 1));
-            heads[payee as usize] = source;
-        }
-        let offers = (1..).map(|cents| Block::after(&heads[2], send(to(0), cents)));
-        let claim = |offer: &Block| Block::after(&fork, Body::Receive { source: fixture.network.id(offer) });
-        let offer = { offers }.find(|offer| fixture.network.id(&claim(offer)).hash < loser.hash).unwrap();
-        add(2, heads[2], offer.body.clone());
-        add(0, fork, claim(&offer).body);
-        process.lattice.update();
-        assert_eq!(process.lattice.status(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
-
-        process.finish(&mut books);
-        let postings = books.postings(0, 1000).unwrap();
-        assert!(postings.chunk_by(|a, b| a.checkpoint == b.checkpoint).all(|one| one.len() <= 3 * PACE.most));
-        assert_eq!(postings.iter().find(|posting| posting.id == loser).map(|posting| posting.change), Some(change));
-        assert_eq!(process.lattice.provisional(), 0);
-        audit(&mut books, &process.lattice);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    let (mut process, mut books) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    let mut heads: Vec<BlockId> = economy.blocks[..3].iter().map(|(id, ..)| *id).collect();
+    let fork = economy.blocks[ACCOUNTS as usize].0;
+    let loser = add(&mut process, fixture, 0, fork, send(to(1), 10));
+    let mut source = loser;
+    for (payee, next) in (0..100).flat_map(|_| [(1, 2), (2, 1)]) {
+        let receive = add(&mut process, fixture, payee, heads[payee as usize], Body::Receive { source });
+        source = add(&mut process, fixture, payee, receive, send(to(next), 1));
+        heads[payee as usize] = source;
     }
+    let claim = |cents| Body::Receive { source: fixture.network.id(&Block::after(&heads[2], send(to(0), cents))) };
+    let cents = (1..).find(|cents| fixture.network.id(&Block::after(&fork, claim(*cents))).hash < loser.hash).unwrap();
+    add(&mut process, fixture, 2, heads[2], send(to(0), cents));
+    add(&mut process, fixture, 0, fork, claim(cents));
+
+    process.finish(&mut books);
+    let postings = books.postings(0, 1000).unwrap();
+    assert!(postings.chunk_by(|a, b| a.checkpoint == b.checkpoint).all(|one| one.len() <= PACE.most));
+    assert_eq!(process.lattice.status(process.lattice.find(&loser).unwrap()).verdict, Verdict::Lost);
+    assert_eq!(process.lattice.provisional(), 0);
+    audit(&mut books, &process.lattice);
+}
+
+#[test]
+fn money_that_comes_after_its_receive_is_credited_late_in_every_database() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    for place in Place::all(&fixture.network) {
+        let (mut process, mut books) = (Process::new(fixture), place.connect());
+        economy.show(&mut process.lattice);
+        let grant = add(&mut process, fixture, 0, economy.blocks[ACCOUNTS as usize].0, send(to(1), 5));
+        let slow = fixture.network.id(&Block::after(&grant, send(to(1), 70)));
+        let early = add(&mut process, fixture, 1, economy.blocks[1].0, Body::Receive { source: slow });
+        let head = add(&mut process, fixture, 1, early, Body::Receive { source: grant });
+        let spend = add(&mut process, fixture, 1, head, send(to(2), 75));
+        process.finish(&mut *books);
+        let lattice = &process.lattice;
+        assert!(lattice.is_anchored(lattice.find(&early).unwrap()) && lattice.waiting().len() == 2);
+
+        add(&mut process, fixture, 0, grant, send(to(1), 70));
+        process.finish(&mut *books);
+        let postings = books.postings(0, 1000).unwrap();
+        let last = postings[postings.len() - 2..].iter().map(|it| (it.id, it.change, it.late.map(|late| late.cents)));
+        assert_eq!(last.collect::<Vec<_>>(), [(slow, -70, Some(70)), (spend, -75, None)]);
+        audit(&mut *books, &process.lattice);
+    }
+}
+
+/// The winning rival cannot be anchored, because it waits. Yet a send has been rejected on its strength.
+#[test]
+fn a_loser_does_not_win_at_a_ledger_that_has_lost_its_block_log() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    let (mut process, mut books) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    let fork = economy.blocks[ACCOUNTS as usize].0;
+    let loser = add(&mut process, fixture, 0, fork, send(to(1), 10));
+    let invented = |seq| Body::Receive { source: BlockId { seq, ..economy.blocks[2].0 } };
+    let rival = (1..).map(invented).find(|body| fixture.network.id(&Block::after(&fork, body.clone())) < loser);
+    add(&mut process, fixture, 0, fork, rival.unwrap());
+    let claim = add(&mut process, fixture, 1, economy.blocks[1].0, Body::Receive { source: loser });
+    let bounced = add(&mut process, fixture, 1, claim, send(to(2), 10));
+    process.finish(&mut books);
+
+    let mut restored = Process::new(fixture);
+    restored.finish(&mut books);
+    add(&mut restored, fixture, 0, fork, send(to(1), 10));
+    restored.finish(&mut books);
+    let status = |id| restored.lattice.status(restored.lattice.find(&id).unwrap());
+    assert_eq!((status(bounced).verdict, status(bounced).is_final), (Verdict::Unfunded, true));
+    assert_eq!(status(loser).verdict, Verdict::Lost);
 }
 
 #[test]

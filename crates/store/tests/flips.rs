@@ -17,7 +17,8 @@ const AGENCY: usize = 0;
 const CHEAT: usize = 1;
 const FENCE: usize = 2;
 const REGULAR: usize = 3;
-const VICTIMS: usize = 4;
+const SECOND_CHEAT: usize = 4;
+const VICTIMS: usize = 5;
 const CROWD: usize = VICTIMS + DEPENDENTS;
 const CROWD_SIZE: usize = 5_000;
 
@@ -64,8 +65,9 @@ impl Town {
     }
 }
 
-/// What it costs to reject a double spend's dependents, and to restore them by an anchor.
-fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 2] {
+/// What it costs to reject a double spend's dependents, to change only the amounts that they recover, and to restore
+/// them by an anchor.
+fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 3] {
     let (fixture, scratch) = (Fixture::new(1), tempfile::tempdir().unwrap());
     let (network, mut folder) = (&fixture.network, Folder::lock(scratch.path()).unwrap());
     let lattice = Lattice::new(network.clone(), Log::open(&mut folder, network).unwrap());
@@ -76,11 +78,12 @@ fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 2] {
     }
     town.add(AGENCY, mint(4 * LOOT));
     let grant = town.pay(AGENCY, CHEAT, LOOT);
-    for account in (CROWD..CROWD + CROWD_SIZE).chain([REGULAR]) {
+    for account in (CROWD..CROWD + CROWD_SIZE).chain([REGULAR, SECOND_CHEAT]) {
         town.pay(AGENCY, account, 1_000_000);
     }
 
-    let before = town.heads[CHEAT];
+    let before = [CHEAT, SECOND_CHEAT].map(|cheat| town.heads[cheat]);
+    let small_spend = town.pay(SECOND_CHEAT, FENCE, 5);
     let spend = town.pay(CHEAT, FENCE, LOOT);
     let mut dependents = Vec::new();
     for n in 0..DEPENDENTS {
@@ -99,8 +102,12 @@ fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 2] {
     let all_are = |town: &Town, verdict| {
         dependents.iter().all(|id| town.lattice.status(town.lattice.find(id).unwrap()).verdict == verdict)
     };
-    let mut rivals = (1..).map(|cents| Block::after(&before, send(before.account, cents)));
-    let rival = rivals.find(|rival| network.id(rival).hash < spend.hash).unwrap();
+    let [rival, small_rival] = [(before[0], spend), (before[1], small_spend)].map(|(before, spend)| {
+        let mut rivals = (1..).map(|cents| Block::after(&before, send(before.account, cents)));
+        rivals.find(|rival| network.id(rival).hash < spend.hash).unwrap()
+    });
+    let recovered =
+        |town: &Town| -> u64 { dependents.iter().map(|id| town.lattice.moved(town.lattice.find(id).unwrap())).sum() };
     let mut heads = vec![grant, spend];
     heads.sort();
     let anchor = Checkpoint::sign(network, &fixture.ledger, 1, Hash::default(), heads);
@@ -108,16 +115,22 @@ fn flip(shape: Shape, unrelated_blocks: usize) -> [(u64, Duration); 2] {
     assert!(all_are(&town, Verdict::Applied));
     let rejected = town.cost(|lattice| _ = lattice.insert(&network.id(&rival), &rival, None));
     assert!(all_are(&town, Verdict::Unfunded));
+    let recovered_before = recovered(&town);
+    let reduced = town.cost(|lattice| _ = lattice.insert(&network.id(&small_rival), &small_rival, None));
+    assert!(all_are(&town, Verdict::Unfunded));
+    assert_eq!(recovered_before - recovered(&town), if let Shape::Chain = shape { 5 * DEPENDENTS as u64 } else { 5 });
     let restored = town.cost(|lattice| _ = lattice.insert_checkpoint(&anchor));
     assert!(all_are(&town, Verdict::Applied));
-    [rejected, restored]
+    [rejected, reduced, restored]
 }
 
 fn compare(small: usize, large: usize) {
     for shape in [Shape::Chain, Shape::FanOut, Shape::Merchant] {
         let costs = [small, large].map(|unrelated| {
-            let costs @ [rejected, restored] = flip(shape, unrelated);
-            println!("{shape:?} among {unrelated} blocks: rejected {rejected:?}, restored {restored:?}");
+            let costs @ [rejected, reduced, restored] = flip(shape, unrelated);
+            println!(
+                "{shape:?} among {unrelated} blocks: rejected {rejected:?}, reduced {reduced:?}, restored {restored:?}"
+            );
             costs.map(|(visits, _)| visits)
         });
         assert_eq!(costs[0], costs[1]);

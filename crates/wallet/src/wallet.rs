@@ -243,10 +243,8 @@ impl Wallet {
     fn scan(&mut self, lattice: &Lattice<impl BlockStore>) {
         if self.revisions != lattice.revisions() {
             self.revisions = lattice.revisions();
-            let done = |send: Ref| match lattice.status(send) {
-                status if status.verdict != Verdict::Applied => status.is_final,
-                _ => !lattice.is_claimable(send) && lattice.claims(send).all(|claim| lattice.status(claim).is_final),
-            };
+            let is_final = |at| lattice.status(at).is_final;
+            let done = |send| is_final(send) && (lattice.moved(send) == 0 || lattice.claim(send).is_some_and(is_final));
             self.incoming.retain(|(_, send)| !done(*send));
             self.due = self.incoming.iter().copied().filter(|(_, send)| lattice.is_claimable(*send)).collect();
         }

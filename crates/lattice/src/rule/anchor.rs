@@ -1,140 +1,129 @@
-//! Anchoring: whether all that a checkpoint needs is held, and what becomes final when it counts.
+//! Steps 3 and 4. What a checkpoint anchors, and what becomes final when it counts.
+//!
+//! Each anchored block is settled once, in causal order. A send is judged by its account's settled balance, and is
+//! final from then on. A receive adds to that balance when both it and its source are anchored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::{Lattice, Verdict};
-use crate::{Acct, BlockId, BlockStore, Checkpoint, Hash, Ref};
+use super::Lattice;
+use super::effect::Outcome;
+use super::order::CausalOrder;
+use crate::{Acct, BlockId, BlockStore, Checkpoint, LocalBody, Ref};
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
 pub(super) struct Attempt {
     pub checkpoint: Checkpoint,
-    heads_held: usize,
+    /// For each of its first heads: the account, and the blocks that it would newly anchor there, in order.
+    branches: Vec<(Acct, Vec<Ref>)>,
+    /// Why the head after those has no branch yet.
     obstacle: Option<Obstacle>,
-}
-
-impl Attempt {
-    pub fn new(checkpoint: Checkpoint) -> Self {
-        Self { checkpoint, heads_held: 0, obstacle: None }
-    }
 }
 
 enum Obstacle {
     Missing(BlockId),
-    /// It would undo an anchor, so it never counts.
+    /// The checkpoint would undo an anchor, so it never counts.
     Contradiction,
 }
 
-/// For each account that a checkpoint advances, the blocks that it would newly anchor, in order.
-type Paths = BTreeMap<Acct, Vec<Ref>>;
-
-impl<S: BlockStore> Lattice<S> {
-    /// What the checkpoint would anchor, once nothing stands in its way.
-    pub(super) fn try_again(&self, attempt: &mut Attempt) -> Option<Paths> {
-        let heads = &attempt.checkpoint.heads;
-        attempt.heads_held += heads[attempt.heads_held..].iter().take_while(|head| self.find(head).is_some()).count();
-        let clear = match &attempt.obstacle {
-            None => true,
-            Some(Obstacle::Missing(id)) => self.find(id).is_some(),
-            Some(Obstacle::Contradiction) => false,
-        };
-        if attempt.heads_held < heads.len() || !clear {
-            return None;
-        }
-        let paths = heads.iter().map(|head| self.path_to(head)).collect::<Result<Paths, _>>();
-        let connected = paths.and_then(|paths| self.would_connect(&paths).map(|()| paths));
-        connected.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()
+impl Attempt {
+    pub fn new(checkpoint: Checkpoint) -> Self {
+        Self { checkpoint, branches: Vec::new(), obstacle: None }
     }
 
-    fn path_to(&self, head: &BlockId) -> Result<(Acct, Vec<Ref>), Obstacle> {
+    /// Ids that the checkpoint needs. All that it needs and is not held is among them, or in their accounts' past.
+    pub fn needs(&self) -> impl Iterator<Item = BlockId> {
+        let obstacle = if let Some(Obstacle::Missing(id)) = self.obstacle { Some(id) } else { None };
+        obstacle.into_iter().chain(self.checkpoint.heads.iter().skip(self.branches.len() + 1).copied())
+    }
+}
+
+impl<S: BlockStore> Lattice<S> {
+    /// Anchors all that a checkpoint names, if that is held by now. Returns those blocks.
+    pub(super) fn try_to_anchor(&mut self, attempt: &mut Attempt) -> Option<Vec<Ref>> {
+        match attempt.obstacle {
+            Some(Obstacle::Missing(id)) => _ = self.find(&id)?,
+            Some(Obstacle::Contradiction) => return None,
+            None => {}
+        }
+        for head in &attempt.checkpoint.heads[attempt.branches.len()..] {
+            attempt.branches.push(self.branch_to(head).map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);
+        }
+        Some(self.anchor(&attempt.branches))
+    }
+
+    fn branch_to(&self, head: &BlockId) -> Result<(Acct, Vec<Ref>), Obstacle> {
         let mut at = self.find(head).ok_or(Obstacle::Missing(*head))?;
         let account = self.record(at).account;
-        let anchored = self.of(account).anchored;
-        let mut path = Vec::new();
+        let anchored = self.anchored(account);
+        let mut branch = Vec::new();
         for _ in anchored..=head.seq {
-            path.push(at);
+            branch.push(at);
             match self.prev(at, &self.record(at)) {
                 Some(prev) => at = prev,
                 None => self.block(at).prev_id().map_or(Ok(()), |id| Err(Obstacle::Missing(id)))?,
             }
         }
-        if path.is_empty() || anchored > 0 && self.of(account).at(anchored - 1) != Some(at) {
+        if branch.is_empty() || anchored > 0 && self.winner(account, anchored - 1) != Some(at) {
             return Err(Obstacle::Contradiction);
         }
-        path.reverse();
-        Ok((account, path))
+        branch.reverse();
+        Ok((account, branch))
     }
 
-    /// A block may wait only for ids that this very checkpoint kills, so look at the lattice as it would be.
-    fn would_connect(&self, paths: &Paths) -> Result<(), Obstacle> {
-        let would_die = |id: &BlockId| {
-            let Some(account) = self.account(&id.account) else { return false };
-            let anchor =
-                id.seq.checked_sub(self.of(account).anchored).and_then(|at| paths.get(&account)?.get(at as usize));
-            self.is_dead(id) || anchor.is_some_and(|anchor| self.record(*anchor).hash != id.hash)
+    fn anchor(&mut self, branches: &[(Acct, Vec<Ref>)]) -> Vec<Ref> {
+        let mut places = BTreeMap::new();
+        for (account, branch) in branches {
+            let from = self.anchored(*account);
+            self.impose(*account, from, branch);
+            places.insert(*account, from..from + branch.len() as u32);
+        }
+        self.review_claims();
+
+        let is_included = |send| {
+            let record = self.record(send);
+            places.get(&record.account).is_some_and(|places| places.contains(&record.seq)) && self.is_winner(send)
         };
-        let mut seen: BTreeSet<Ref> = paths.values().flatten().copied().filter(|at| !self.is_connected(*at)).collect();
-        let mut queue: Vec<Ref> = seen.iter().copied().collect();
-        while let Some(at) = queue.pop() {
-            let block = self.block(at);
-            for id in [block.prev_id(), block.source_id()].into_iter().flatten().filter(|id| !would_die(id)) {
-                let need = self.find(&id).ok_or(Obstacle::Missing(id))?;
-                if !self.is_connected(need) && seen.insert(need) {
-                    queue.push(need);
+        let mut order = CausalOrder::after_anchored(self, is_included);
+        places.iter().for_each(|(account, places)| order.extend_to(*account, places.end, usize::MAX));
+        let blocks = order.into_blocks();
+        blocks.iter().for_each(|at| self.settle(*at));
+
+        for (account, places) in places {
+            self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
+            if self.height(account) == places.end {
+                self.unanchored.remove(&account);
+            }
+            self.finalise_losers(account, places.start);
+            self.bury_missing(account, places);
+        }
+        blocks
+    }
+
+    /// Anchors the first winner of its account that is not anchored.
+    fn settle(&mut self, at: Ref) {
+        let record = self.record(at);
+        let account = record.account;
+        if self.of(account).effective == record.seq {
+            self.apply(at, &record);
+        }
+        match record.body {
+            LocalBody::Send { amount, .. } => {
+                let outcome = Outcome::of_send(amount, self.of(account).settled_balance.into());
+                if outcome != self.outcome(at, &record) {
+                    self.rewind(account, record.seq);
+                    self.apply_as(at, &record, outcome);
                 }
+                self.of_mut(account).settled_balance -= outcome.moved;
+                self.set_final(at, &record);
             }
-        }
-        Ok(())
-    }
-
-    pub(super) fn anchor(&mut self, paths: &Paths) {
-        let mut woken = Vec::new();
-        for (&account, path) in paths {
-            woken.extend(self.anchor_in(account, path));
-        }
-        self.wake(woken);
-        self.take_effect();
-        for (&account, path) in paths {
-            for &at in path {
-                let record = self.record(at);
-                assert!(!matches!(self.status(at).verdict, Verdict::Waiting | Verdict::Lost), "an anchor wins");
-                self.statuses.set_final(at, &record.hash);
-                let balance = self.of(account).final_balance.saturating_add_signed(self.change(at));
-                self.of_mut(account).final_balance = balance;
+            LocalBody::Open | LocalBody::Mint { .. } => {
+                self.of_mut(account).settled_balance += self.outcome(at, &record).moved;
+                self.set_final(at, &record);
             }
-            self.finalise_losers(account, self.of(account).anchored - path.len() as u32);
+            LocalBody::Receive { .. } => self.to_review.push(at),
         }
-    }
-
-    /// Makes `path` win. Returns the waiting blocks that died, or whose wait may be over.
-    fn anchor_in(&mut self, account: Acct, path: &[Ref]) -> Vec<Ref> {
-        let from = self.of(account).anchored;
-        let to = from + path.len() as u32;
-        let agreed = path.iter().zip(self.winners_from(account, from)).take_while(|(a, b)| a == b).count();
-        if agreed < path.len() {
-            self.dethrone(account, from + agreed as u32);
-            for &at in &path[agreed..] {
-                self.enthrone(at, &self.record(at));
-            }
-            self.elect(account);
-        }
-        self.of_mut(account).anchored = to;
-        self.of_mut(account).anchored_by = self.last_checkpoint().0 as u32 + 1;
-        if self.of(account).height() == to {
-            self.unanchored.remove(&account);
-        }
-
-        let first_at = |seq| (BlockId { account: self.address(account), seq, hash: Hash::default() }, Ref(0));
-        let waiters = self.awaited.range(first_at(from)..first_at(to)).map(|(_, waiter)| *waiter);
-        let dead = self.others.range((account, from, Hash::default())..(account, to, Hash::default()));
-        waiters.chain(dead.map(|(_, at)| *at)).collect()
-    }
-
-    fn finalise_losers(&mut self, account: Acct, from: u32) {
-        let others = self.others.range((account, from, Hash::default())..=(account, u32::MAX, Hash::MAX));
-        for at in others.map(|(_, at)| *at).collect::<Vec<_>>() {
-            if self.is_connected(at) {
-                self.finalise_loser(at, &self.record(at));
-            }
-        }
+        self.of_mut(account).anchored += 1;
+        self.statuses.set_anchored(at);
+        self.review_claims();
     }
 }

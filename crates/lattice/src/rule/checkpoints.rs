@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::Lattice;
 use super::anchor::Attempt;
-use crate::{Acct, BlockStore, Chain, Checkpoint, Hash, Ref};
+use crate::{Acct, BlockId, BlockStore, Chain, Checkpoint, Hash, Ref};
 
 /// The blocks of the latest checkpoints are remembered, up to this many.
 pub const RECENTLY_ANCHORED: usize = 1 << 14;
@@ -90,6 +90,11 @@ impl<S: BlockStore> Lattice<S> {
         self.checkpoints.pending.keys().copied()
     }
 
+    /// The ids that keep the next checkpoint from counting, if that is held. Their accounts' past may be missing too.
+    pub fn missing_for_checkpoint(&self) -> impl Iterator<Item = BlockId> {
+        self.checkpoints.next.iter().flat_map(Attempt::needs).filter(|id| self.find(id).is_none())
+    }
+
     /// Whether this very checkpoint is held.
     pub fn holds_checkpoint(&self, number: u64, hash: &Hash) -> bool {
         (number, *hash) == self.last_checkpoint()
@@ -125,15 +130,14 @@ impl<S: BlockStore> Lattice<S> {
             self.note_schism(number - 1);
             return false;
         }
-        let Some(paths) = self.try_again(&mut attempt) else {
+        let Some(anchored) = self.try_to_anchor(&mut attempt) else {
             self.checkpoints.next = Some(attempt);
             return false;
         };
-        self.anchor(&paths);
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
-        self.checkpoints.recent.add(paths.into_values().flatten().collect());
+        self.checkpoints.recent.add(anchored);
         true
     }
 

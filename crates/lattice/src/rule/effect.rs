@@ -1,163 +1,185 @@
-//! Step 3. Winners take effect in sequence order.
+//! Step 2. Winners take effect in sequence order.
 //!
-//! When something in an account's past changes, its effects are rewound to that point and played again. Accounts are
-//! played side by side in causal order, so one settling visits a block at most twice however many changes reach it.
+//! When a claim's source changes, the claim's account is rewound to it and played again, and only the sends whose
+//! outcome really changes spread that further. Anchored blocks are never rewound: see `anchor`.
+//!
+//! A receive can take effect before its source arrives, so the order of arrival is no causal order, and a cheat can
+//! make it the worst one. Rewound accounts therefore take turns, one block each. After `n` turns, every block with no
+//! longer chain of causes than `n` has its last outcome, so no account is played for more turns than the longest such
+//! chain has blocks. Playing each account to its end instead would be quadratic in a ring of three.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
-
+use super::claims::Source;
 use super::{Lattice, Verdict};
 use crate::{Acct, Amount, BlockStore, LocalBody, Record, Ref};
 
-/// For each send, the connected receives in its payee's account that name it. There is nearly always just one.
-#[derive(Default)]
-pub(super) struct Claims {
-    first: Vec<Ref>,
-    more: BTreeSet<(Ref, Ref)>,
+/// A verdict, and the money that the block moved.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Outcome {
+    pub verdict: Verdict,
+    pub moved: u64,
 }
 
-const NOBODY: Ref = Ref(u32::MAX);
-
-impl Claims {
-    pub fn grow(&mut self) {
-        self.first.push(NOBODY);
+impl Outcome {
+    pub fn nothing(verdict: Verdict) -> Self {
+        Self { verdict, moved: 0 }
     }
 
-    pub fn add(&mut self, send: Ref, receive: Ref) {
-        match &mut self.first[send.0 as usize] {
-            first @ &mut NOBODY => *first = receive,
-            _ => _ = self.more.insert((send, receive)),
+    /// Of a send that does not wait. If the funds do not cover it, all of them are recovered for the payee.
+    pub fn of_send(amount: Amount, funds: u128) -> Self {
+        match u64::try_from(funds) {
+            Ok(funds) if funds < amount.cents() => Self { verdict: Verdict::Unfunded, moved: funds },
+            _ => Self { verdict: Verdict::Applied, moved: amount.cents() },
         }
-    }
-
-    pub fn on(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        let first = Some(self.first[send.0 as usize]).filter(|first| *first != NOBODY);
-        first.into_iter().flat_map(move |first| {
-            let more = self.more.range((send, Ref(0))..=(send, NOBODY)).map(|(_, receive)| *receive);
-            std::iter::once(first).chain(more)
-        })
     }
 }
 
 impl<S: BlockStore> Lattice<S> {
-    /// Plays every stale account forward to its head.
+    /// Plays every rewound account forward to its head.
     pub(super) fn take_effect(&mut self) {
-        let mut turns = BinaryHeap::new();
-        loop {
-            while let Some(account) = self.stale.pop() {
-                turns.extend(self.next_to_apply(account).map(|at| Reverse((self.order(at), account))));
-            }
-            let Some(Reverse((_, account))) = turns.pop() else { return };
-            while let Some(at) = self.next_to_apply(account) {
-                let overtakes = turns.peek().is_some_and(|Reverse((next, _))| *next < self.order(at));
-                if overtakes || !self.stale.is_empty() {
-                    self.stale.push(account);
-                    break;
+        self.review_claims();
+        while let Some(account) = self.rewound.pop_front() {
+            match self.winner(account, self.of(account).effective) {
+                Some(at) => {
+                    self.rewound.push_back(account);
+                    self.apply(at, &self.record(at));
+                    self.review_claims();
                 }
-                self.apply(at, &self.record(at));
+                None => self.of_mut(account).is_rewound = false,
             }
         }
     }
 
     /// Decides the winner that is next in its account, and moves its money.
     pub(super) fn apply(&mut self, at: Ref, record: &Record) {
-        self.visits += 1;
-        let verdict = match record.body {
-            LocalBody::Mint { amount } if amount.cents() > Amount::MOST - self.minted => Verdict::Unfunded,
-            LocalBody::Send { amount, .. } if u128::from(amount.cents()) > self.of(record.account).balance => {
-                Verdict::Unfunded
+        let account = self.of(record.account);
+        let outcome = match record.body {
+            LocalBody::Open => Outcome::nothing(Verdict::Applied),
+            LocalBody::Mint { amount } if amount.cents() > Amount::MOST - self.minted => {
+                Outcome::nothing(Verdict::Unfunded)
             }
-            LocalBody::Receive { .. } if !self.offer(at, record).is_some_and(|(send, _)| self.is_claimable(send)) => {
-                Verdict::BadSource
-            }
-            _ => Verdict::Applied,
-        };
-        self.of_mut(record.account).effected += 1;
-        if verdict == Verdict::Applied {
-            self.move_money(at, record, true);
-        }
-        self.judge(at, record, verdict);
-    }
-
-    /// Takes back the effects of an account's winners from `seq` on. They keep their verdicts until played again,
-    /// so that only real changes spread.
-    pub(super) fn rewind(&mut self, account: Acct, seq: u32) {
-        if self.of(account).effected <= seq {
-            return;
-        }
-        for seq in (seq..self.of(account).effected).rev() {
-            self.visits += 1;
-            let at = self.of(account).at(seq).expect("what took effect is a winner");
-            if self.status(at).verdict == Verdict::Applied {
-                self.move_money(at, &self.record(at), false);
-            }
-        }
-        self.of_mut(account).effected = seq;
-        self.stale.push(account);
-    }
-
-    /// Records a verdict. If a send starts or stops being applied, whoever claims it must be played again.
-    pub(super) fn judge(&mut self, at: Ref, record: &Record, verdict: Verdict) {
-        let was_applied = self.status(at).verdict == Verdict::Applied;
-        self.statuses.set_verdict(at, &record.hash, verdict);
-        if was_applied != (verdict == Verdict::Applied) {
-            for claim in self.claims.on(at).collect::<Vec<_>>() {
-                let Record { account, seq, .. } = self.record(claim);
-                if self.of(account).at(seq) == Some(claim) {
-                    self.rewind(account, seq);
+            LocalBody::Mint { amount } => Outcome { verdict: Verdict::Applied, moved: amount.cents() },
+            LocalBody::Send { amount, .. } => {
+                let may_be_covered = u128::from(amount.cents()) > account.balance && account.waiting_receives > 0;
+                match account.waiting_sends > 0 || may_be_covered {
+                    true => Outcome::nothing(Verdict::Waiting),
+                    false => Outcome::of_send(amount, account.balance),
                 }
             }
-        }
-    }
-
-    /// The body of a receive in `account` that names `source`.
-    pub(super) fn claim_of(&self, account: Acct, source: Option<Ref>) -> LocalBody {
-        LocalBody::Receive { source, offered: source.map_or(0, |source| self.sent_to(account, source)) }
-    }
-
-    /// If this is a receive of a held send to its own account: that send, and its amount.
-    pub(super) fn offer(&self, at: Ref, record: &Record) -> Option<(Ref, u64)> {
-        let (send, offered) = match record.body {
-            LocalBody::Receive { source: Some(send), offered } => (send, offered),
-            _ => self.source(at, record).map(|send| (send, self.sent_to(record.account, send)))?,
+            LocalBody::Receive { .. } => self.judge_receive(at, record).0,
         };
-        (offered > 0).then_some((send, offered))
+        self.apply_as(at, record, outcome);
     }
 
-    /// What a block does to its account's balance if it is applied.
-    pub(super) fn worth(&self, at: Ref, record: &Record) -> i64 {
-        match record.body {
-            LocalBody::Open => 0,
-            LocalBody::Mint { amount } => amount.cents() as i64,
-            LocalBody::Send { amount, .. } => -(amount.cents() as i64),
-            LocalBody::Receive { .. } => self.offer(at, record).map_or(0, |(_, cents)| cents as i64),
+    /// [`Lattice::apply`], with the outcome given.
+    pub(super) fn apply_as(&mut self, at: Ref, record: &Record, outcome: Outcome) {
+        self.of_mut(record.account).effective += 1;
+        self.book(record, outcome, 1);
+        self.set_outcome(at, record, outcome);
+    }
+
+    /// A winning receive's outcome, and whether nothing that can happen to its source would change that.
+    fn judge_receive(&self, at: Ref, record: &Record) -> (Outcome, bool) {
+        let claimed = self.source_of(at, record).filter(|source| self.claims.get(*source, record.account) == Some(at));
+        let (source, amount) = match claimed {
+            None | Some(Source::Dead) => return (Outcome::nothing(Verdict::BadSource), true),
+            Some(Source::Missing(_)) => return (Outcome::nothing(Verdict::Waiting), false),
+            Some(Source::Payment { send, amount }) => (send, Some(amount)),
+            Some(Source::Other(block)) => (block, None),
+        };
+        let status = self.status(source);
+        let outcome = match (status.verdict, amount) {
+            (Verdict::Waiting, _) => Outcome::nothing(Verdict::Waiting),
+            (Verdict::Applied, Some(moved)) => Outcome { verdict: Verdict::Applied, moved },
+            (_, Some(_)) => Outcome { verdict: Verdict::BadSource, moved: self.statuses.recovered(source) },
+            (_, None) => Outcome::nothing(Verdict::BadSource),
+        };
+        (outcome, status.is_final)
+    }
+
+    /// Looks again at each claim whose source has changed.
+    pub(super) fn review_claims(&mut self) {
+        while let Some(at) = self.to_review.pop() {
+            let record = self.record(at);
+            let (account, is_anchored) = (record.account, self.is_anchored(at));
+            let has_taken_effect = record.seq < self.of(account).effective && self.is_winner(at);
+            if !has_taken_effect || self.status(at).is_final {
+                continue;
+            }
+            self.visits += 1;
+            let (old, (new, source_is_final)) = (self.outcome(at, &record), self.judge_receive(at, &record));
+            if new != old {
+                self.rewind(account, record.seq.max(self.anchored(account)));
+                if is_anchored {
+                    self.book(&record, old, -1);
+                    self.book(&record, new, 1);
+                    self.set_outcome(at, &record, new);
+                }
+            }
+            if is_anchored && source_is_final {
+                self.unsettled_receives.remove(&(account, at));
+                self.of_mut(account).settled_balance += new.moved;
+                self.set_final(at, &record);
+            } else if is_anchored {
+                self.unsettled_receives.insert((account, at));
+            }
         }
     }
 
-    /// Whether this send is applied, and no winning receive has taken it.
-    pub fn is_claimable(&self, send: Ref) -> bool {
-        self.status(send).verdict == Verdict::Applied && !self.statuses.is_claimed(send)
+    /// Takes back the effects of an account's winners from `seq` on. They keep their outcomes until played again,
+    /// so that only real changes spread.
+    pub(super) fn rewind(&mut self, account: Acct, seq: u32) {
+        if self.of(account).effective <= seq {
+            return;
+        }
+        for seq in (seq..self.of(account).effective).rev() {
+            let at = self.winner(account, seq).expect("what took effect is a winner");
+            let record = self.record(at);
+            self.book(&record, self.outcome(at, &record), -1);
+        }
+        self.of_mut(account).effective = seq;
+        if !std::mem::replace(&mut self.of_mut(account).is_rewound, true) {
+            self.rewound.push_back(account);
+        }
     }
 
-    fn move_money(&mut self, at: Ref, record: &Record, forward: bool) {
-        let change = if forward { self.worth(at, record) } else { -self.worth(at, record) };
-        let balance = &mut self.of_mut(record.account).balance;
-        *balance = balance.checked_add_signed(change.into()).expect("no balance goes negative");
+    /// Adds an outcome to its account's totals if `sign` is 1, or takes it out again if that is -1.
+    fn book(&mut self, record: &Record, outcome: Outcome, sign: i32) {
+        self.visits += 1;
+        let (is_send, cents) = (matches!(record.body, LocalBody::Send { .. }), outcome.moved as i64 * i64::from(sign));
+        let account = self.of_mut(record.account);
+        let change = if is_send { -cents } else { cents };
+        account.balance = account.balance.checked_add_signed(change.into()).expect("no balance goes negative");
+        if outcome.verdict == Verdict::Waiting {
+            let count = if is_send { &mut account.waiting_sends } else { &mut account.waiting_receives };
+            *count = count.checked_add_signed(sign).expect("only what was counted is taken back");
+        }
         if let LocalBody::Mint { .. } = record.body {
-            self.minted = self.minted.checked_add_signed(change).expect("only what was minted is taken back");
-        } else if let Some((send, _)) = self.offer(at, record) {
-            self.statuses.set_claimed(send, forward);
+            self.minted = self.minted.checked_add_signed(cents).expect("only what was minted is taken back");
         }
     }
 
-    fn sent_to(&self, account: Acct, send: Ref) -> u64 {
-        match self.record(send).body {
-            LocalBody::Send { to, amount, .. } if to == account => amount.cents(),
-            _ => 0,
+    /// The outcome that a block was last given.
+    pub(super) fn outcome(&self, at: Ref, record: &Record) -> Outcome {
+        let verdict = self.status(at).verdict;
+        let moved = match record.body {
+            _ if verdict != Verdict::Applied => self.statuses.recovered(at),
+            LocalBody::Mint { amount } | LocalBody::Send { amount, .. } => amount.cents(),
+            _ => match self.source_of(at, record) {
+                Some(Source::Payment { amount, .. }) => amount,
+                _ => 0,
+            },
+        };
+        Outcome { verdict, moved }
+    }
+
+    pub(super) fn set_outcome(&mut self, at: Ref, record: &Record, outcome: Outcome) {
+        if self.statuses.set_outcome(at, &record.hash, outcome) {
+            self.to_review.extend(self.claims.of(at));
         }
     }
 
-    fn next_to_apply(&self, account: Acct) -> Option<Ref> {
-        self.of(account).at(self.of(account).effected)
+    pub(super) fn set_final(&mut self, at: Ref, record: &Record) {
+        self.statuses.set_final(at, &record.hash);
+        self.to_review.extend(self.claims.of(at));
     }
 }

@@ -1,22 +1,26 @@
-//! The rule, one file for each step: `connect`, `winner`, `effect`, and `anchor` for finality.
+//! The rule, one file for each step: `winner`, `effect`, and `anchor` for settlement and finality.
 //!
 //! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::update`]
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
 mod checkpoints;
-mod connect;
+mod claims;
 mod effect;
+mod order;
+mod postings;
 mod propose;
 mod read;
 mod status;
 mod winner;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
 use checkpoints::Checkpoints;
 pub use checkpoints::RECENTLY_ANCHORED;
+use claims::Claims;
+pub use postings::PostingHistory;
 pub use propose::Proposal;
 use status::Statuses;
 pub use status::{BlockStatus, Verdict};
@@ -35,21 +39,26 @@ pub struct Lattice<S> {
     network: Network,
     store: S,
     accounts: Vec<Account>,
+    /// The accounts that have blocks. Their addresses are hashes of enrolled keys, so hardly any share a prefix.
     by_prefix: BTreeSet<(u64, Acct)>,
+    /// The addresses that sends only name. A cheat can choose these freely, so no search by prefix sees them.
+    payees: BTreeMap<Address, Acct>,
     statuses: Statuses,
-    /// Every held block that is not in its account's `chain`: those that lost, and those that wait.
+    /// Every held block that is not in its account's `chain`: losers and orphans.
     others: BTreeMap<(Acct, u32, Hash), Ref>,
-    /// Each waiting block and one id that it waits for, indexed both ways.
-    waiting: BTreeMap<Ref, BlockId>,
-    awaited: BTreeSet<(BlockId, Ref)>,
-    /// The place in causal order of each block that connected later than it arrived.
-    late: BTreeMap<Ref, u64>,
-    woken: u32,
-    claims: effect::Claims,
-    /// Accounts whose `effected` may be short of their `chain`.
-    stale: Vec<Acct>,
+    /// The blocks that wait because their own account's past is missing, each after the id of the block before it.
+    orphans: BTreeSet<(BlockId, Ref)>,
+    claims: Claims,
+    /// Claims whose source has changed since they were last looked at.
+    to_review: Vec<Ref>,
+    /// The anchored receives whose source is not final.
+    unsettled_receives: BTreeSet<(Acct, Ref)>,
+    /// Accounts whose `effective` may be short of their `chain`.
+    rewound: VecDeque<Acct>,
     /// Accounts whose `anchored` is short of their `chain`.
     unanchored: BTreeSet<Acct>,
+    /// Accounts that have forked, or have claimed one send twice.
+    cheats: BTreeSet<Acct>,
     checkpoints: Checkpoints,
     minted: u64,
     visits: u64,
@@ -64,11 +73,16 @@ struct Account {
     anchored: u32,
     /// The number of the checkpoint that anchored the last of those.
     anchored_by: u32,
-    /// How many winners `balance` reflects.
-    effected: u32,
-    /// Wide, because until the lattice settles it may count money that is about to be rejected.
+    /// How many winners have taken effect. The next three fields are totals over those.
+    effective: u32,
+    /// Wide, because during an update it may count money that is about to be rejected.
     balance: u128,
-    final_balance: u64,
+    waiting_receives: u32,
+    waiting_sends: u32,
+    /// The balance that the anchored blocks alone give.
+    settled_balance: u64,
+    has_blocks: bool,
+    is_rewound: bool,
     forked: bool,
 }
 
@@ -95,17 +109,18 @@ impl<S: BlockStore> Lattice<S> {
         Self {
             network,
             accounts: (0..addresses).map(|_| Account::default()).collect(),
-            by_prefix: (0..addresses).map(Acct).map(|account| (store.address(account).prefix(), account)).collect(),
+            by_prefix: BTreeSet::new(),
+            payees: BTreeMap::new(),
             store,
             statuses: Statuses::default(),
             others: BTreeMap::new(),
-            waiting: BTreeMap::new(),
-            awaited: BTreeSet::new(),
-            late: BTreeMap::new(),
-            woken: 0,
-            claims: effect::Claims::default(),
-            stale: Vec::new(),
+            orphans: BTreeSet::new(),
+            claims: Claims::default(),
+            to_review: Vec::new(),
+            unsettled_receives: BTreeSet::new(),
+            rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
+            cheats: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
             minted: 0,
             visits: 0,
@@ -121,6 +136,8 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.replay_to(self.store.blocks());
         self.update();
+        let payees = (0..self.store.addresses()).map(Acct).filter(|account| !self.of(*account).has_blocks);
+        self.payees = payees.map(|account| (self.address(account), account)).collect();
     }
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
@@ -135,7 +152,7 @@ impl<S: BlockStore> Lattice<S> {
             Body::Open(_) => LocalBody::Open,
             Body::Mint { amount } => LocalBody::Mint { amount },
             Body::Send { to, amount, minute } => LocalBody::Send { to: self.intern(&to), amount, minute },
-            Body::Receive { source } => self.claim_of(account, self.find(&source)),
+            Body::Receive { source } => self.receive_of(account, self.find(&source)),
         };
         let record = Record { hash: id.hash, account, seq: id.seq, prev, body };
         let rebuildable = prev.is_some() && !matches!(body, LocalBody::Receive { source: None, .. });
@@ -153,12 +170,16 @@ impl<S: BlockStore> Lattice<S> {
         }
         let body = match body {
             LocalBody::Open | LocalBody::Receive { source: None, .. } => panic!("{body:?} needs its whole block"),
-            LocalBody::Receive { source, .. } => self.claim_of(account, source),
+            LocalBody::Receive { source, .. } => self.receive_of(account, source),
             other => other,
         };
         let record = Record { hash, account, seq: seq + 1, prev: Some(prev), body };
         self.store.push_block(&record, None, proof);
         self.arrive(&record)
+    }
+
+    fn receive_of(&self, account: Acct, source: Option<Ref>) -> LocalBody {
+        LocalBody::Receive { source, offered: source.map_or(0, |source| self.sent_to(account, source)) }
     }
 
     /// Keeps an aggregate, and returns the proof to insert its heads with.
@@ -187,7 +208,7 @@ impl<S: BlockStore> Lattice<S> {
             let account = Acct(self.accounts.len() as u32);
             self.store.push_address(address);
             self.accounts.push(Account::default());
-            self.by_prefix.insert((address.prefix(), account));
+            self.payees.insert(*address, account);
             account
         })
     }
@@ -211,7 +232,7 @@ impl<S: BlockStore> Lattice<S> {
             let accounts = || batch.iter().map(|record| self.of(record.account));
             black_box(
                 accounts().fold(0, |sum, account| {
-                    sum ^ account.effected ^ account.chain.len() as u32 ^ account.balance as u32
+                    sum ^ account.effective ^ account.chain.len() as u32 ^ account.balance as u32
                 }),
             );
             black_box(accounts().filter_map(|account| account.chain.last()).fold(0, |sum, last| sum ^ last.0));
@@ -224,10 +245,18 @@ impl<S: BlockStore> Lattice<S> {
         assert!(at.0 < u32::MAX, "a folder lasts four billion blocks");
         self.statuses.push(&record.hash);
         self.claims.grow();
+        if !std::mem::replace(&mut self.of_mut(record.account).has_blocks, true) {
+            let address = self.address(record.account);
+            self.payees.remove(&address);
+            self.by_prefix.insert((address.prefix(), record.account));
+        }
         if self.at_seq(record.account, record.seq).next().is_some() {
             self.of_mut(record.account).forked = true;
+            self.cheats.insert(record.account);
         }
-        self.connect_or_wait(at, record);
+        self.compete(at, record);
+        self.index_source(at);
+        self.adopt_orphans(at);
         at
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use super::{BlockStatus, Lattice, Verdict};
+use super::{BlockStatus, Lattice};
 use crate::{
     Acct, Address, Block, BlockId, BlockStore, Body, Enrolment, Hash, LocalBody, Network, Proof, PublicKey, Record,
     Ref, Signed, StoredProof,
@@ -43,7 +43,14 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The blocks that are waiting, in order of arrival.
     pub fn waiting(&self) -> impl ExactSizeIterator<Item = Ref> {
-        self.waiting.keys().copied()
+        self.statuses.waiting.iter().copied()
+    }
+
+    /// The ids that are neither held nor dead, and that winning receives name as their sources, in order.
+    /// A cheat can add ids that will never come.
+    pub fn missing_sources(&self) -> impl Iterator<Item = BlockId> {
+        let mut last = None;
+        self.claims.missing().filter(move |id| last.replace(*id) != Some(*id))
     }
 
     /// Covers the last checkpoint that counts, and every provisional block with its verdict.
@@ -64,7 +71,7 @@ impl<S: BlockStore> Lattice<S> {
         self.minted
     }
 
-    /// Grows whenever a block's verdict changes after its arrival.
+    /// Grows whenever a block's verdict, or the amount that it moved, changes.
     pub fn revisions(&self) -> u64 {
         self.statuses.revisions
     }
@@ -87,7 +94,10 @@ impl<S: BlockStore> Lattice<S> {
         let prefix = address.prefix();
         // A range with one end takes one descent of the tree, and this is the commonest look-up of all.
         let alike = self.by_prefix.range((prefix, Acct(0))..).take_while(|(other, _)| *other == prefix);
-        alike.map(|(_, account)| *account).find(|account| self.address(*account) == *address)
+        alike
+            .map(|(_, account)| *account)
+            .find(|account| self.address(*account) == *address)
+            .or_else(|| self.payees.get(address).copied())
     }
 
     /// The number of an address whose `open` is held. Only such an account can be paid.
@@ -95,7 +105,7 @@ impl<S: BlockStore> Lattice<S> {
         self.account(address).filter(|account| !self.winners(*account).is_empty())
     }
 
-    /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are included.
+    /// The accounts whose [`Address::prefix`] is in a range, in that order. Those known only as payees are not.
     pub fn accounts_in(&self, prefixes: RangeInclusive<u64>) -> impl DoubleEndedIterator<Item = (u64, Acct)> {
         self.by_prefix.range((*prefixes.start(), Acct(0))..=(*prefixes.end(), Acct(u32::MAX))).copied()
     }
@@ -191,14 +201,29 @@ impl<S: BlockStore> Lattice<S> {
         u64::try_from(self.of(account).balance).expect("an updated balance is at most all the money there is")
     }
 
-    /// An account's balance after its anchored blocks.
+    /// An account's settled balance: what the anchored blocks alone give it.
     pub fn final_balance(&self, account: Acct) -> u64 {
-        self.of(account).final_balance
+        self.of(account).settled_balance
     }
 
     /// Whether two blocks are held for one of its sequence numbers.
     pub fn is_forked(&self, account: Acct) -> bool {
         self.of(account).forked
+    }
+
+    /// Whether the blocks held prove that its owner cheated: by a fork, or by two receives of one send.
+    pub fn is_cheat(&self, account: Acct) -> bool {
+        self.cheats.contains(&account)
+    }
+
+    /// All such accounts.
+    pub fn cheats(&self) -> impl ExactSizeIterator<Item = Acct> {
+        self.cheats.iter().copied()
+    }
+
+    /// An account's receives that are anchored and not final, because their source is not.
+    pub fn unsettled_receives(&self, account: Acct) -> impl Iterator<Item = Ref> {
+        self.unsettled_receives.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)
     }
 }
 
@@ -265,9 +290,7 @@ impl<S: BlockStore> Lattice<S> {
     pub fn is_provable(&self, at: Ref) -> bool {
         let mut queue = vec![at];
         while let Some(at) = queue.pop() {
-            let (record, status) = (self.record(at), self.status(at));
-            if record.seq == 0 || status.is_final && status.verdict != Verdict::Lost || self.stored_proof(at).is_some()
-            {
+            if self.record(at).seq == 0 || self.is_anchored(at) || self.stored_proof(at).is_some() {
                 return true;
             }
             queue.extend(self.children(at));
@@ -297,9 +320,25 @@ impl<S: BlockStore> Lattice<S> {
         source.or_else(|| self.find(&self.block(at).source_id()?))
     }
 
-    /// The connected receives of a send's payee that name it.
-    pub fn claims(&self, send: Ref) -> impl Iterator<Item = Ref> {
-        self.claims.on(send)
+    /// The first of the payee's winning receives that names this send.
+    pub fn claim(&self, send: Ref) -> Option<Ref> {
+        self.claims.of_payee(send)
+    }
+
+    /// Whether a receive of this send would bring its payee money now.
+    pub fn is_claimable(&self, send: Ref) -> bool {
+        self.claim(send).is_none() && self.change(send) < 0
+    }
+
+    /// Whether a block is one of its account's winners.
+    pub fn is_winner(&self, at: Ref) -> bool {
+        let record = self.record(at);
+        self.winner(record.account, record.seq) == Some(at)
+    }
+
+    /// Whether a checkpoint that counts anchors this block. A receive may be anchored before it is final.
+    pub fn is_anchored(&self, at: Ref) -> bool {
+        self.statuses.is_anchored(at)
     }
 
     /// A block's verdict, and whether it is final.
@@ -307,8 +346,15 @@ impl<S: BlockStore> Lattice<S> {
         self.statuses.get(at)
     }
 
+    /// The cents that a block took or gave. For a rejected one, that is what was recovered for the payee.
+    pub fn moved(&self, at: Ref) -> u64 {
+        self.outcome(at, &self.record(at)).moved
+    }
+
     /// What a block does to its own account's balance.
     pub fn change(&self, at: Ref) -> i64 {
-        if self.status(at).verdict == Verdict::Applied { self.worth(at, &self.record(at)) } else { 0 }
+        let record = self.record(at);
+        let moved = self.outcome(at, &record).moved as i64;
+        if let LocalBody::Send { .. } = record.body { -moved } else { moved }
     }
 }

@@ -1,21 +1,24 @@
 //! The one byte that the rule keeps for each block, and a running digest of them all.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use super::effect::Outcome;
 use crate::{Hash, Ref};
 
 /// What the rule makes of a block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
-    /// Something in its past is not held yet.
+    /// It cannot be decided until more blocks arrive.
     Waiting,
     /// It moves its money.
     Applied,
     /// Another block has its place, or that of a block before it.
     Lost,
-    /// It keeps its place, but there is not that much money.
+    /// It keeps its place, but there is not that much money. A send moves whatever its account had.
     Unfunded,
-    /// It keeps its place, but is not the first to claim an applied send to its account.
+    /// It keeps its place, but is not the first to claim an applied send to its account. The first to claim an
+    /// unfunded one gets what that moved.
     BadSource,
 }
 
@@ -45,11 +48,16 @@ pub struct BlockStatus {
 
 const VERDICT: u8 = 0b111;
 const FINAL: u8 = 1 << 3;
-const CLAIMED: u8 = 1 << 4;
+const ANCHORED: u8 = 1 << 4;
+/// It has been given an outcome, so any other from now on is a revision.
+const JUDGED: u8 = 1 << 5;
 
 #[derive(Default)]
 pub(super) struct Statuses {
     bytes: Vec<u8>,
+    /// What each rejected block moved, unless that is zero.
+    recovered: BTreeMap<Ref, u64>,
+    pub waiting: BTreeSet<Ref>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
     /// The sum of some bytes of the hash of every block that has lost for good.
@@ -75,17 +83,29 @@ impl Statuses {
         BlockStatus { verdict: Verdict::ALL[usize::from(byte & VERDICT)], is_final: byte & FINAL != 0 }
     }
 
-    pub fn set_verdict(&mut self, at: Ref, hash: &Hash, verdict: Verdict) {
-        let old = self.get(at);
-        if old.verdict == verdict {
-            return;
+    pub fn recovered(&self, at: Ref) -> u64 {
+        self.recovered.get(&at).copied().unwrap_or(0)
+    }
+
+    /// Returns whether that is news.
+    pub fn set_outcome(&mut self, at: Ref, hash: &Hash, Outcome { verdict, moved }: Outcome) -> bool {
+        let (old, was_judged) = (self.get(at), self.byte(at) & JUDGED != 0);
+        let recovered = if verdict == Verdict::Applied { 0 } else { moved };
+        if was_judged && old.verdict == verdict && (verdict == Verdict::Applied || self.recovered(at) == recovered) {
+            return false;
         }
-        if !old.is_final {
-            self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
+        assert!(!old.is_final, "what is final never changes");
+        if was_judged {
+            self.revisions += 1;
+            self.recovered.remove(&at);
+            self.waiting.remove(&at);
         }
-        self.revisions += u64::from(at.0 + 1 != self.len() || old.verdict != Verdict::Waiting);
+        self.recovered.extend((recovered > 0).then_some((at, recovered)));
+        self.waiting.extend((verdict == Verdict::Waiting).then_some(at));
+        self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
         let byte = self.byte_mut(at);
-        *byte = *byte & !VERDICT | verdict as u8;
+        *byte = *byte & !VERDICT | verdict as u8 | JUDGED;
+        true
     }
 
     pub fn set_final(&mut self, at: Ref, hash: &Hash) {
@@ -100,13 +120,12 @@ impl Statuses {
         }
     }
 
-    pub fn is_claimed(&self, send: Ref) -> bool {
-        self.byte(send) & CLAIMED != 0
+    pub fn is_anchored(&self, at: Ref) -> bool {
+        self.byte(at) & ANCHORED != 0
     }
 
-    pub fn set_claimed(&mut self, send: Ref, claimed: bool) {
-        let byte = self.byte_mut(send);
-        *byte = if claimed { *byte | CLAIMED } else { *byte & !CLAIMED };
+    pub fn set_anchored(&mut self, at: Ref) {
+        *self.byte_mut(at) |= ANCHORED;
     }
 
     #[inline]

@@ -1,97 +1,137 @@
-//! Step 2. Among a winner's connected children the lowest hash wins, unless a checkpoint has chosen another.
+//! Step 1. Among a winner's children the lowest hash wins, unless a checkpoint has chosen another.
+//!
+//! Only a block's own account matters here. The sources of receives play no part.
 
+use super::effect::Outcome;
 use super::{Lattice, Verdict};
-use crate::{Acct, BlockStore, Hash, Record, Ref};
+use crate::{Acct, BlockId, BlockStore, Hash, Record, Ref};
 
 impl<S: BlockStore> Lattice<S> {
-    /// Finds the place of a block that has just connected. It has no connected children yet.
-    pub(super) fn compete(&mut self, at: Ref, record: &Record) {
-        let (account, seq) = (self.of(record.account), record.seq);
-        let holder = account.at(seq);
-        if holder == Some(at) {
-            // A checkpoint put it there while it still waited.
-            return self.suspend(at, record);
-        }
-        let follows_winner = seq == 0 || self.prev(at, record).is_some_and(|prev| account.at(seq - 1) == Some(prev));
-        let lowest = holder.is_none_or(|holder| record.hash < self.record(holder).hash);
-        if follows_winner && lowest && record.seq >= account.anchored {
-            self.dethrone(record.account, record.seq);
-            self.enthrone(at, record);
-        } else {
-            self.lose(at, record);
-            self.finalise_loser(at, record);
+    /// Lets the orphans compete that descend from a block that has just arrived.
+    pub(super) fn adopt_orphans(&mut self, at: Ref) {
+        let mut queue = Vec::from_iter((!self.orphans.is_empty()).then_some(at));
+        while let Some(parent) = queue.pop() {
+            if self.is_orphan(parent) {
+                continue;
+            }
+            let id = self.id(parent);
+            let children = self.orphans.extract_if((id, Ref(0))..=(id, Ref(u32::MAX)), |_| true);
+            for (_, child) in children.collect::<Vec<_>>() {
+                self.compete(child, &self.record(child));
+                queue.push(child);
+            }
         }
     }
 
-    /// Extends an account's chain with the lowest connected child, as long as there is one.
-    pub(super) fn elect(&mut self, account: Acct) {
-        loop {
-            let (head, seq) = (self.winners(account).last().copied(), self.height(account));
-            let mut rivals = self.others.range((account, seq, Hash::default())..=(account, seq, Hash::MAX));
-            let is_heir = |at: Ref| self.is_connected(at) && self.prev(at, &self.record(at)) == head;
-            let Some((_, &heir)) = rivals.find(|(_, at)| is_heir(**at)) else { return };
-            self.enthrone(heir, &self.record(heir));
+    /// Decides whether a block wins, loses, or is an orphan.
+    pub(super) fn compete(&mut self, at: Ref, record: &Record) {
+        let (account, seq) = (self.of(record.account), record.seq);
+        let prev = self.prev(at, record);
+        let follows_winner = seq == 0 || prev.is_some() && account.at(seq - 1) == prev;
+        let is_lowest = || account.at(seq).is_none_or(|holder| record.hash < self.record(holder).hash);
+        if follows_winner && seq >= account.anchored && is_lowest() {
+            self.demote_from(record.account, seq);
+            self.promote(at, record);
+        } else if self.is_dead_or_follows_dead(at, record) {
+            self.lose_for_good(at, record);
+        } else if follows_winner || prev.is_some_and(|prev| self.status(prev).verdict == Verdict::Lost) {
+            self.lose(at, record);
+        } else {
+            self.others.insert((record.account, seq, record.hash), at);
+            self.orphans.extend(self.block(at).prev_id().map(|prev| (prev, at)));
+            self.set_outcome(at, record, Outcome::nothing(Verdict::Waiting));
         }
+    }
+
+    /// Makes this branch, which starts at `seq`, its account's winners. The lowest hashes win from its end on.
+    pub(super) fn impose(&mut self, account: Acct, seq: u32, branch: &[Ref]) {
+        let agreed = branch.iter().zip(self.winners_from(account, seq)).take_while(|(a, b)| a == b).count();
+        if agreed == branch.len() {
+            return;
+        }
+        self.demote_from(account, seq + agreed as u32);
+        branch[agreed..].iter().for_each(|at| self.promote(*at, &self.record(*at)));
+        while let Some(next) = self.winners(account).last().and_then(|head| self.children(*head).next()) {
+            self.promote(next, &self.record(next));
+        }
+    }
+
+    /// Makes final the account's other blocks from `seq` on that new anchors have killed, and all that follows them.
+    pub(super) fn finalise_losers(&mut self, account: Acct, seq: u32) {
+        let others = self.others.range((account, seq, Hash::default())..=(account, u32::MAX, Hash::MAX));
+        for at in others.map(|(_, at)| *at).filter(|at| !self.status(*at).is_final).collect::<Vec<_>>() {
+            let record = self.record(at);
+            if self.is_dead_or_follows_dead(at, &record) {
+                if let Some(prev) = self.is_orphan(at).then(|| self.block(at).prev_id()).flatten() {
+                    self.orphans.remove(&(prev, at));
+                }
+                self.lose_for_good(at, &record);
+            }
+        }
+    }
+
+    /// Whether this id's place is anchored to another block. It need not be held.
+    pub fn is_dead(&self, id: &BlockId) -> bool {
+        let anchor = self.account(&id.account).and_then(|account| self.winner(account, id.seq));
+        anchor.is_some_and(|at| self.is_anchored(at) && self.record(at).hash != id.hash)
+    }
+
+    /// Whether a block is waiting because some of its own account's past is missing.
+    fn is_orphan(&self, at: Ref) -> bool {
+        self.status(at).verdict == Verdict::Waiting && !self.is_winner(at)
+    }
+
+    /// Step 4, for a block that is no winner.
+    fn is_dead_or_follows_dead(&self, at: Ref, record: &Record) -> bool {
+        record.seq < self.of(record.account).anchored
+            || match self.prev(at, record).map(|prev| self.status(prev)) {
+                Some(prev) => prev.verdict == Verdict::Lost && prev.is_final,
+                None => self.block(at).prev_id().is_some_and(|prev| self.is_dead(&prev)),
+            }
     }
 
     /// Makes a block the next winner in its account.
-    pub(super) fn enthrone(&mut self, at: Ref, record: &Record) {
+    fn promote(&mut self, at: Ref, record: &Record) {
         self.visits += 1;
         if !self.others.is_empty() {
             self.others.remove(&(record.account, record.seq, record.hash));
         }
         let account = self.of_mut(record.account);
-        let (up_to_date, all_anchored) = (account.effected == record.seq, account.anchored == record.seq);
+        let (is_up_to_date, was_all_anchored) = (account.effective == record.seq, account.anchored == record.seq);
         if account.chain.len() == account.chain.capacity() {
             // Doubling would waste a quarter of the heap on hundreds of thousands of short chains.
             account.chain.reserve_exact(4 + account.chain.len() / 4);
         }
         account.chain.push(at);
-        if all_anchored {
+        if was_all_anchored {
             self.unanchored.insert(record.account);
         }
-        if self.waiting.contains_key(&at) {
-            self.stale.push(record.account);
-        } else if up_to_date {
+        self.add_claim(at, record);
+        if is_up_to_date {
             self.apply(at, record);
-        } else {
-            self.suspend(at, record);
         }
     }
 
     /// Makes losers of an account's winners from `seq` on.
-    pub(super) fn dethrone(&mut self, account: Acct, seq: u32) {
-        if self.height(account) <= seq {
-            return;
-        }
+    fn demote_from(&mut self, account: Acct, seq: u32) {
         self.rewind(account, seq);
-        // Last first, and one at a time: losing rewinds claims, which may have to look up any of these by its id.
         while self.height(account) > seq
             && let Some(at) = self.of_mut(account).chain.pop()
         {
-            self.lose(at, &self.record(at));
-        }
-    }
-
-    /// Step 4 for a lost block: it is final if it is dead, or follows a dead one.
-    pub(super) fn finalise_loser(&mut self, at: Ref, record: &Record) {
-        let follows_dead = match self.prev(at, record) {
-            Some(prev) => self.status(prev).verdict == Verdict::Lost && self.status(prev).is_final,
-            None => true, // or it would not be connected
-        };
-        if follows_dead || record.seq < self.of(record.account).anchored {
-            self.statuses.set_final(at, &record.hash);
+            let record = self.record(at);
+            self.lose(at, &record);
+            self.remove_claim(at, &record);
         }
     }
 
     fn lose(&mut self, at: Ref, record: &Record) {
         self.visits += 1;
         self.others.insert((record.account, record.seq, record.hash), at);
-        self.judge(at, record, Verdict::Lost);
+        self.set_outcome(at, record, Outcome::nothing(Verdict::Lost));
     }
 
-    /// Gives a new winner a verdict that moves no money, until its account's turn comes in `take_effect`.
-    fn suspend(&mut self, at: Ref, record: &Record) {
-        self.statuses.set_verdict(at, &record.hash, Verdict::Unfunded);
+    fn lose_for_good(&mut self, at: Ref, record: &Record) {
+        self.lose(at, record);
+        self.set_final(at, record);
     }
 }

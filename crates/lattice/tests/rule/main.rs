@@ -2,8 +2,15 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod cases;
+
+use std::collections::BTreeMap;
+
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Hash, Lattice, MemoryStore, Verdict, plain};
+use kestrel_lattice::{
+    Amount, Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Posting, PostingHistory, Ref,
+    Verdict, plain,
+};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
@@ -24,7 +31,7 @@ fn insert(lattice: &mut Lattice<MemoryStore>, item: &Item) {
 }
 
 /// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears some of them, late.
-fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
+fn tangle(fixture: &Fixture, rng: &mut StdRng) -> Vec<Item> {
     let accounts = rng.random_range(1..5);
     let (forking, huge) = (rng.random_range(0.0..0.5), rng.random_bool(0.2));
     let mut blocks: Vec<Block> = (0..accounts).map(|n| fixture.open(n)).collect();
@@ -42,7 +49,7 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
         }
         blocks.push(agency);
     }
-    let settling = *settling.choose(rng).unwrap();
+    let settling = *[0.0, 0.03, 0.1, 0.3].choose(rng).unwrap();
 
     for _ in 0..rng.random_range(5..70) {
         let account = *addresses.choose(rng).unwrap();
@@ -66,24 +73,77 @@ fn tangle(fixture: &Fixture, rng: &mut StdRng, settling: &[f64]) -> Vec<Item> {
                 ledger.insert(&id(block), block, None);
             }
             ledger.update();
-            let most = if rng.random() { rng.random_range(1..30) } else { 1 };
-            let proposal = ledger.propose(most);
-            assert!(proposal.blocks.len() <= 3 * most);
-            let verdicts: Vec<_> = proposal.blocks.iter().map(|at| ledger.status(*at).verdict).collect();
-            let (number, prev) = ledger.last_checkpoint();
-            checkpoints.push(Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, proposal.heads));
-            ledger.insert_checkpoint(checkpoints.last().unwrap());
-            ledger.update();
-            assert_eq!(ledger.last_checkpoint().0, number + 1);
-            for ((at, verdict), change) in proposal.blocks.iter().zip(verdicts).zip(proposal.changes) {
-                let cuts_a_knot = verdict == Verdict::Lost && proposal.blocks.len() == 1;
-                assert!(ledger.status(*at).is_final && (ledger.status(*at).verdict == verdict || cuts_a_knot));
-                assert_eq!(ledger.change(*at), change);
-                assert!(ledger.source(*at, &ledger.record(*at)).is_none_or(|source| ledger.status(source).is_final));
-            }
+            checkpoints.push(match rng.random_bool(0.8) {
+                true => anchor_by_policy(fixture, &mut ledger, rng),
+                false => anchor_anything(fixture, &mut ledger, rng),
+            });
         }
     }
     blocks.into_iter().map(Item::Block).chain(checkpoints.into_iter().map(Item::Checkpoint)).collect()
+}
+
+fn anchor(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, heads: Vec<BlockId>) -> Checkpoint {
+    let (number, prev) = ledger.last_checkpoint();
+    let checkpoint = Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads);
+    ledger.insert_checkpoint(&checkpoint);
+    ledger.update();
+    assert_eq!(ledger.last_checkpoint().0, number + 1);
+    checkpoint
+}
+
+/// Anchors a proposal, which must change no decided outcome, and must foretell its own postings.
+fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &mut StdRng) -> Checkpoint {
+    let (most, overdue) = (*[1, 3, 10, 1000].choose(rng).unwrap(), rng.random_range(0..8));
+    let proposal = ledger.propose_forcing(most, |send| send.0 % 4 < overdue);
+    assert!(proposal.postings.len() <= most);
+    let outcome = |ledger: &Lattice<_>, at| (ledger.status(at).verdict, ledger.moved(at));
+    let before: Vec<_> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
+    let checkpoint = anchor(fixture, ledger, proposal.heads);
+    for (at, was) in before {
+        assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting);
+        assert!(proposal.forced != Some(at) || (was.0, outcome(ledger, at).0) == (Verdict::Waiting, Verdict::Unfunded));
+    }
+    let mut proposed = proposal.postings;
+    let mut posted = check_postings(ledger);
+    proposed.sort_by_key(|(at, _)| *at);
+    posted.sort_by_key(|(at, _)| *at);
+    assert_eq!(proposed, posted);
+    checkpoint
+}
+
+/// Anchors any branches, lost and waiting ones too, with no regard for their sources.
+fn anchor_anything(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &mut StdRng) -> Checkpoint {
+    let is_possible = |at: &_| {
+        !ledger.status(*at).is_final
+            && !ledger.is_anchored(*at)
+            && ledger.lineage(*at).last().is_some_and(|first| ledger.record(first).seq == 0)
+    };
+    let chosen = ledger.refs(0..ledger.len()).filter(is_possible).filter(|_| rng.random_bool(0.2));
+    let heads: BTreeMap<_, _> = chosen.map(|at| (ledger.id(at).account, ledger.id(at))).collect();
+    let checkpoint = anchor(fixture, ledger, heads.into_values().collect());
+    check_postings(ledger);
+    checkpoint
+}
+
+/// All postings must add up to the settled balances, in each account's order and never below zero. Returns the last.
+fn check_postings(lattice: &Lattice<impl BlockStore>) -> Vec<(Ref, Posting)> {
+    let (mut history, mut accounts, mut last) =
+        (PostingHistory::default(), BTreeMap::<_, (u32, u64)>::new(), Vec::new());
+    while let Some(next) = history.next(lattice) {
+        last = history.postings(lattice, &next);
+        for (_, posting) in &last {
+            let (height, balance) = accounts.entry(posting.id.account).or_default();
+            assert_eq!(*height, posting.id.seq);
+            (*height, *balance) = (*height + 1, balance.checked_add_signed(posting.change).unwrap());
+            posting.late.iter().for_each(|late| accounts.get_mut(&late.payee).unwrap().1 += late.cents);
+        }
+        history.pass(lattice, &next);
+    }
+    for (_, account) in lattice.accounts_in(0..=u64::MAX) {
+        let posted = accounts.get(&lattice.address(account)).copied().unwrap_or_default();
+        assert_eq!(posted, (lattice.anchored(account), lattice.final_balance(account)));
+    }
+    last
 }
 
 proptest! {
@@ -92,7 +152,7 @@ proptest! {
     #[test]
     fn any_order_gives_the_plain_rule_s_verdicts(seed: u64) {
         let (fixture, mut rng) = (Fixture::new(seed), StdRng::seed_from_u64(seed));
-        let mut items = tangle(&fixture, &mut rng, &[0.0, 0.03, 0.1]);
+        let mut items = tangle(&fixture, &mut rng);
         let gaps = *[0.0, 0.0, 0.05].choose(&mut rng).unwrap();
         items.retain(|_| !rng.random_bool(gaps));
 
@@ -111,9 +171,12 @@ proptest! {
             prop_assert_eq!(&said, &due);
             prop_assert!(finals.iter().all(|(id, status)| said.statuses[id] == *status), "final is for ever");
             finals = said.statuses.into_iter().filter(|(_, status)| status.is_final).collect();
+            let waiting = shuffled.refs(0..shuffled.len()).filter(|at| shuffled.status(*at).verdict == Verdict::Waiting);
+            prop_assert!(shuffled.waiting().eq(waiting));
             prop_assert_eq!(shuffled.provisional() as usize, shuffled.len() as usize - finals.len());
         }
 
+        check_postings(&shuffled);
         let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
         for other in [&in_order, &restarted] {
             prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);
@@ -181,26 +244,4 @@ fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
         assert_eq!((lattice.schism(), lattice.last_checkpoint().0), (Some(1), 1));
         assert_eq!(lattice.checkpoints_numbered(1).count(), 2);
     }
-}
-
-/// The smallest stranded account, as `docs/promises.md` tells it.
-#[test]
-fn a_receive_of_a_send_that_nobody_holds_stops_its_account_until_the_owner_forks() {
-    let fixture = Fixture::new(1);
-    let (mut lattice, id) = (empty(&fixture), |block: &Block| fixture.network.id(block));
-    let gone = Block::after(&id(&fixture.open(1)), send(fixture.address(0), 1));
-    let funded = Block::after(&id(&fixture.open(0)), mint(9));
-    let claim = Block::after(&id(&funded), Body::Receive { source: id(&gone) });
-    let [stuck, rival] = [&claim, &funded].map(|prev| Block::after(&id(prev), send(fixture.address(1), 5)));
-    let mut verdicts_after = |blocks: &[&Block]| {
-        blocks.iter().for_each(|block| _ = lattice.insert(&id(block), block, None));
-        lattice.update();
-        let ((number, prev), heads) = (lattice.last_checkpoint(), lattice.propose(100).heads);
-        lattice.insert_checkpoint(&Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads));
-        lattice.update();
-        [&stuck, &rival].map(|block| lattice.find(&id(block)).map(|at| lattice.status(at).verdict))
-    };
-    let held = [&fixture.open(0), &fixture.open(1), &funded, &claim, &stuck];
-    assert_eq!(verdicts_after(&held), [Some(Verdict::Waiting), None]);
-    assert_eq!(verdicts_after(&[&rival]), [Some(Verdict::Lost), Some(Verdict::Applied)]);
 }

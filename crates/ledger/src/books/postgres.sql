@@ -26,7 +26,10 @@ CREATE TABLE postings (
     account    bytea NOT NULL,
     seq        bigint NOT NULL,
     hash       bytea NOT NULL,
-    change     bigint NOT NULL
+    change     bigint NOT NULL,
+    late_payee bytea, -- of a send whose receive is posted already: who gets the money now
+    late       bigint NOT NULL,
+    CONSTRAINT late_credit CHECK (CASE WHEN late_payee IS NULL THEN late = 0 ELSE late > 0 AND late = -change END)
 );
 
 CREATE FUNCTION check_chain() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -51,19 +54,23 @@ BEGIN
                SELECT number FROM checkpoints WHERE number = ANY (ARRAY(SELECT DISTINCT checkpoint FROM added))) THEN
         RAISE 'no such checkpoint';
     END IF;
-    WITH running AS (
-        SELECT account, seq, change, seq - row_number() OVER turn + 1 AS start, sum(change) OVER turn AS moved
-        FROM added WINDOW turn AS (PARTITION BY account ORDER BY position)
+    -- A late credit changes the payee's balance, and not her height. It has no sequence number.
+    WITH entries AS (
+        SELECT account, seq, change, position FROM added
+        UNION ALL SELECT late_payee, NULL, late, position FROM added WHERE late > 0
+    ), running AS (
+        SELECT account, seq, change, seq - count(seq) OVER turn + 1 AS start, sum(change) OVER turn AS moved
+        FROM entries WINDOW turn AS (PARTITION BY account ORDER BY position, change)
     ), moves AS (
-        SELECT account, min(start) AS start, min(start) = max(start) AS unbroken, count(*) AS blocks,
-               sum(change) AS moved, min(moved) AS lowest
+        SELECT account, min(start) AS start, min(start) IS NOT DISTINCT FROM max(start) AS unbroken,
+               count(seq) AS blocks, sum(change) AS moved, min(moved) AS lowest
         FROM running GROUP BY account
     ), opened AS (
         INSERT INTO balances SELECT account, blocks, moved FROM moves WHERE start = 0 AND unbroken
         ON CONFLICT DO NOTHING RETURNING account
     ), advanced AS (
         UPDATE balances SET height = height + blocks, balance = balance + moved
-        FROM moves WHERE balances.account = moves.account AND height = start AND unbroken
+        FROM moves WHERE balances.account = moves.account AND height = coalesce(start, height) AND unbroken
         RETURNING balance - moved + lowest AS lowest
     ), applied AS (
         SELECT lowest FROM advanced UNION ALL SELECT lowest FROM opened JOIN moves USING (account)

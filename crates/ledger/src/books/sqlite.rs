@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use kestrel_lattice::{Address, BlockId, Hash, Network, Posting, PublicKey};
+use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, PublicKey};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
 use super::{Books, BooksError, Tip};
@@ -87,14 +87,16 @@ impl Books for Sqlite {
             // `OR ROLLBACK` spares SQLite from preparing to undo each statement by itself.
             let mut enrol = transaction.prepare_cached("INSERT OR ROLLBACK INTO accounts (address) VALUES (?)")?;
             let mut post = transaction.prepare_cached(
-                "INSERT OR ROLLBACK INTO postings (checkpoint, account, seq, hash, change)
-                 VALUES (?, (SELECT id FROM accounts WHERE address = ?), ?, ?, ?)",
+                "INSERT OR ROLLBACK INTO postings (checkpoint, account, seq, hash, change, late_payee, late)
+                 VALUES (?, (SELECT id FROM accounts WHERE address = ?), ?, ?, ?,
+                         (SELECT id FROM accounts WHERE address = ?), ?)",
             )?;
-            for Posting { id, change, .. } in entry.postings(&self.network) {
+            for Posting { id, change, late, .. } in entry.postings(&self.network) {
                 if id.seq == 0 {
                     enrol.execute([id.account.0])?;
                 }
-                post.execute(params![number, id.account.0, id.seq, id.hash.0, change])?;
+                let (payee, late) = (late.map(|late| late.payee.0), late.map_or(0, |late| late.cents as i64));
+                post.execute(params![number, id.account.0, id.seq, id.hash.0, change, payee, late])?;
             }
         }
         Ok(transaction.commit()?)
@@ -102,12 +104,15 @@ impl Books for Sqlite {
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
         let mut select = self.connection.prepare_cached(
-            "SELECT checkpoint, address, seq, hash, change FROM postings JOIN accounts ON id = account
+            "SELECT checkpoint, owner.address, seq, hash, change, payee.address, late FROM postings
+             JOIN accounts owner ON owner.id = account LEFT JOIN accounts payee ON payee.id = late_payee
              WHERE position > ? ORDER BY position LIMIT ?",
         )?;
         let rows = select.query_map(params![skip as i64, most], |row| {
             let id = BlockId { account: Address(row.get(1)?), seq: row.get(2)?, hash: Hash(row.get(3)?) };
-            Ok(Posting { checkpoint: row.get::<_, i64>(0)? as u64, id, change: row.get(4)? })
+            let (payee, cents) = (row.get::<_, Option<_>>(5)?.map(Address), row.get::<_, i64>(6)? as u64);
+            let late = payee.map(|payee| LateCredit { payee, cents });
+            Ok(Posting { checkpoint: row.get::<_, i64>(0)? as u64, id, change: row.get(4)?, late })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)
     }

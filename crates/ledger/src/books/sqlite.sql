@@ -25,7 +25,10 @@ CREATE TABLE postings (
     account    INTEGER NOT NULL,
     seq        INTEGER NOT NULL,
     hash       BLOB NOT NULL,
-    change     INTEGER NOT NULL
+    change     INTEGER NOT NULL,
+    late_payee INTEGER REFERENCES accounts, -- of a send whose receive is posted already: who gets the money now
+    late       INTEGER NOT NULL,
+    CONSTRAINT late_credit CHECK (iif(late_payee IS NULL, late = 0, late > 0 AND late = -change))
 ) STRICT;
 
 CREATE TRIGGER checkpoints_form_a_chain BEFORE INSERT ON checkpoints BEGIN
@@ -42,6 +45,8 @@ CREATE TRIGGER postings_follow_on AFTER INSERT ON postings BEGIN
     UPDATE balances SET height = height + 1, balance = balance + NEW.change
     WHERE account = NEW.account AND height = NEW.seq;
     SELECT RAISE(ROLLBACK, 'repeat or gap') WHERE changes() != 1;
+    -- A late credit changes the payee's balance, and not her height.
+    UPDATE balances SET balance = balance + NEW.late WHERE account = NEW.late_payee;
 END;
 
 CREATE TRIGGER checkpoints_never_change BEFORE UPDATE ON checkpoints BEGIN SELECT RAISE(ROLLBACK, 'append only'); END;

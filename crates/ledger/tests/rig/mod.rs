@@ -131,15 +131,19 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryStore>) {
         postings.extend_from_slice(page);
     }
     let mut accounts = BTreeMap::<Address, (u32, i64)>::new();
-    for Posting { id, change, .. } in &postings {
+    for Posting { id, change, late, .. } in &postings {
         let at = lattice.find(id).unwrap();
-        assert!(lattice.status(at).is_final && lattice.change(at) == *change);
-        if let (Some(source), Verdict::Applied) = (lattice.block(at).source_id(), lattice.status(at).verdict) {
-            assert!(accounts[&source.account].0 > source.seq, "a receive is posted after its send");
-        }
+        let is_posted = |id: BlockId| accounts.get(&id.account).is_some_and(|(height, _)| *height > id.seq);
+        let is_early = lattice.block(at).source_id().is_some_and(|source| !is_posted(source));
+        assert!(lattice.is_anchored(at) && *change == if is_early { 0 } else { lattice.change(at) });
+        let is_late = lattice.claim(at).is_some_and(|claim| is_posted(lattice.id(claim)));
+        assert_eq!(late.map_or(0, |late| late.cents), if is_late { lattice.moved(at) } else { 0 });
         let (height, balance) = accounts.entry(id.account).or_default();
         assert_eq!(*height, id.seq);
         (*height, *balance) = (*height + 1, *balance + change);
+        if let Some(late) = late {
+            accounts.get_mut(&late.payee).unwrap().1 += late.cents as i64;
+        }
     }
     for (_, account) in lattice.accounts_in(0..=u64::MAX) {
         let posted = accounts.get(&lattice.address(account)).copied().unwrap_or_default();

@@ -41,6 +41,8 @@ pub struct Payment {
     /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
     is_final: bool,
+    /// The cents that it took from the payer for the payee: all of it if `applied`, and what was recovered if `unfunded`.
+    moved: u64,
 }
 
 /// Pay from this device's account
@@ -118,7 +120,8 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let unplaced = BlockStatus { verdict: Verdict::Waiting, is_final: false };
-    let held = device.lattice().find(id).map(|at| device.lattice().status(at));
-    let BlockStatus { verdict, is_final } = held.unwrap_or(unplaced);
-    Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final }
+    let (lattice, held) = (device.lattice(), device.lattice().find(id));
+    let (BlockStatus { verdict, is_final }, moved) =
+        held.map_or((unplaced, 0), |at| (lattice.status(at), lattice.moved(at)));
+    Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final, moved }
 }

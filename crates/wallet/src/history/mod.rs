@@ -175,7 +175,7 @@ impl History {
             };
             let payer = if entry.direction == Direction::In { entry.other } else { self.account };
             if claimed && !entry.state.claimed && entry.direction == Direction::In {
-                let claim = lattice.claims(entry.at).find(|claim| lattice.status(*claim).verdict == Verdict::Applied);
+                let claim = lattice.claim(entry.at);
                 self.order.remove(&(entry.turn, *number));
                 entry.turn = claim.map_or(entry.turn, |claim| lattice.record(claim).seq);
                 self.order.insert((entry.turn, *number));

@@ -1,0 +1,154 @@
+//! An index from each id to the receives that depend on it.
+//!
+//! It lists only *claims*: winning receives that are the first of their account to name their source. A later receive
+//! of the same id is `bad-source` whatever becomes of that id, so any number of them costs nothing here.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::Lattice;
+use crate::{Acct, BlockId, BlockStore, Hash, LocalBody, Record, Ref};
+
+const NOBODY: Ref = Ref(u32::MAX);
+
+#[derive(Default)]
+pub(super) struct Claims {
+    /// For each block that is a send, its payee's claim.
+    by_payee: Vec<Ref>,
+    /// Claims of held blocks that are no send to the claiming account. Only a cheat signs one.
+    by_others: BTreeMap<(Ref, Acct), Ref>,
+    /// Claims of ids that are neither held nor dead.
+    of_missing: BTreeMap<(BlockId, Acct), Ref>,
+}
+
+/// What a receive names.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// A held send to the receive's account.
+    Payment {
+        send: Ref,
+        amount: u64,
+    },
+    /// Any other held block.
+    Other(Ref),
+    Missing(BlockId),
+    /// An id that is not held, and whose place is anchored to another block.
+    Dead,
+}
+
+impl Claims {
+    /// Makes room for one more block.
+    pub fn grow(&mut self) {
+        self.by_payee.push(NOBODY);
+    }
+
+    /// The claims of a held block.
+    pub fn of(&self, source: Ref) -> impl Iterator<Item = Ref> {
+        let others = self.by_others.range((source, Acct(0))..).take_while(move |((of, _), _)| *of == source);
+        self.of_payee(source).into_iter().chain(others.map(|(_, claim)| *claim))
+    }
+
+    pub fn of_payee(&self, send: Ref) -> Option<Ref> {
+        Some(self.by_payee[send.0 as usize]).filter(|claim| *claim != NOBODY)
+    }
+
+    /// The ids that claims wait for, in order. One that several accounts claim is repeated.
+    pub fn missing(&self) -> impl Iterator<Item = BlockId> {
+        self.of_missing.keys().map(|(id, _)| *id)
+    }
+
+    pub fn get(&self, source: Source, account: Acct) -> Option<Ref> {
+        match source {
+            Source::Payment { send, .. } => self.of_payee(send),
+            Source::Other(block) => self.by_others.get(&(block, account)).copied(),
+            Source::Missing(id) => self.of_missing.get(&(id, account)).copied(),
+            Source::Dead => None,
+        }
+    }
+
+    fn set(&mut self, source: Source, account: Acct, claim: Option<Ref>) {
+        match (source, claim) {
+            (Source::Payment { send, .. }, _) => self.by_payee[send.0 as usize] = claim.unwrap_or(NOBODY),
+            (Source::Other(block), Some(claim)) => _ = self.by_others.insert((block, account), claim),
+            (Source::Other(block), None) => _ = self.by_others.remove(&(block, account)),
+            (Source::Missing(id), Some(claim)) => _ = self.of_missing.insert((id, account), claim),
+            (Source::Missing(id), None) => _ = self.of_missing.remove(&(id, account)),
+            (Source::Dead, _) => {}
+        }
+    }
+}
+
+impl<S: BlockStore> Lattice<S> {
+    /// What a block names, if it is a receive.
+    pub(super) fn source_of(&self, at: Ref, record: &Record) -> Option<Source> {
+        let LocalBody::Receive { source, offered } = record.body else { return None };
+        if let Some(held) = source {
+            return Some(Source::held(held, offered));
+        }
+        let id = self.block(at).source_id()?;
+        Some(match self.find(&id) {
+            Some(held) => Source::held(held, self.sent_to(record.account, held)),
+            None if self.is_dead(&id) => Source::Dead,
+            None => Source::Missing(id),
+        })
+    }
+
+    /// The send that a block claims, if it is that send's payee's claim.
+    pub(super) fn claimed_send(&self, at: Ref, record: &Record) -> Option<Ref> {
+        let Source::Payment { send, .. } = self.source_of(at, record)? else { return None };
+        (self.claim(send) == Some(at)).then_some(send)
+    }
+
+    /// The amount that a block sends to this account, or 0.
+    pub(super) fn sent_to(&self, account: Acct, block: Ref) -> u64 {
+        match self.record(block).body {
+            LocalBody::Send { to, amount, .. } if to == account => amount.cents(),
+            _ => 0,
+        }
+    }
+
+    /// Lists a new winner, if it is a claim.
+    pub(super) fn add_claim(&mut self, at: Ref, record: &Record) {
+        let Some(source) = self.source_of(at, record) else { return };
+        match self.claims.get(source, record.account) {
+            None => self.claims.set(source, record.account, Some(at)),
+            Some(_) => _ = self.cheats.insert(record.account),
+        }
+    }
+
+    /// Forgets a block that has stopped winning, if it was a claim.
+    pub(super) fn remove_claim(&mut self, at: Ref, record: &Record) {
+        if let Some(source) = self.source_of(at, record)
+            && self.claims.get(source, record.account) == Some(at)
+        {
+            self.claims.set(source, record.account, None);
+        }
+    }
+
+    /// Points the claims that were waiting for a block at it, now that it has arrived and can be found.
+    pub(super) fn index_source(&mut self, at: Ref) {
+        if self.claims.of_missing.is_empty() {
+            return;
+        }
+        let id = self.id(at);
+        let waiting = self.claims.of_missing.extract_if((id, Acct(0))..=(id, Acct(u32::MAX)), |_, _| true);
+        for ((_, account), claim) in waiting.collect::<Vec<_>>() {
+            self.claims.set(Source::held(at, self.sent_to(account, at)), account, Some(claim));
+            self.to_review.push(claim);
+        }
+    }
+
+    /// Ends the wait for any missing id at these places, which have been anchored to other blocks.
+    pub(super) fn bury_missing(&mut self, account: Acct, places: Range<u32>) {
+        let account = self.address(account);
+        let first_at = |seq| (BlockId { account, seq, hash: Hash::default() }, Acct(0));
+        let dead = self.claims.of_missing.extract_if(first_at(places.start)..first_at(places.end), |_, _| true);
+        self.to_review.extend(dead.map(|(_, claim)| claim));
+    }
+}
+
+impl Source {
+    fn held(block: Ref, offered: u64) -> Self {
+        if offered > 0 { Self::Payment { send: block, amount: offered } } else { Self::Other(block) }
+    }
+}

@@ -1,0 +1,99 @@
+//! What a checkpoint does to settled balances, block by block.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Lattice;
+use super::order::CausalOrder;
+use crate::{Acct, BlockStore, Checkpoint, LateCredit, LocalBody, Posting, Ref};
+
+/// Works out the postings of the checkpoints that count, one checkpoint after another from the first.
+#[derive(Default)]
+pub struct PostingHistory {
+    passed: u64,
+    /// How many of each account's blocks the checkpoints passed so far anchor.
+    heights: BTreeMap<Acct, u32>,
+}
+
+impl PostingHistory {
+    /// The number of the last checkpoint that it has passed.
+    pub fn passed(&self) -> u64 {
+        self.passed
+    }
+
+    /// How many of an account's blocks were anchored by then.
+    pub fn height(&self, account: Acct) -> u32 {
+        self.heights.get(&account).copied().unwrap_or(0)
+    }
+
+    /// The next checkpoint, unless that does not count.
+    pub fn next(&self, lattice: &Lattice<impl BlockStore>) -> Option<Checkpoint> {
+        lattice.checkpoints_numbered(self.passed + 1).next().filter(|_| self.passed < lattice.last_checkpoint().0)
+    }
+
+    /// Passes the next checkpoint.
+    pub fn pass(&mut self, lattice: &Lattice<impl BlockStore>, next: &Checkpoint) {
+        self.heights.extend(heights(lattice, next));
+        self.passed = next.number;
+    }
+
+    /// The blocks that the next checkpoint anchors, in an order to apply them in, and their postings.
+    pub fn postings(&self, lattice: &Lattice<impl BlockStore>, next: &Checkpoint) -> Vec<(Ref, Posting)> {
+        let ends: BTreeMap<Acct, u32> = heights(lattice, next).collect();
+        let start = |account| self.height(account);
+        let mut late_sends: BTreeMap<Acct, Vec<Ref>> = BTreeMap::new();
+        for (&account, &end) in &ends {
+            for send in (start(account)..end).filter_map(|seq| lattice.winner(account, seq)) {
+                let claim = lattice.claim(send).map(|claim| lattice.record(claim));
+                if let Some(claim) = claim.filter(|claim| claim.seq < start(claim.account)) {
+                    late_sends.entry(claim.account).or_default().push(send);
+                }
+            }
+        }
+        let is_included = |send| {
+            let record = lattice.record(send);
+            ends.get(&record.account).is_some_and(|end| record.seq < *end) && lattice.is_winner(send)
+        };
+        let late_sends = |account| late_sends.get(&account).cloned().unwrap_or_default();
+        let mut order = CausalOrder::new(lattice, start, late_sends, is_included);
+        ends.iter().for_each(|(account, end)| order.extend_to(*account, *end, usize::MAX));
+        lattice.postings(next.number, order.into_blocks(), start, |at| lattice.moved(at))
+    }
+}
+
+fn heights(lattice: &Lattice<impl BlockStore>, counted: &Checkpoint) -> impl Iterator<Item = (Acct, u32)> {
+    counted.heads.iter().map(|head| (lattice.account(&head.account).expect("an anchored block is held"), head.seq + 1))
+}
+
+impl<S: BlockStore> Lattice<S> {
+    /// Posts winners that are in causal order, after `start` blocks of each account. Money reaches a payee with
+    /// whichever of the send and its claim is posted last.
+    pub(super) fn postings(
+        &self,
+        checkpoint: u64,
+        blocks: Vec<Ref>,
+        start: impl Fn(Acct) -> u32,
+        moved: impl Fn(Ref) -> u64,
+    ) -> Vec<(Ref, Posting)> {
+        let mut listed = BTreeSet::new();
+        let post = |at: Ref| {
+            let is_posted = |other: &Ref| {
+                let record = self.record(*other);
+                listed.contains(other) || record.seq < start(record.account) && self.is_winner(*other)
+            };
+            let record = self.record(at);
+            let (change, late) = match record.body {
+                LocalBody::Send { to, .. } => {
+                    let is_late = moved(at) > 0 && self.claim(at).filter(is_posted).is_some();
+                    (-(moved(at) as i64), is_late.then(|| LateCredit { payee: self.address(to), cents: moved(at) }))
+                }
+                LocalBody::Receive { .. } => {
+                    (self.claimed_send(at, &record).filter(is_posted).map_or(0, &moved) as i64, None)
+                }
+                LocalBody::Open | LocalBody::Mint { .. } => (moved(at) as i64, None),
+            };
+            listed.insert(at);
+            (at, Posting { checkpoint, id: self.id(at), change, late })
+        };
+        blocks.into_iter().map(post).collect()
+    }
+}
