@@ -89,8 +89,9 @@ def judge_record(record, blocks, postings, owners, cheats):
         rows = list(rows)
         for row in rows:
             balances[row["account"]] += int(row["change"])
-        for row in rows:
-            finals[row["account"]].add(balances[row["account"]])
+            balances[blocks[row["id"]].to] += int(row["late"] or 0)
+        for who in {who for row in rows for who in (row["account"], blocks[row["id"]].to)}:
+            finals[who].add(balances[who])
     places = Counter((block.account, block.seq) for block in blocks.values())
     yield from (f"an honest account forked | {who}.{seq}" for (who, seq), count in places.items() if count > 1 and who not in cheats)
     sends = Counter(block.amount for block in blocks.values() if block.kind == "send" and block.account in owners)

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 
-use crate::history::{Account, Call, Event, Order, Paid, Pay, Standing, Status};
+use crate::history::{Account, BlockStatus, Call, Event, Order, Paid, Pay, Status};
 use crate::mesh::Mesh;
 
 /// A wallet answers within 2 s, saved or not; the rest is for a busy machine.
@@ -46,12 +46,12 @@ impl Mesh {
     }
 
     /// How a send stands on this node, if it says.
-    pub async fn payment(&self, node: usize, id: &str) -> Option<Standing> {
+    pub async fn payment(&self, node: usize, id: &str) -> Option<BlockStatus> {
         self.payment_since(node, id, None).await
     }
 
     /// The same, but an answer that repeats `known` is not recorded, which keeps polling out of the history.
-    pub(crate) async fn payment_since(&self, node: usize, id: &str, known: Option<Standing>) -> Option<Standing> {
+    pub(crate) async fn payment_since(&self, node: usize, id: &str, known: Option<BlockStatus>) -> Option<BlockStatus> {
         let call = self.call(node, self.http.get(self.url(node, &format!("payments/{id}")))).await;
         let told = call.told;
         if call.status != 0 && (told.is_none() || told != known) {

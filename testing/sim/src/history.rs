@@ -51,7 +51,7 @@ pub enum Event {
         id: String,
         /// The answer.
         #[serde(flatten)]
-        call: Call<Standing>,
+        call: Call<BlockStatus>,
     },
     /// This saved payment of the node's is a sample: the phones are asked about it until 99% have told of it.
     Sample {
@@ -180,30 +180,33 @@ pub struct Paid {
     pub saved: bool,
     /// How it stands.
     #[serde(flatten)]
-    pub standing: Standing,
+    pub status: BlockStatus,
 }
 
 /// How a block stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct BlockStatus {
     /// What the rule says.
     pub verdict: Verdict,
     /// Whether that can no longer change.
     #[serde(rename = "final")]
     pub is_final: bool,
+    /// The cents that it moved. The answer to a `POST` need not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moved: Option<u64>,
 }
 
 /// What the rule says of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Verdict {
-    /// Its past is missing.
+    /// Its past, or money that it needs, is missing.
     Waiting,
     /// It took effect.
     Applied,
     /// Another block has its place.
     Lost,
-    /// It spends more than there is.
+    /// It spends more than there is, and moves what there was.
     Unfunded,
     /// It claims what is not there to claim.
     BadSource,

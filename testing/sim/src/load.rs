@@ -101,12 +101,12 @@ impl People {
         let watchers = &mut *locked(&self.watchers);
         while watchers.try_join_next().is_some() {}
         watchers.spawn(async move {
-            let (began, mut standing) = (mesh.history.now(), paid.standing);
+            let (began, mut status) = (mesh.history.now(), paid.status);
             let shortest = (mesh.plan.nodes.len() as f64 / MOST_POLLS_A_SECOND).clamp(0.1, 2.0);
             let _turn = turn.lock().await;
             while paid.saved || mesh.disks_lost(payer) == disk {
-                standing = mesh.payment_since(payer, &paid.id, Some(standing)).await.unwrap_or(standing);
-                if standing.is_final {
+                status = mesh.payment_since(payer, &paid.id, Some(status)).await.unwrap_or(status);
+                if status.is_final {
                     break;
                 }
                 sleep(((mesh.history.now() - began) / 20.0).clamp(shortest, 2.0)).await;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 
 use crate::client::{sleep, until};
-use crate::history::{Standing, Verdict};
+use crate::history::{BlockStatus, Verdict};
 use crate::mesh::Mesh;
 use crate::plan::{Node, Plan, Role};
 use crate::stage::{Branch, STEP_SECONDS};
@@ -57,8 +57,8 @@ pub(crate) async fn tell(mesh: &Arc<Mesh>, say: &dyn Fn(&str)) -> Result<()> {
     story.await_agreement(&everything).await?;
     let (count, seconds) = (story.devices.len(), mesh.history.now() - began);
     say(&format!("The ledger is still out of reach. After {seconds:.1} s, all {count} devices give the same answers:"));
-    let standings = story.list(&everything).await?;
-    let winners = standings[..2].iter().filter(|standing| standing.verdict == Verdict::Applied).count();
+    let statuses = story.list(&everything).await?;
+    let winners = statuses[..2].iter().filter(|status| status.verdict == Verdict::Applied).count();
     ensure!(winners == 1, "{winners} of the cheat's two payments stand");
     let views = mesh.ask_each(story.devices.clone(), |mesh, node| async move { mesh.account(node, cheat).await }).await;
     let warned = views.values().flatten().filter(|account| account.forked).count();
@@ -114,9 +114,9 @@ impl Story<'_> {
         (self.say)("Saved means that it is on a second device's disk. Final means that the ledger has settled it.");
         for phone in [payment.phone, payment.payee] {
             let is_final = || async { self.mesh.payment(phone, &payment.paid.id).await.filter(|told| told.is_final) };
-            let standing = until(STEP_SECONDS, "the first payment to be final", is_final).await?;
+            let status = until(STEP_SECONDS, "the first payment to be final", is_final).await?;
             let (name, seconds) = (self.name(phone), self.mesh.history.now() - began);
-            (self.say)(&format!("After {seconds:.1} s, {name}'s phone shows it as {}.", words(standing)));
+            (self.say)(&format!("After {seconds:.1} s, {name}'s phone shows it as {}.", words(status)));
         }
         self.mesh.settle(STEP_SECONDS).await
     }
@@ -124,8 +124,8 @@ impl Story<'_> {
     async fn pay(&self, phone: usize, payee: usize, amount: u64) -> Result<Branch> {
         let began = self.mesh.history.now();
         let payment = Branch { phone, payee, amount, paid: self.mesh.pay_saved(phone, payee, amount).await? };
-        let (seconds, standing) = (self.mesh.history.now() - began, words(payment.paid.standing));
-        (self.say)(&format!("{}: saved in {seconds:.2} s, {standing}.", self.line(&payment)));
+        let (seconds, status) = (self.mesh.history.now() - began, words(payment.paid.status));
+        (self.say)(&format!("{}: saved in {seconds:.2} s, {status}.", self.line(&payment)));
         Ok(payment)
     }
 
@@ -136,7 +136,7 @@ impl Story<'_> {
             let views: Vec<_> = self.mesh.ask_each(self.devices.clone(), ask).await.into_values().collect();
             views.iter().all(|view| view.is_some() && *view == views[0]).then_some(())?;
             for payment in payments {
-                self.unanimous(payment).await.filter(|standing| standing.verdict != Verdict::Waiting)?;
+                self.unanimous(payment).await.filter(|status| status.verdict != Verdict::Waiting)?;
             }
             Some(())
         };
@@ -144,7 +144,7 @@ impl Story<'_> {
     }
 
     /// How a payment stands, if every device says the same.
-    async fn unanimous(&self, payment: &Branch) -> Option<Standing> {
+    async fn unanimous(&self, payment: &Branch) -> Option<BlockStatus> {
         let ask = |mesh: Arc<Mesh>, node| {
             let id = payment.paid.id.clone();
             async move { mesh.payment(node, &id).await }
@@ -153,19 +153,22 @@ impl Story<'_> {
         answers[0].filter(|_| answers.iter().all(|answer| *answer == answers[0]))
     }
 
-    async fn list(&self, payments: &[Branch]) -> Result<Vec<Standing>> {
-        let mut standings = Vec::new();
+    async fn list(&self, payments: &[Branch]) -> Result<Vec<BlockStatus>> {
+        let mut statuses = Vec::new();
         for payment in payments {
-            let standing = self.unanimous(payment).await.context("devices that agreed give different answers")?;
-            let why = match standing.verdict {
-                Verdict::Lost => ": it lost to the other spend of the same money",
-                Verdict::Unfunded => ": the money that it counted on never came",
-                _ => "",
+            let status = self.unanimous(payment).await.context("devices that agreed give different answers")?;
+            let why = match status.verdict {
+                Verdict::Lost => ": it lost to the other spend of the same money".to_owned(),
+                Verdict::Unfunded => {
+                    let recovered = money(status.moved.unwrap_or(0) as i64);
+                    format!(": the money that it counted on never came, and {recovered} was recovered")
+                }
+                _ => String::new(),
             };
-            (self.say)(&format!("  {:<30} {}{why}", self.line(payment), words(standing)));
-            standings.push(standing);
+            (self.say)(&format!("  {:<30} {}{why}", self.line(payment), words(status)));
+            statuses.push(status);
         }
-        Ok(standings)
+        Ok(statuses)
     }
 
     async fn balances(&self, people: &[usize]) -> Result<String> {
@@ -200,16 +203,16 @@ impl Story<'_> {
 }
 
 fn told(payment: &Branch) -> String {
-    format!("{}, {}", if payment.paid.saved { "saved" } else { "not yet saved" }, words(payment.paid.standing))
+    format!("{}, {}", if payment.paid.saved { "saved" } else { "not yet saved" }, words(payment.paid.status))
 }
 
-fn words(standing: Standing) -> String {
-    let verdict = match standing.verdict {
+fn words(status: BlockStatus) -> String {
+    let verdict = match status.verdict {
         Verdict::Applied => "accepted",
         Verdict::Waiting => "waiting",
         Verdict::Lost | Verdict::Unfunded | Verdict::BadSource => "REJECTED",
     };
-    format!("{verdict} ({})", if standing.is_final { "final" } else { "provisional" })
+    format!("{verdict} ({})", if status.is_final { "final" } else { "provisional" })
 }
 
 fn money(cents: i64) -> String {

@@ -15,7 +15,12 @@ pub(super) fn check(record: &Record, balances: &Balances, findings: &mut Finding
     let mut digest = None;
     for entry in &record.history {
         match &entry.event {
-            Event::Payment { call, .. } => is_well_formed(record, entry, call, findings),
+            Event::Payment { id, call } => {
+                is_well_formed(record, entry, call, findings);
+                findings.require(call.told.is_none_or(|told| told.moved.is_some()), Promise::Contract, || {
+                    format!("{} did not say what {id} moved", entry.node)
+                });
+            }
             Event::Account { address, call } => {
                 is_well_formed(record, entry, call, findings);
                 if let Some(told) = call.told {
@@ -70,21 +75,20 @@ fn empty_nodes_wait(record: &Record, findings: &mut Findings) {
 
 fn final_stands(record: &Record, findings: &mut Findings) {
     let mut final_since = BTreeMap::<_, (f64, f64)>::new();
-    for Sighting { node, id, sent, t, standing } in record.sightings() {
-        let last = record.ledger.get(id).map(|block| block.standing());
+    for Sighting { node, id, sent, t, status } in record.sightings() {
+        let last = record.ledger.get(id);
         // A loser can be final on a node before the ledger has heard of it.
-        let may_be_underway = last.is_none() && standing.verdict == Verdict::Lost && record.settled.is_none();
-        let must_match = (standing.is_final && !may_be_underway) || record.is_late(sent);
-        findings.require(!must_match || last == Some(standing), Promise::Finality, || {
-            format!("{node} showed {id} as {standing:?} at {t:.2} s, and it ended as {last:?}")
+        let may_be_underway = last.is_none() && status.verdict == Verdict::Lost && record.settled.is_none();
+        let must_match = (status.is_final && !may_be_underway) || record.is_late(sent);
+        findings.require(!must_match || last.is_some_and(|last| last.is_as_told(status)), Promise::Finality, || {
+            format!("{node} showed {id} as {status:?} at {t:.2} s, and it ended as {last:?}")
         });
-        if standing.is_final {
+        if status.is_final {
             final_since.insert((node, id), (sent, t));
-        } else if let Some(&(asked, since)) = final_since.get(&(node, id)) {
+        } else if let Some(&earlier) = final_since.get(&(node, id)) {
             // A checkpoint is relayed data, which a crash may take back for a while.
-            let crashed = record.nodes[node].crashes.iter().any(|crash| (asked..t).contains(crash));
-            findings.require(sent <= since || crashed, Promise::Finality, || {
-                format!("{node} showed {id} as final at {since:.2} s, and as provisional at {t:.2} s")
+            findings.require(!record.nodes[node].must_remember(earlier, (sent, t)), Promise::Finality, || {
+                format!("{node} showed {id} as final at {:.2} s, and as provisional at {t:.2} s", earlier.1)
             });
         }
     }
@@ -102,7 +106,7 @@ fn final_needs_the_ledger(record: &Record, findings: &mut Findings) {
         }
     }
     let ledgers: Vec<_> = record.nodes.values().filter(|node| node.role == Role::Ledger).collect();
-    for seen in record.sightings().filter(|seen| seen.standing.is_final && seen.standing.verdict != Verdict::Lost) {
+    for seen in record.sightings().filter(|seen| seen.status.is_final && seen.status.verdict != Verdict::Lost) {
         let Some(&asked) = ordered.get(seen.id) else { continue };
         findings.require(ledgers.iter().any(|ledger| !ledger.was_cut_off(asked, seen.t)), Promise::Finality, || {
             format!("{} showed {} as final at {:.2} s, before a ledger could know it", seen.node, seen.id, seen.t)

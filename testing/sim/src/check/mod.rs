@@ -1,6 +1,7 @@
 //! The check: holds a record against each promise of the design and the contract. It has no clock and runs nothing.
 
 mod answers;
+mod cheating;
 mod payments;
 mod power;
 pub mod record;
@@ -29,6 +30,10 @@ pub enum Promise {
     Settlement,
     /// Promise 5.
     Finality,
+    /// Promise 6.
+    Stability,
+    /// Promise 7.
+    Losses,
     /// The contract's terms for `POST /v1/payments`.
     Contract,
     /// A wallet catches up before it signs.
@@ -37,12 +42,14 @@ pub enum Promise {
     Running,
 }
 
-const PROMISES: [(Promise, &str); 8] = [
+const PROMISES: [(Promise, &str); 10] = [
     (Promise::Saved, "A saved payment is on two devices, and is never lost"),
     (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
     (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
     (Promise::Settlement, "The ledger applies each winner once and in order, and an anchor stands"),
     (Promise::Finality, "What was shown as final never changes"),
+    (Promise::Stability, "Where nobody cheated, a verdict only ever changes from waiting"),
+    (Promise::Losses, "A bounce enriches nobody, and costs others no more than the cheats failed to pay"),
     (Promise::Contract, "One key signs at most one block, and a refusal signs nothing"),
     (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
     (Promise::Running, "No process dies, and the healed mesh settles"),
@@ -79,6 +86,12 @@ pub fn check(record: &Record) -> Findings {
     payments::check(record, &mut findings);
     power::check(record, &mut findings);
     answers::check(record, &balances, &mut findings);
+    let untainted = cheating::Untainted::of(record);
+    untainted.check_answers(record, &mut findings);
+    record.dumps.iter().for_each(|(file, dump)| untainted.check_dump(file, dump, &mut findings));
+    if record.settled.is_some() {
+        cheating::losses_are_bounded(record, &balances, &mut findings);
+    }
     findings
 }
 

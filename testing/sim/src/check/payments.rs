@@ -63,7 +63,9 @@ impl<'a> Facts<'a> {
     fn of(record: &'a Record) -> Self {
         let mut least_balance = BTreeMap::new();
         for (id, outcome) in rule::decide(&record.before) {
-            *least_balance.entry(record.before[id].account.as_str()).or_default() += outcome.change;
+            let Some(block) = record.before.get(id) else { continue };
+            let change = if block.kind == Kind::Send { -outcome.moved } else { outcome.moved };
+            *least_balance.entry(block.account.as_str()).or_default() += change;
         }
         for send in new_sends(record) {
             *least_balance.entry(&send.account).or_default() -= i128::from(send.amount.unwrap_or(0));
@@ -213,7 +215,7 @@ fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Find
             format!("{node} forked; it lost disks at {:?} s; its first loser is {first:?}", life.disks_lost)
         });
     }
-    if record.forked.is_empty() {
+    if record.cheats.is_empty() {
         for block in record.ledger.values().filter(|block| !record.before.contains_key(&block.id)) {
             let is_sound = matches!(block.verdict, Verdict::Applied | Verdict::Waiting);
             findings.require(is_sound, Promise::Balances, || format!("nobody forked, and a wallet signed {block:?}"));

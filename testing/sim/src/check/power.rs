@@ -47,7 +47,7 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
     }
 
     for (ledger, _) in record.nodes.iter().filter(|(_, life)| life.role == Role::Ledger) {
-        for seen in record.sightings().filter(|seen| seen.standing.is_final && seen.standing.verdict != Verdict::Lost) {
+        for seen in record.sightings().filter(|seen| seen.status.is_final && seen.status.verdict != Verdict::Lost) {
             let Some((down, dump)) = cuts.after(ledger, seen.t) else { continue };
             findings.require(
                 dump.get(seen.id).is_some_and(|block| block.anchored.is_some()),

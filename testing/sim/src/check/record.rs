@@ -1,13 +1,14 @@
 //! A record's folder, read into memory: the history, the dumps and the postings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use crate::history::{self, Entry, Event, Pay, Reach, Standing, Verdict};
+use crate::history::{self, BlockStatus, Entry, Event, Pay, Reach, Verdict};
 use crate::plan::Role;
 
 /// The dump of the forged history that every node started from.
@@ -34,6 +35,15 @@ pub(crate) struct Block {
     pub verdict: Verdict,
     #[serde(rename = "final")]
     pub is_final: u8,
+    pub moved: u64,
+}
+
+/// All that the rule says of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Outcome {
+    pub verdict: Verdict,
+    pub is_final: bool,
+    pub moved: i128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -52,6 +62,7 @@ pub(crate) struct Posting {
     pub seq: u64,
     pub id: String,
     pub change: i64,
+    pub late: Option<i64>,
 }
 
 /// What happened to one node, in order of time.
@@ -69,7 +80,7 @@ pub(crate) struct Sighting<'a> {
     pub id: &'a str,
     pub sent: f64,
     pub t: f64,
-    pub standing: Standing,
+    pub status: BlockStatus,
 }
 
 /// All the evidence of one run.
@@ -83,6 +94,8 @@ pub struct Record {
     pub(crate) nodes: BTreeMap<String, Life>,
     /// The accounts for which the ledger holds two blocks with one sequence number.
     pub(crate) forked: BTreeSet<String>,
+    /// Those, and the accounts that signed two receives of one send.
+    pub(crate) cheats: BTreeSet<String>,
     pub(crate) settled: Option<f64>,
 }
 
@@ -117,9 +130,13 @@ impl Record {
         }
         let mut places = BTreeSet::new();
         let rivals = ledger.values().filter(|block| !places.insert((&block.account, block.seq)));
-        let forked = rivals.map(|block| block.account.clone()).collect();
+        let forked: BTreeSet<_> = rivals.map(|block| block.account.clone()).collect();
+        let mut claims = BTreeSet::new();
+        let repeats =
+            ledger.values().filter(|block| block.source.is_some() && !claims.insert((&block.account, &block.source)));
+        let cheats = repeats.map(|block| block.account.clone()).chain(forked.iter().cloned()).collect();
         let (before, postings) = (dump(&folder.join(BEFORE))?, rows(&folder.join(POSTINGS))?);
-        Ok(Self { history, before, ledger, postings, dumps, nodes, forked, settled })
+        Ok(Self { history, before, ledger, postings, dumps, nodes, forked, cheats, settled })
     }
 
     pub(crate) fn pays(&self) -> impl Iterator<Item = (&Entry, &Pay)> {
@@ -130,12 +147,12 @@ impl Record {
 
     pub(crate) fn sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
         self.history.iter().filter_map(|Entry { t, node, event }| {
-            let (id, sent, standing) = match event {
-                Event::Pay(pay) => pay.call.told.as_ref().map(|paid| (&paid.id, pay.call.sent, paid.standing))?,
+            let (id, sent, status) = match event {
+                Event::Pay(pay) => pay.call.told.as_ref().map(|paid| (&paid.id, pay.call.sent, paid.status))?,
                 Event::Payment { id, call } => (id, call.sent, call.told?),
                 _ => return None,
             };
-            Some(Sighting { node, id, sent, t: *t, standing })
+            Some(Sighting { node, id, sent, t: *t, status })
         })
     }
 
@@ -146,8 +163,24 @@ impl Record {
 }
 
 impl Block {
-    pub fn standing(&self) -> Standing {
-        Standing { verdict: self.verdict, is_final: self.is_final == 1 }
+    pub fn amount(&self) -> i128 {
+        self.amount.unwrap_or(0).into()
+    }
+
+    pub fn outcome(&self) -> Outcome {
+        Outcome { verdict: self.verdict, is_final: self.is_final == 1, moved: self.moved.into() }
+    }
+
+    /// Whether an answer says just what this row does.
+    pub fn is_as_told(&self, told: BlockStatus) -> bool {
+        (told.verdict, told.is_final, told.moved.unwrap_or(self.moved))
+            == (self.verdict, self.is_final == 1, self.moved)
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:?}, {}, moved {}", self.verdict, if self.is_final { "final" } else { "provisional" }, self.moved)
     }
 }
 
@@ -162,6 +195,11 @@ impl Life {
     /// Whether the node could exchange nothing with anyone for this whole time.
     pub fn was_cut_off(&self, from: f64, to: f64) -> bool {
         self.reaches(from, to).all(|reach| reach <= Reach::Alone)
+    }
+
+    /// Whether one call ended before another began, with no crash during either or between them. A call is a pair of times.
+    pub fn must_remember(&self, earlier: (f64, f64), later: (f64, f64)) -> bool {
+        earlier.1 < later.0 && !self.crashes.iter().any(|crash| (earlier.0..later.1).contains(crash))
     }
 
     /// How many disks the node had lost by this time.

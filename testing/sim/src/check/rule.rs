@@ -2,54 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{Block, Dump, Kind, place};
+use super::record::{Block, Dump, Kind, Outcome, place};
 use super::{Findings, Promise};
-use crate::history::{Standing, Verdict};
-
-/// What the rule makes of a connected block.
-#[derive(Clone, Copy)]
-pub(super) struct Outcome {
-    pub standing: Standing,
-    /// To its own account's balance.
-    pub change: i128,
-}
+use crate::history::Verdict;
 
 pub(super) type Outcomes<'a> = BTreeMap<&'a str, Outcome>;
 
-/// Which block each anchored place belongs to.
-struct Anchors<'a>(BTreeMap<&'a str, &'a str>);
+const WAITING: Outcome = Outcome { verdict: Verdict::Waiting, is_final: false, moved: 0 };
+const LOST: Outcome = Outcome { verdict: Verdict::Lost, is_final: false, moved: 0 };
+const DEAD: Outcome = Outcome { is_final: true, ..LOST };
+/// The checkpoint of a block that is not anchored.
+const NEVER: u64 = u64::MAX;
 
-impl<'a> Anchors<'a> {
-    fn of(dump: &'a Dump) -> Self {
-        Self(
-            dump.values()
-                .filter(|block| block.anchored.is_some())
-                .map(|block| (place(&block.id), &*block.id))
-                .collect(),
-        )
-    }
-
-    fn is_dead(&self, id: &str) -> bool {
-        self.0.get(place(id)).is_some_and(|anchored| *anchored != id)
-    }
-
-    /// The blocks that must be held and connected before this one is.
-    fn needs<'b>(&self, block: &'b Block) -> BTreeSet<&'b str> {
-        let named = block.prev.iter().chain(&block.source).map(String::as_str);
-        named.filter(|id| !self.is_dead(&block.id) && !self.is_dead(id)).collect()
-    }
-}
-
-/// Checks that a dump is well formed and that each verdict is the rule's, and returns the rule's.
+/// Checks that a dump is well formed and that each outcome is the rule's, and returns the rule's.
 pub(super) fn check<'a>(file: &str, dump: &'a Dump, findings: &mut Findings) -> Outcomes<'a> {
-    let (anchors, outcomes) = (Anchors::of(dump), decide(dump));
+    let outcomes = decide(dump);
     let minters: BTreeSet<_> = dump.values().filter(|b| b.kind == Kind::Mint).map(|b| &b.account).collect();
     findings.require(minters.len() <= 1, Promise::Balances, || format!("{file}: {minters:?} all mint"));
     for (id, block) in dump {
-        let waiting = Standing { verdict: Verdict::Waiting, is_final: false };
-        let ruled = outcomes.get(id.as_str()).map_or(waiting, |outcome| outcome.standing);
-        findings.require(block.standing() == ruled, Promise::Agreement, || {
-            format!("{file}: {id} is {:?}, and the rule says {ruled:?}", block.standing())
+        let ruled = outcomes[id.as_str()];
+        findings.require(block.outcome() == ruled, Promise::Agreement, || {
+            format!("{file}: {id} is {}, and the rule says {ruled}", block.outcome())
         });
         let parent = block.seq.checked_sub(1).map(|seq| format!("{}.{seq}", block.account));
         let is_chained = place(id) == format!("{}.{}", block.account, block.seq)
@@ -57,10 +30,8 @@ pub(super) fn check<'a>(file: &str, dump: &'a Dump, findings: &mut Findings) -> 
             && (block.kind == Kind::Open) == (block.seq == 0);
         findings.require(is_chained, Promise::Agreement, || format!("{file}: {id} does not fit its chain"));
         if let Some(checkpoint) = block.anchored {
-            let is_firm = |need| dump.get(need).and_then(|need| need.anchored).is_some_and(|at| at <= checkpoint);
-            let is_lost_for_good = |need| outcomes.get(need).is_some_and(|outcome| outcome.standing == LOST_FOR_GOOD);
-            let is_sound = !matches!(ruled.verdict, Verdict::Lost | Verdict::Waiting)
-                && anchors.needs(block).into_iter().all(|need| is_firm(need) || is_lost_for_good(need));
+            let is_anchored = |prev| dump.get(prev).and_then(|prev| prev.anchored).is_some_and(|at| at <= checkpoint);
+            let is_sound = ruled.verdict != Verdict::Lost && block.prev.as_ref().is_none_or(is_anchored);
             findings
                 .require(is_sound, Promise::Settlement, || format!("{file}: {id} is anchored but could still fall"));
         }
@@ -68,13 +39,68 @@ pub(super) fn check<'a>(file: &str, dump: &'a Dump, findings: &mut Findings) -> 
     outcomes
 }
 
-const LOST_FOR_GOOD: Standing = Standing { verdict: Verdict::Lost, is_final: true };
+/// The outcome of every block that is held, and of every dead id that one names.
+pub(super) fn decide(dump: &Dump) -> Outcomes<'_> {
+    let (winners, mut outcomes) = compete(dump);
+    let (mut accounts, mut minted) = (BTreeMap::<_, Account>::new(), 0);
+    for block in causal_order(&winners) {
+        let (account, is_final) = (accounts.entry(&block.account).or_default(), block.anchored.is_some());
+        let outcome = match (block.kind, block.source.as_deref()) {
+            (Kind::Send, _) => account.send(block),
+            (Kind::Receive, Some(source)) => {
+                account.receive(block, dump.get(source), outcomes.get(source).copied().unwrap_or(WAITING))
+            }
+            _ if minted + block.amount() > i64::MAX.into() => {
+                Outcome { verdict: Verdict::Unfunded, is_final, moved: 0 }
+            }
+            // A mint, or an open with its amount of 0.
+            _ => {
+                minted += block.amount();
+                account.balance += block.amount();
+                Outcome { verdict: Verdict::Applied, is_final, moved: block.amount() }
+            }
+        };
+        outcomes.insert(&block.id, outcome);
+    }
+    for id in dump.keys() {
+        outcomes.entry(id).or_insert(WAITING);
+    }
+    outcomes
+}
 
-/// Step 1: the connected blocks, each after all that it needs.
-fn connected<'a>(dump: &'a Dump, anchors: &Anchors) -> Vec<&'a Block> {
+/// Step 1: the winners, and the outcome of every loser, held or only named.
+fn compete(dump: &Dump) -> (BTreeMap<&str, &Block>, Outcomes<'_>) {
+    let anchored = dump.values().filter(|block| block.anchored.is_some());
+    let anchors: BTreeMap<_, _> = anchored.map(|block| (place(&block.id), &block.id)).collect();
+    let named = dump.values().flat_map(|block| [&block.id].into_iter().chain(&block.prev).chain(&block.source));
+    let dead = named.filter(|id| anchors.get(place(id)).is_some_and(|anchor| anchor != id));
+    let mut losers: Outcomes = dead.map(|id| (id.as_str(), DEAD)).collect();
+
+    // A dump is in order of id and this sort is stable, so the first of a parent's children has the lowest hash.
+    let mut blocks: Vec<_> = dump.values().filter(|block| !losers.contains_key(&*block.id)).collect();
+    blocks.sort_by_key(|block| block.seq);
+    let (mut winners, mut has_child) = (BTreeMap::new(), BTreeSet::new());
+    for block in blocks {
+        let prev = block.prev.as_deref();
+        if let Some(&inherited) = prev.and_then(|prev| losers.get(prev)) {
+            losers.insert(&block.id, inherited);
+        } else if prev.is_none_or(|prev| winners.contains_key(prev)) {
+            if has_child.insert(prev.unwrap_or(&block.account)) {
+                winners.insert(block.id.as_str(), block);
+            } else {
+                losers.insert(&block.id, LOST);
+            }
+        }
+    }
+    (winners, losers)
+}
+
+/// Each winner after the one before it, and after its source if that is a winner too.
+fn causal_order<'a>(winners: &BTreeMap<&str, &'a Block>) -> Vec<&'a Block> {
     let (mut order, mut missing, mut waiters) = (Vec::new(), BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-    for block in dump.values() {
-        let needs = anchors.needs(block);
+    for &block in winners.values() {
+        let needs: BTreeSet<_> =
+            block.prev.iter().chain(&block.source).filter(|id| winners.contains_key(id.as_str())).collect();
         if needs.is_empty() {
             order.push(block);
         }
@@ -83,7 +109,7 @@ fn connected<'a>(dump: &'a Dump, anchors: &Anchors) -> Vec<&'a Block> {
     }
     let mut done = 0;
     while let Some(&block) = order.get(done) {
-        for waiter in waiters.remove(block.id.as_str()).unwrap_or_default() {
+        for waiter in waiters.remove(&block.id).unwrap_or_default() {
             if *missing.entry(&waiter.id).and_modify(|count| *count -= 1).or_default() == 0 {
                 order.push(waiter);
             }
@@ -93,53 +119,51 @@ fn connected<'a>(dump: &'a Dump, anchors: &Anchors) -> Vec<&'a Block> {
     order
 }
 
-/// Steps 2 to 4.
-pub(super) fn decide(dump: &Dump) -> Outcomes<'_> {
-    let anchors = Anchors::of(dump);
-    let order = connected(dump, &anchors);
-    let mut lowest_child = BTreeMap::new();
-    for block in order.iter().filter(|block| !anchors.is_dead(&block.id)) {
-        let lowest = lowest_child.entry((&block.account, &block.prev)).or_insert(&block.id);
-        *lowest = (*lowest).min(&block.id);
+/// Steps 2 to 4 for one account, whose winners take effect in sequence order.
+#[derive(Default)]
+struct Account<'a> {
+    balance: i128,
+    claimed: BTreeSet<&'a Option<String>>,
+    /// The send's checkpoint and the cents, for each anchored receive whose send is anchored later or not yet.
+    late: Vec<(u64, i128)>,
+    has_waiting_receive: bool,
+    has_waiting_send: bool,
+}
+
+impl<'a> Account<'a> {
+    fn send(&mut self, block: &Block) -> Outcome {
+        let mut funds = self.balance;
+        if let Some(anchored) = block.anchored {
+            funds -= self.late.iter().filter(|(at, _)| *at > anchored).map(|(_, cents)| cents).sum::<i128>();
+        } else if self.has_waiting_send || self.has_waiting_receive && block.amount() > funds {
+            self.has_waiting_send = true;
+            return WAITING;
+        }
+        let moved = block.amount().min(funds);
+        self.balance -= moved;
+        let verdict = if moved == block.amount() { Verdict::Applied } else { Verdict::Unfunded };
+        Outcome { verdict, is_final: block.anchored.is_some(), moved }
     }
 
-    let (mut outcomes, mut balances) = (Outcomes::new(), BTreeMap::<_, i128>::new());
-    let (mut claimed, mut minted) = (BTreeSet::new(), 0);
-    for block in order {
-        let prev = block.prev.as_deref();
-        let lost = if anchors.is_dead(&block.id) || prev.is_some_and(|prev| anchors.is_dead(prev)) {
-            Some(LOST_FOR_GOOD)
-        } else {
-            let inherited = prev.map(|prev| outcomes[prev].standing).filter(|prev| prev.verdict == Verdict::Lost);
-            let is_beaten = lowest_child[&(&block.account, &block.prev)] != &block.id;
-            inherited.or(is_beaten.then_some(Standing { verdict: Verdict::Lost, is_final: false }))
-        };
-        if let Some(standing) = lost {
-            outcomes.insert(&block.id, Outcome { standing, change: 0 });
-            continue;
+    fn receive(&mut self, block: &'a Block, source: Option<&Block>, sent: Outcome) -> Outcome {
+        let refused = |is_final| Outcome { verdict: Verdict::BadSource, is_final, moved: 0 };
+        if !self.claimed.insert(&block.source) {
+            return refused(block.anchored.is_some());
         }
-        let (balance, amount) = (balances.entry(&block.account).or_default(), i128::from(block.amount.unwrap_or(0)));
-        let (verdict, change) = match block.kind {
-            Kind::Open => (Verdict::Applied, 0),
-            Kind::Mint if minted + amount <= i128::from(i64::MAX) => {
-                minted += amount;
-                (Verdict::Applied, amount)
-            }
-            Kind::Send if amount <= *balance => (Verdict::Applied, -amount),
-            Kind::Mint | Kind::Send => (Verdict::Unfunded, 0),
-            Kind::Receive => {
-                let send = block.source.as_ref().filter(|id| !anchors.is_dead(id)).map(|id| &dump[id]);
-                let send = send.filter(|send| send.kind == Kind::Send && send.to.as_ref() == Some(&block.account));
-                let send = send.filter(|send| outcomes[send.id.as_str()].standing.verdict == Verdict::Applied);
-                match send.filter(|send| claimed.insert(&send.id)) {
-                    Some(send) => (Verdict::Applied, i128::from(send.amount.unwrap_or(0))),
-                    None => (Verdict::BadSource, 0),
-                }
-            }
+        if sent.verdict == Verdict::Waiting {
+            self.has_waiting_receive = true;
+            return WAITING;
+        }
+        let is_final = block.anchored.is_some() && sent.is_final;
+        let is_hers = |send: &&Block| send.kind == Kind::Send && send.to.as_ref() == Some(&block.account);
+        let Some(send) = source.filter(is_hers).filter(|_| sent.verdict != Verdict::Lost) else {
+            return refused(is_final);
         };
-        *balance += change;
-        outcomes
-            .insert(&block.id, Outcome { standing: Standing { verdict, is_final: block.anchored.is_some() }, change });
+        self.balance += sent.moved;
+        if block.anchored.unwrap_or(NEVER) < send.anchored.unwrap_or(NEVER) {
+            self.late.push((send.anchored.unwrap_or(NEVER), sent.moved));
+        }
+        let verdict = if sent.verdict == Verdict::Applied { Verdict::Applied } else { Verdict::BadSource };
+        Outcome { verdict, is_final, moved: sent.moved }
     }
-    outcomes
 }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{DUMP, Kind, Record};
+use super::record::{Block, DUMP, Kind, Record};
 use super::rule::{self, Outcomes};
 use super::{Findings, Promise};
-use crate::history::{Event, Verdict};
+use crate::history::Event;
 
 /// Each account's settled balance after each checkpoint that touched it.
 pub(super) type Balances<'a> = BTreeMap<&'a str, BTreeMap<u64, i128>>;
@@ -26,6 +26,8 @@ pub(super) fn check<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut 
 fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings) -> Balances<'a> {
     let (mut balances, mut heights, mut posted, mut checkpoint) =
         (Balances::new(), BTreeMap::new(), BTreeSet::new(), 1);
+    let gains = record.ledger.values().filter(|block| block.anchored.is_some() && block.moved > 0);
+    let claims: BTreeMap<_, _> = gains.filter_map(|block| Some((block.source.as_ref()?, &block.id))).collect();
     for posting in &record.postings {
         let mut require = |holds, what| findings.require(holds, Promise::Settlement, || format!("{posting:?} {what}"));
         let block = record.ledger.get(&posting.id);
@@ -34,17 +36,25 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
         let height = heights.insert(&posting.account, posting.seq.saturating_add(1)).unwrap_or(0);
         require(posting.seq == height, "is a repeat, or out of order");
         require(posting.checkpoint >= checkpoint, "follows a later checkpoint");
-        let change = outcomes.get(posting.id.as_str()).map(|outcome| outcome.change);
-        require(change == Some(posting.change.into()), "is not the change that the rule gives");
-        let source = block.filter(|block| block.verdict == Verdict::Applied).and_then(|block| block.source.as_ref());
-        require(source.is_none_or(|send| posted.contains(send)), "comes before its send");
+        let Some(block) = block else { continue };
+        // Money reaches the payee with whichever of the send and its receive is posted last.
+        let moved = outcomes[block.id.as_str()].moved;
+        let is_early = block.source.as_ref().is_some_and(|send| !posted.contains(send));
+        let change = if block.kind == Kind::Send { -moved } else { moved * i128::from(!is_early) };
+        require(change == posting.change.into(), "is not the change that the rule gives");
+        let is_late = claims.get(&block.id).is_some_and(|receive| posted.contains(receive));
+        let late = posting.late.unwrap_or(0);
+        require(moved * i128::from(is_late) == late.into(), "is not the late credit that the rule gives");
 
         checkpoint = posting.checkpoint;
         posted.insert(&posting.id);
-        let history = balances.entry(&posting.account).or_default();
-        let balance = history.last_key_value().map_or(0, |(_, balance)| *balance) + i128::from(posting.change);
-        history.insert(checkpoint, balance);
-        findings.require(balance >= 0, Promise::Balances, || format!("{posting:?} overdraws"));
+        for (account, cents) in [(&block.account, posting.change)].into_iter().chain(block.to.as_ref().zip(Some(late)))
+        {
+            let history = balances.entry(account).or_default();
+            let balance = history.last_key_value().map_or(0, |(_, balance)| *balance) + i128::from(cents);
+            history.insert(checkpoint, balance);
+            findings.require(balance >= 0, Promise::Balances, || format!("{posting:?} overdraws"));
+        }
     }
     for block in record.ledger.values().filter(|block| block.anchored.is_some()) {
         findings.require(posted.contains(&block.id), Promise::Settlement, || format!("{} was never posted", block.id));
@@ -56,20 +66,22 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
 fn anchors_stand(record: &Record, findings: &mut Findings) {
     for (file, dump) in &record.dumps {
         rule::check(file, dump, findings);
-        for block in dump.values().filter(|block| block.is_final == 1) {
+        for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()) {
             let last = record.ledger.get(&block.id);
             // A loser may not have reached the ledger yet; that it does in the end is checked with the last dumps.
-            let stands = last.map_or(block.anchored.is_none(), |last| last == block);
+            // An anchored receive whose source is not final keeps its checkpoint, and may yet change its verdict.
+            let is_same = |last: &Block| last == block || block.is_final == 0 && last.anchored == block.anchored;
+            let stands = last.map_or(block.anchored.is_none(), is_same);
             findings.require(stands, Promise::Settlement, || format!("{file} has {block:?}, the ledger {last:?}"));
         }
     }
 }
 
 fn all_is_settled(record: &Record, findings: &mut Findings) {
-    let applied = || record.ledger.values().filter(|block| block.verdict == Verdict::Applied);
-    let claimed: BTreeSet<_> = applied().filter_map(|block| block.source.as_ref()).collect();
+    let moved_money = || record.ledger.values().filter(|block| block.moved > 0);
+    let claimed: BTreeSet<_> = moved_money().filter_map(|block| block.source.as_ref()).collect();
     let wallets: BTreeSet<_> = record.nodes.values().map(|node| &node.address).collect();
-    for send in applied().filter(|block| block.kind == Kind::Send) {
+    for send in moved_money().filter(|block| block.kind == Kind::Send) {
         let is_owed = send.to.as_ref().is_some_and(|payee| wallets.contains(payee));
         findings
             .require(!is_owed || claimed.contains(&send.id), Promise::Running, || format!("{} is unclaimed", send.id));

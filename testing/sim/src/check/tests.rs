@@ -3,49 +3,52 @@
 use super::record::Record;
 use super::{Findings, Promise, check};
 
-const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final\n";
+const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\
-G.0.a,G,0,,open,,,,1,applied,1
-G.1.a,G,1,G.0.a,mint,,200,,1,applied,1
-G.2.a,G,2,G.1.a,send,A,100,,1,applied,1
-G.3.a,G,3,G.2.a,send,C,100,,1,applied,1
-A.0.a,A,0,,open,,,,1,applied,1
-A.1.a,A,1,A.0.a,receive,,,G.2.a,1,applied,1
-B.0.a,B,0,,open,,,,1,applied,1
-C.0.a,C,0,,open,,,,1,applied,1
-C.1.a,C,1,C.0.a,receive,,,G.3.a,1,applied,1
+G.0.a,G,0,,open,,,,1,applied,1,0
+G.1.a,G,1,G.0.a,mint,,200,,1,applied,1,200
+G.2.a,G,2,G.1.a,send,A,100,,1,applied,1,100
+G.3.a,G,3,G.2.a,send,C,100,,1,applied,1,100
+A.0.a,A,0,,open,,,,1,applied,1,0
+A.1.a,A,1,A.0.a,receive,,,G.2.a,1,applied,1,100
+B.0.a,B,0,,open,,,,1,applied,1,0
+C.0.a,C,0,,open,,,,1,applied,1,0
+C.1.a,C,1,C.0.a,receive,,,G.3.a,1,applied,1,100
 ";
 
-/// A pays B. C pays both A and B with the same money, and the higher hash is anchored. B spends the loser onward.
+/// A pays B. C pays both A and B with the same money, and the higher hash is anchored, after A's receive of it.
+/// B spends the loser onward, and what she had is recovered for A.
 const AFTER: &str = "\
-A.2.a,A,2,A.1.a,send,B,10,,2,applied,1
-B.1.a,B,1,B.0.a,receive,,,A.2.a,2,applied,1
-C.2.f,C,2,C.1.a,send,A,100,,3,applied,1
-C.2.a,C,2,C.1.a,send,B,100,,,lost,1
-A.3.a,A,3,A.2.a,receive,,,C.2.f,3,applied,1
-B.2.a,B,2,B.1.a,receive,,,C.2.a,4,bad-source,1
-B.3.a,B,3,B.2.a,send,A,50,,4,unfunded,1
+A.2.a,A,2,A.1.a,send,B,10,,2,applied,1,10
+B.1.a,B,1,B.0.a,receive,,,A.2.a,2,applied,1,10
+C.2.f,C,2,C.1.a,send,A,100,,4,applied,1,100
+C.2.a,C,2,C.1.a,send,B,100,,,lost,1,0
+A.3.a,A,3,A.2.a,receive,,,C.2.f,3,applied,1,100
+B.2.a,B,2,B.1.a,receive,,,C.2.a,5,bad-source,1,0
+B.3.a,B,3,B.2.a,send,A,50,,5,unfunded,1,10
+A.4.a,A,4,A.3.a,receive,,,B.3.a,6,bad-source,1,10
 ";
 
 const POSTINGS: &str = "\
-checkpoint,account,seq,id,change
-1,G,0,G.0.a,0
-1,G,1,G.1.a,200
-1,G,2,G.2.a,-100
-1,G,3,G.3.a,-100
-1,A,0,A.0.a,0
-1,A,1,A.1.a,100
-1,B,0,B.0.a,0
-1,C,0,C.0.a,0
-1,C,1,C.1.a,100
-2,A,2,A.2.a,-10
-2,B,1,B.1.a,10
-3,C,2,C.2.f,-100
-3,A,3,A.3.a,100
-4,B,2,B.2.a,0
-4,B,3,B.3.a,0
+checkpoint,account,seq,id,change,late
+1,G,0,G.0.a,0,0
+1,G,1,G.1.a,200,0
+1,G,2,G.2.a,-100,0
+1,G,3,G.3.a,-100,0
+1,A,0,A.0.a,0,0
+1,A,1,A.1.a,100,0
+1,B,0,B.0.a,0,0
+1,C,0,C.0.a,0,0
+1,C,1,C.1.a,100,0
+2,A,2,A.2.a,-10,0
+2,B,1,B.1.a,10,0
+3,A,3,A.3.a,0,0
+4,C,2,C.2.f,-100,100
+5,B,2,B.2.a,0,0
+5,B,3,B.3.a,-10,0
+6,A,4,A.4.a,10,
 ";
 
 /// Written with single quotes, to be easy on the eye.
@@ -56,16 +59,16 @@ const HISTORY: &str = "\
 {'t':0,'node':'c1','event':'node','role':'cheat','address':'C'}
 {'t':0,'node':'c2','event':'node','role':'cheat','address':'C'}
 {'t':2,'node':'a','event':'pay','key':'k1','to':'B','amount':10,'sent':1,'status':201,'told':{'id':'A.2.a','saved':true,'verdict':'applied','final':false}}
-{'t':4,'node':'a','event':'payment','id':'A.2.a','sent':3,'status':200,'told':{'verdict':'applied','final':true}}
+{'t':4,'node':'a','event':'payment','id':'A.2.a','sent':3,'status':200,'told':{'moved':10,'verdict':'applied','final':true}}
 {'t':5,'node':'a','event':'pay','key':'k2','to':'B','amount':0,'sent':4,'status':422}
 {'t':6,'node':'c1','event':'pay','key':'k3','to':'A','amount':100,'sent':5,'status':0}
 {'t':6,'node':'c2','event':'pay','key':'k4','to':'B','amount':100,'sent':5,'status':201,'told':{'id':'C.2.a','saved':true,'verdict':'applied','final':false}}
 {'t':8,'node':'b','event':'pay','key':'k5','to':'A','amount':50,'sent':7,'status':202,'told':{'id':'B.3.a','saved':false,'verdict':'applied','final':false}}
 {'t':9,'node':'b','event':'account','address':'B','sent':8,'status':200,'told':{'balance':60,'final_balance':10,'forked':false}}
 {'t':20,'event':'settled'}
-{'t':22,'node':'a','event':'account','address':'A','sent':21,'status':200,'told':{'balance':190,'final_balance':190,'forked':false}}
-{'t':22,'node':'a','event':'status','sent':21,'status':200,'told':{'blocks':16,'provisional':0,'digest':'d'}}
-{'t':22,'node':'b','event':'status','sent':21,'status':200,'told':{'digest':'d','blocks':16,'provisional':0}}
+{'t':22,'node':'a','event':'account','address':'A','sent':21,'status':200,'told':{'balance':200,'final_balance':200,'forked':false}}
+{'t':22,'node':'a','event':'status','sent':21,'status':200,'told':{'blocks':17,'provisional':0,'digest':'d'}}
+{'t':22,'node':'b','event':'status','sent':21,'status':200,'told':{'digest':'d','blocks':17,'provisional':0}}
 {'t':30,'node':'l','event':'dump','file':'dump.csv','last':true}
 {'t':30,'node':'a','event':'dump','file':'a.csv','last':true}
 {'t':30,'node':'b','event':'dump','file':'dump.csv','last':true}
@@ -147,24 +150,23 @@ fn a_power_cut_must_leave_what_was_confirmed() {
 
 #[test]
 fn nodes_must_agree_with_the_rule_and_each_other() {
-    let unanchored = ("a.csv", "send,A,100,,3,applied,1", "send,A,100,,,applied,0");
+    let unanchored = ("a.csv", "send,A,100,,4,applied,1", "send,A,100,,,applied,0");
     breaks(
         Promise::Agreement,
         &[
-            ("B.3.a is Standing { verdict: Applied", &[("dump", "unfunded", "applied")]),
-            ("B.2.a is Standing { verdict: Applied", &[("dump", "bad-source", "applied")]),
-            (
-                "C.2.f is Standing { verdict: Applied, is_final: false }, and the rule says Standing { verdict: Lost",
-                &[unanchored],
-            ),
-            ("says Standing { verdict: BadSource", &[("dump", "", "A.4.a,A,4,A.3.a,receive,,,C.2.f,,applied,0")]),
-            ("says Standing { verdict: Waiting", &[("dump", "", "A.5.a,A,5,A.4.a,send,B,1,,,applied,0")]),
-            ("says Standing { verdict: Lost, is_final: true", &[("dump", "", "C.3.a,C,3,C.2.a,send,B,1,,,lost,0")]),
+            ("B.3.a is Applied", &[("dump", "unfunded", "applied")]),
+            ("B.2.a is Applied", &[("dump", "bad-source", "applied")]),
+            ("says Unfunded, final, moved 10", &[("dump", "unfunded,1,10", "unfunded,1,0")]),
+            ("C.2.f is Applied, provisional, moved 100, and the rule says Lost", &[unanchored]),
+            ("A.3.a is Applied, final, moved 100, and the rule says BadSource, provisional", &[unanchored]),
+            ("says BadSource", &[("dump", "", "A.5.a,A,5,A.4.a,receive,,,C.2.f,,applied,0,100")]),
+            ("says Waiting", &[("dump", "", "A.6.a,A,6,A.5.a,send,B,1,,,applied,0,1")]),
+            ("says Lost, final", &[("dump", "", "C.3.a,C,3,C.2.a,send,B,1,,,lost,0,0")]),
             ("does not fit its chain", &[("dump", "B.3.a,B,3,B.2.a", "B.3.a,B,3,B.1.a")]),
-            ("a has None", &[("a.csv", "C.2.a,C,2,C.1.a,send,B,100,,,lost,1\n", "")]),
+            ("a has None", &[("a.csv", "C.2.a,C,2,C.1.a,send,B,100,,,lost,1,0\n", "")]),
             ("left no last dump", &[("history", "'a.csv','last':true", "'a.csv','last':false")]),
             ("b ended with", &[("history", "{'digest':'d'", "{'digest':'e'")]),
-            ("ended with 190", &[("history", "'balance':190", "'balance':191")]),
+            ("ended with 200", &[("history", "'balance':200", "'balance':201")]),
             ("never forked", &[("history", "10,'forked':false", "10,'forked':true")]),
         ],
     );
@@ -176,11 +178,11 @@ fn balances_must_not_go_negative_nor_blocks_vanish() {
         Promise::Balances,
         &[
             ("negative", &[("history", "'balance':60", "'balance':-40")]),
-            ("overdraws", &[("postings", "B.3.a,0", "B.3.a,-50")]),
-            ("kept its disk", &[("dump", "B.3.a,B,3,B.2.a,send,A,50,,4,unfunded,1\n", "")]),
-            ("is gone", &[("before", "", "D.0.a,D,0,,open,,,,,applied,0")]),
-            ("all mint", &[("dump", "", "A.4.a,A,4,A.3.a,mint,,5,,,applied,0")]),
-            ("nobody forked", &[("dump", "C.2.a,C,2,C.1.a,send,B,100,,,lost,1\n", "")]),
+            ("overdraws", &[("postings", "B.3.a,-10", "B.3.a,-50")]),
+            ("kept its disk", &[("dump", "B.3.a,B,3,B.2.a,send,A,50,,5,unfunded,1,10\n", "")]),
+            ("is gone", &[("before", "", "D.0.a,D,0,,open,,,,,applied,0,0")]),
+            ("all mint", &[("dump", "", "A.5.a,A,5,A.4.a,mint,,5,,,applied,0,5")]),
+            ("nobody forked", &[("dump", "C.2.a,C,2,C.1.a,send,B,100,,,lost,1,0\n", "")]),
         ],
     );
 }
@@ -190,31 +192,33 @@ fn the_ledger_must_post_each_winner_once_and_in_order() {
     breaks(
         Promise::Settlement,
         &[
-            ("a repeat", &[("postings", "", "4,B,3,B.3.a,0")]),
-            ("out of order", &[("postings", "4,B,2,B.2.a,0\n4,B,3,B.3.a,0", "4,B,3,B.3.a,0\n4,B,2,B.2.a,0")]),
-            ("before its send", &[("postings", "2,A,2,A.2.a,-10\n2,B,1,B.1.a,10", "2,B,1,B.1.a,10\n2,A,2,A.2.a,-10")]),
-            (
-                "a later checkpoint",
-                &[("postings", "2,B,1,B.1.a,10\n3,C,2,C.2.f,-100", "3,C,2,C.2.f,-100\n2,B,1,B.1.a,10")],
-            ),
+            ("a repeat", &[("postings", "", "6,B,3,B.3.a,0,0")]),
+            ("out of order", &[("postings", "5,B,2,B.2.a,0,0\n", ""), ("postings", "", "5,B,2,B.2.a,0,0")]),
+            ("a later checkpoint", &[("postings", "5,B,3,B.3.a,-10,0\n", ""), ("postings", "", "5,B,3,B.3.a,-10,0")]),
             ("not the change", &[("postings", "B.1.a,10", "B.1.a,11")]),
+            // A receive that is posted before its send must bring nothing yet.
+            ("not the change", &[("postings", "A.3.a,0,0", "A.3.a,100,0")]),
+            ("not the late credit", &[("postings", "-100,100", "-100,0")]),
+            ("not the late credit", &[("postings", "A.2.a,-10,0", "A.2.a,-10,10")]),
             ("not anchored there", &[("postings", "C.2.f", "C.2.a")]),
-            ("never posted", &[("postings", "4,B,3,B.3.a,0\n", "")]),
-            ("could still fall", &[("dump", "A.2.a,2,applied", "A.2.a,1,applied")]),
-            ("a.csv has", &[("a.csv", ",4,unfunded", ",5,unfunded")]),
-            ("never turned final", &[("dump", ",4,unfunded,1", ",,unfunded,0")]),
+            ("never posted", &[("postings", "5,B,3,B.3.a,-10,0\n", "")]),
+            ("could still fall", &[("dump", "C.2.a,5,bad", "C.2.a,1,bad")]),
+            ("a.csv has", &[("a.csv", ",5,unfunded", ",6,unfunded")]),
+            ("a.csv has", &[("a.csv", "C.2.f,3,applied,1,100", "C.2.f,2,waiting,0,0")]),
+            ("never turned final", &[("dump", ",5,unfunded,1", ",,unfunded,0")]),
         ],
     );
 }
 
 #[test]
 fn final_must_never_change() {
-    let again = "{'t':9,'node':'a','event':'payment','id':'A.2.a','sent':8,'status':200,'told':{'verdict':'applied','final':false}}";
+    let again = "{'t':9,'node':'a','event':'payment','id':'A.2.a','sent':8,'status':200,'told':{'moved':10,'verdict':'applied','final':false}}";
     let flipped = "'id':'C.2.a','saved':true,'verdict':'applied','final':true";
     breaks(
         Promise::Finality,
         &[
             ("and it ended as", &[("history", "'id':'C.2.a','saved':true,'verdict':'applied','final':false", flipped)]),
+            ("and it ended as", &[("history", "'moved':10", "'moved':9")]),
             ("and as provisional", &[("history", "", again)]),
             ("before a ledger could", &[("history", "", "{'t':0.5,'node':'l','event':'reach','reach':'down'}")]),
             ("no checkpoint left", &[("history", "'final_balance':10,", "'final_balance':110,")]),
@@ -222,9 +226,64 @@ fn final_must_never_change() {
     );
 }
 
+/// Whether the rule gives just the outcomes that these rows have, after the grants.
+fn follows_the_rule(rows: &[&str]) -> bool {
+    let rows = rows.join("\n") + "\n";
+    let found = judge(&[("a.csv", AFTER, rows.leak())]).breaches;
+    !found.iter().any(|(_, evidence)| evidence.contains("the rule says"))
+}
+
+#[test]
+fn a_waiting_receive_holds_up_only_the_sends_that_need_it() {
+    let (receive, covered) =
+        ("A.2.a,A,2,A.1.a,receive,,,C.9.a,,waiting,0,0", "A.3.a,A,3,A.2.a,send,B,60,,,applied,0,60");
+    let uncovered = "A.4.a,A,4,A.3.a,send,B,60,,,waiting,0,0";
+    assert!(follows_the_rule(&[receive, covered, uncovered, "A.5.a,A,5,A.4.a,send,B,1,,,waiting,0,0"]));
+    assert!(!follows_the_rule(&[receive, covered, uncovered, "A.5.a,A,5,A.4.a,send,B,1,,,applied,0,1"]));
+    assert!(!follows_the_rule(&[receive, covered, "A.4.a,A,4,A.3.a,send,B,60,,,unfunded,0,40"]));
+}
+
+#[test]
+fn an_anchored_send_cannot_spend_money_that_came_late() {
+    let (receive, late) =
+        ("A.2.a,A,2,A.1.a,receive,,,C.2.a,2,applied,1,50", "C.2.a,C,2,C.1.a,send,A,50,,3,applied,1,50");
+    assert!(follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,2,unfunded,1,100"]));
+    assert!(!follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,2,applied,1,120"]));
+    assert!(follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,3,applied,1,120"]));
+}
+
+#[test]
+fn only_cheating_may_change_a_verdict() {
+    let waiting = "{'t':9,'node':'a','event':'payment','id':'A.2.a','sent':8,'status':200,'told':{'moved':0,'verdict':'waiting','final':false}}";
+    let rejected = "'id':'A.2.a','saved':true,'verdict':'unfunded'";
+    breaks(
+        Promise::Stability,
+        &[
+            ("a at 2.00 s had A.2.a", &[("history", "'id':'A.2.a','saved':true,'verdict':'applied'", rejected)]),
+            ("a.csv had B.1.a", &[("a.csv", "A.2.a,2,applied,1,10", "A.2.a,,bad-source,0,0")]),
+            ("waiting again", &[("history", "", waiting)]),
+        ],
+    );
+    assert_eq!(judge(&[("history", "", waiting), ("history", "", "{'t':7,'node':'a','event':'crash'}")]).breaches, []);
+}
+
+#[test]
+fn a_bounce_must_enrich_nobody_and_cost_only_what_the_cheat_failed_to_pay() {
+    // B pays all that she believed she had, and it bounces. As under the first rule, she keeps her own 10 cents.
+    let spends_all = ("dump", "send,A,50,", "send,A,110,");
+    breaks(
+        Promise::Losses,
+        &[
+            ("B has 10 cents", &[spends_all, ("postings", "B.3.a,-10", "B.3.a,0")]),
+            ("lost 110 cents", &[("postings", "A.4.a,10", "A.4.a,0")]),
+            ("lost 200 cents", &[("postings", "-100,100", "-100,0")]),
+        ],
+    );
+}
+
 #[test]
 fn a_key_must_sign_one_block_and_a_refusal_none() {
-    let second = "{'t':9,'node':'a','event':'pay','key':'k1','to':'B','amount':10,'sent':8,'status':201,'told':{'id':'A.4.a','saved':true,'verdict':'applied','final':false}}";
+    let second = "{'t':9,'node':'a','event':'pay','key':'k1','to':'B','amount':10,'sent':8,'status':201,'told':{'id':'A.5.a','saved':true,'verdict':'applied','final':false}}";
     let shared = "{'t':9,'node':'a','event':'pay','key':'k9','to':'B','amount':10,'sent':8,'status':201,'told':{'id':'A.2.a','saved':true,'verdict':'applied','final':true}}";
     let refused = "{'t':9,'node':'a','event':'pay','key':'k1','to':'B','amount':10,'sent':8,'status':422}";
     breaks(
@@ -235,12 +294,13 @@ fn a_key_must_sign_one_block_and_a_refusal_none() {
             ("had already signed", &[("history", "", refused)]),
             ("no request accounts", &[("history", "'sent':5,'status':0", "'sent':5,'status':422")]),
             ("no request accounts", &[("history", "'sent':5,'status':0", "'sent':5,'status':503")]),
-            ("no request accounts", &[("dump", "", "C.3.a,C,3,C.2.f,send,A,100,,,unfunded,0")]),
+            ("no request accounts", &[("dump", "", "C.3.a,C,3,C.2.f,send,A,100,,,unfunded,0,0")]),
             ("was answered with", &[("history", "'amount':50", "'amount':51")]),
             ("cannot be paid", &[("history", "'amount':50", "'amount':0")]),
             ("cannot be paid", &[("history", "'to':'A','amount':50", "'to':'Z','amount':50")]),
             ("a good payment", &[("history", "'amount':0", "'amount':3")]),
             ("no answer of the contract", &[("history", "'status':422", "'status':500")]),
+            ("did not say what", &[("history", "'moved':10,", "")]),
             ("with saved=false", &[("history", "'status':202", "'status':201")]),
             ("a answered", &[("history", "", "{'t':23,'node':'a','event':'status','sent':22,'status':503}")]),
         ],
@@ -280,7 +340,8 @@ fn the_run_must_end_well() {
         &[
             ("it died", &[("history", "", "{'t':9,'node':'a','event':'trouble','what':'it died'}")]),
             ("never says", &[("history", "{'t':20,'event':'settled'}\n", "")]),
-            ("unclaimed", &[("dump", "A.3.a,A,3,A.2.a,receive,,,C.2.f,3,applied,1\n", "")]),
+            ("unclaimed", &[("dump", "A.3.a,A,3,A.2.a,receive,,,C.2.f,3,applied,1,100\n", "")]),
+            ("B.3.a is unclaimed", &[("dump", "A.4.a,A,4,A.3.a,receive,,,B.3.a,6,bad-source,1,10\n", "")]),
         ],
     );
 }
