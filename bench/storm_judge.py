@@ -20,7 +20,7 @@ def judge_disks(storm, blocks, cheats):
                 yield f"2: {name} differs from the ledger | {block}"
         log = Path(f"{node.data}.log").read_text(errors="replace")
         # A ledger makes good what its books have lost, so the end would not show that.
-        yield from (f"{name} logged '{words}'" for words in ("ALARM", "panicked", "the books lack") if words in log)
+        yield from (f"{name} logged '{words}'" for words in ("ALARM", "panicked", "the database lacks") if words in log)
     yield from judge_crashes(storm, blocks)
     kind = lambda who: "a cheat's" if who in cheats else "an honest"
     for before in getattr(storm, "before", {}).values():

@@ -92,9 +92,9 @@ def start_mesh(kestrel, work, url, nodes):
 
 def check(kestrel, url, ledgers, gateways, saved):
     for ledger in ledgers:
-        # A ledger makes good what its books have lost, so the end state alone would not show a loss.
+        # A ledger makes good what its database has lost, so the end state alone would not show a loss.
         log = Path(f"{ledger.data}.log").read_text()
-        rule.require("the books lack" not in log and "ALARM" not in log, "the database lost a released checkpoint")
+        rule.require("the database lacks" not in log and "ALARM" not in log, "the database lost a released checkpoint")
     postings = run(kestrel, "postings", "--database", url).splitlines()
     for gateway in gateways:
         blocks = rule.read(gateway.export("dump"))
@@ -129,7 +129,7 @@ def main(args, work, servers, nodes):
         return view and view["provisional"] == 0 and not time.sleep(3) and rig.agreed(nodes) == view and view
 
     view = wait_for("everything to settle", settled)
-    rule.require(all(node.status()["schism"] is None for node in nodes), "two checkpoints have one number")
+    rule.require(all(node.status()["equivocation"] is None for node in nodes), "two checkpoints have one number")
     for node in nodes:
         node.stop()
     check(args.kestrel, url, ledgers, gateways, load.saved)

@@ -29,7 +29,7 @@ pub enum Finding {
     Forged(u64),
     /// The ledger has contradicted itself.
     #[error("the ledger has signed two checkpoints numbered {0}")]
-    Schism(u64),
+    Equivocation(u64),
     /// A block breaks the rules of admission.
     #[error("block {0} may not exist: {1}")]
     Inadmissible(BlockId, Inadmissible),
@@ -104,12 +104,12 @@ impl Audit {
         check_proofs(&lattice, &proofs)?;
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
         lattice.update();
-        lattice.schism().map_or(Ok(()), |number| Err(Finding::Schism(number)))?;
+        lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
         Ok(Self { double_spends: Trail::whole(&lattice), lattice })
     }
 
     /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may
-    /// be interleaved in any way, so the ledger's own books pass too. Returns how many there are.
+    /// be interleaved in any way, so the ledger's own postings pass too. Returns how many there are.
     pub fn check_postings(&self, file: impl BufRead) -> Result<usize, Finding> {
         let (mut rows, mut line) = (file.lines().map(Result::unwrap_or_default), 1);
         let wrong = |line, why: String| Err(Finding::Posting { line, why });

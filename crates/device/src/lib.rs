@@ -64,8 +64,8 @@ pub struct Device<D: Disk> {
     storage_full: bool,
     alarmed: bool,
     heard: BTreeMap<&'static str, u64>,
-    /// Only the ledger has them.
-    books: Option<settlement::Books>,
+    /// Only the ledger has one.
+    database: Option<settlement::Database>,
     /// Last, so that the folder stays locked until its files are closed.
     disk: D,
 }
@@ -112,7 +112,7 @@ impl<D: Disk> Device<D> {
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
-        let books = (identity.key.public() == *network.ledger()).then_some(settlement::Books::UNREAD);
+        let database = (identity.key.public() == *network.ledger()).then_some(settlement::Database::UNREAD);
         let role = Role::of(network, &identity.address());
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
@@ -133,7 +133,7 @@ impl<D: Disk> Device<D> {
             storage_full: false,
             alarmed: false,
             heard: BTreeMap::new(),
-            books,
+            database,
             disk,
         })
     }
@@ -185,7 +185,7 @@ impl<D: Disk> Device<D> {
         self.recall(now);
         self.claim();
         self.seek_witnesses(now);
-        self.watch_for_schism();
+        self.watch_for_equivocation();
         self.report_backlog(now);
 
         self.commit();
@@ -289,8 +289,8 @@ impl<D: Disk> Device<D> {
         Ok(())
     }
 
-    fn watch_for_schism(&mut self) {
-        if let Some(number) = self.lattice.schism().filter(|_| !self.alarmed) {
+    fn watch_for_equivocation(&mut self) {
+        if let Some(number) = self.lattice.equivocation().filter(|_| !self.alarmed) {
             self.alarmed = true;
             tracing::error!(
                 number,

@@ -1,4 +1,4 @@
-//! What a ledger's device knows of its books, which the crate above keeps.
+//! What a ledger's device knows of its database, which the crate above keeps.
 
 use kestrel_store::Disk;
 
@@ -11,14 +11,14 @@ pub enum SettlementState {
     Listening,
     /// It anchors whatever wins.
     Signing,
-    /// It is reading checkpoints from its books, which an earlier process or a second one wrote.
+    /// It is reading checkpoints from its database, which an earlier process or a second one wrote.
     Restoring,
-    /// It has been shown checkpoints, and has since read its books and not found them.
+    /// It has been shown checkpoints, and has since read its database and not found them.
     Behind,
-    /// Its books do not answer.
+    /// Its database does not answer.
     Unavailable,
     /// Two different checkpoints have this number. Only people can put that right.
-    Schism(u64),
+    Equivocation(u64),
 }
 
 impl SettlementState {
@@ -30,32 +30,32 @@ impl SettlementState {
             Self::Restoring => "restoring",
             Self::Behind => "behind",
             Self::Unavailable => "unavailable",
-            Self::Schism(_) => "schism",
+            Self::Equivocation(_) => "equivocation",
         }
     }
 }
 
-pub(super) struct Books {
+pub(super) struct Database {
     state: SettlementState,
-    /// They have been read to their end since the start. Until then, the log may be an old one.
+    /// It has been read to its end since the start. Until then, the log may be an old one.
     are_read: bool,
 }
 
-impl Books {
+impl Database {
     pub const UNREAD: Self = Self { state: SettlementState::Listening, are_read: false };
 }
 
 impl<D: Disk> Device<D> {
     /// On a ledger, what its settlement is doing.
     pub fn settlement(&self) -> Option<SettlementState> {
-        self.books.as_ref().map(|books| books.state)
+        self.database.as_ref().map(|database| database.state)
     }
 
     /// Changes that. A ledger that signs has all that was ever settled, and so is caught up.
     pub fn set_settlement(&mut self, state: SettlementState) {
-        let books = self.books.as_mut().expect("only the ledger settles");
-        books.state = state;
-        books.are_read |= matches!(state, SettlementState::Signing | SettlementState::Schism(_));
+        let database = self.database.as_mut().expect("only the ledger settles");
+        database.state = state;
+        database.are_read |= matches!(state, SettlementState::Signing | SettlementState::Equivocation(_));
         if state == SettlementState::Signing {
             self.lattice.store_mut().set_caught_up(true);
         }
@@ -63,6 +63,6 @@ impl<D: Disk> Device<D> {
 
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn vouches(&self) -> bool {
-        self.lattice.store().is_caught_up() && self.books.as_ref().is_none_or(|books| books.are_read)
+        self.lattice.store().is_caught_up() && self.database.as_ref().is_none_or(|database| database.are_read)
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use kestrel_lattice::{Acct, BlockId, BlockStore, Body, Lattice, MemoryStore, Ref};
-use kestrel_ledger::{BooksError, Pace};
+use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_store::{Folder, Log};
 
 pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
@@ -16,21 +16,21 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
         }
         Lattice::new(network, log)
     });
-    let mut books = match crate::ledger::read(Some(data), database) {
-        Err(BooksError::Missing(_)) if database.is_none() => {
+    let mut database = match crate::ledger::read(Some(data), database) {
+        Err(DatabaseError::Missing(_)) if database.is_none() => {
             return print(&logged.with_context(|| data.display().to_string())?);
         }
-        books => books?,
+        database => database?,
     };
-    // A ledger's log may be behind its books, or gone. Show what it would hold once it had started.
-    let mut whole = Lattice::new(books.network().clone(), MemoryStore::default());
+    // A ledger's log may be behind its database, or gone. Show what it would hold once it had started.
+    let mut whole = Lattice::new(database.network().clone(), MemoryStore::default());
     match logged {
-        Ok(logged) if logged.last_checkpoint().0 >= books.tip()?.number => return print(&logged),
+        Ok(logged) if logged.last_checkpoint().0 >= database.tip()?.number => return print(&logged),
         Ok(logged) => copy(&logged, &mut whole),
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
     }
-    while kestrel_ledger::catch_up(&mut *books, &mut whole, Pace::ALONE.most)? {}
+    while kestrel_ledger::catch_up(&mut *database, &mut whole, Settings::ALONE.most)? {}
     print(&whole)
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Books, BooksError, Pace, Postgres, Replication, Sqlite};
+use kestrel_ledger::{Database, DatabaseError, Postgres, Replication, Settings, Sqlite};
 use kestrel_node::files;
 use kestrel_store::Folder;
 
@@ -20,10 +20,10 @@ const FAILOVER_WITHIN: Duration = Duration::from_secs(60);
 pub struct Args {
     #[command(flatten)]
     device: DeviceArgs,
-    /// Keep a second copy of the books in this folder, which should be on another disk
+    /// Keep a second copy of the database in this folder, which should be on another disk
     #[arg(long, value_name = "DIR")]
     mirror: Option<PathBuf>,
-    /// Keep the books in PostgreSQL instead: postgres://USER@HOST1,HOST2,HOST3/NAME, with PGPASSWORD if need be
+    /// Keep the database in PostgreSQL instead: postgres://USER@HOST1,HOST2,HOST3/NAME, with PGPASSWORD if need be
     #[arg(long, value_name = "URL", conflicts_with = "mirror")]
     database: Option<String>,
     /// Use that database even if its commits wait for no standby
@@ -31,14 +31,14 @@ pub struct Args {
     unreplicated: bool,
 }
 
-/// Where the books are.
+/// Where the database is.
 #[derive(clap::Args)]
 #[group(required = true)]
 pub struct Place {
-    /// The ledger's data folder, for books in SQLite
+    /// The ledger's data folder, for a database in SQLite
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
-    /// The URL of books in PostgreSQL
+    /// The URL of a database in PostgreSQL
     #[arg(long, value_name = "URL")]
     database: Option<String>,
 }
@@ -47,17 +47,17 @@ pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> 
     let config = device.config(Vec::new())?;
     let network = &config.network;
     ensure!(config.identity.key.public() == *network.ledger(), "that is not the key of this network's ledger");
-    // Opening the books may repair them, which must not happen under a process that is using them.
+    // Opening the database may repair it, which must not happen under a process that is using it.
     if config.data.exists() {
         Folder::lock(&config.data).with_context(|| config.data.display().to_string())?;
     }
-    let (books, pace) = match database {
+    let (database, settings) = match database {
         None => kestrel_ledger::open(&config.data, mirror.as_deref(), network)?,
         Some(url) => {
-            let has_own = !matches!(Sqlite::in_folder(&config.data), Err(BooksError::Missing(_)));
+            let has_own = !matches!(Sqlite::in_folder(&config.data), Err(DatabaseError::Missing(_)));
             ensure!(
                 !has_own,
-                "{} has books of its own, and a network must have only one ledger",
+                "{} has a database of its own, and a network must have only one ledger",
                 config.data.display()
             );
             open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
@@ -67,26 +67,32 @@ pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> 
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))
     };
-    Ok(kestrel_ledger::run(&config, books, pace, console)?)
+    Ok(kestrel_ledger::run(&config, database, settings, console)?)
 }
 
-fn open_database(url: &str, replication: Replication, network: &Network) -> Result<(Box<dyn Books + Send>, Pace)> {
+fn open_database(
+    url: &str,
+    replication: Replication,
+    network: &Network,
+) -> Result<(Box<dyn Database + Send>, Settings)> {
     let deadline = Instant::now() + FAILOVER_WITHIN;
-    let books = loop {
+    let database = loop {
         match Postgres::open(url, replication) {
-            Err(error @ BooksError::Failed(_)) if Instant::now() < deadline => tracing::warn!("{error}; trying again"),
+            Err(error @ DatabaseError::Failed(_)) if Instant::now() < deadline => {
+                tracing::warn!("{error}; trying again")
+            }
             opened => break opened?,
         }
         std::thread::sleep(Duration::from_secs(1));
     };
-    ensure!(books.network() == network, BooksError::Foreign("that database".into()));
+    ensure!(database.network() == network, DatabaseError::Foreign("that database".into()));
     if replication == Replication::Required {
-        return Ok((Box::new(books), Pace::REDUNDANT));
+        return Ok((Box::new(database), Settings::REDUNDANT));
     }
     tracing::warn!(
         "commits need no standby (--unreplicated): if the database goes back in time, only a gateway can tell"
     );
-    Ok((Box::new(books), Pace::ALONE))
+    Ok((Box::new(database), Settings::ALONE))
 }
 
 pub fn create(network: &Path, place: &Place) -> Result<()> {
@@ -99,8 +105,8 @@ pub fn create(network: &Path, place: &Place) -> Result<()> {
     Ok(created?)
 }
 
-/// Opens books only to read them.
-pub fn read(data: Option<&Path>, database: Option<&str>) -> Result<Box<dyn Books>, BooksError> {
+/// Opens a database only to read it.
+pub fn read(data: Option<&Path>, database: Option<&str>) -> Result<Box<dyn Database>, DatabaseError> {
     Ok(match database {
         Some(url) => Box::new(Postgres::open(url, Replication::Waived)?),
         None => Box::new(Sqlite::in_folder(data.expect("the command line names a folder or a database"))?),
@@ -108,11 +114,11 @@ pub fn read(data: Option<&Path>, database: Option<&str>) -> Result<Box<dyn Books
 }
 
 pub fn postings(place: &Place) -> Result<()> {
-    let mut books = read(place.data.as_deref(), place.database.as_deref())?;
+    let mut database = read(place.data.as_deref(), place.database.as_deref())?;
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "{}", Posting::HEADER)?;
     let mut printed = 0;
-    while let page @ [_, ..] = &books.postings(printed, PAGE)?[..] {
+    while let page @ [_, ..] = &database.postings(printed, PAGE)?[..] {
         page.iter().try_for_each(|posting| writeln!(out, "{posting}"))?;
         printed += page.len() as u64;
     }

@@ -51,7 +51,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         network: PathBuf,
         #[command(flatten)]
-        books: ledger::Place,
+        database: ledger::Place,
     },
     /// Print a ledger's postings as CSV, in the order applied
     Postings(ledger::Place),
@@ -64,7 +64,7 @@ enum Command {
         /// The node's data folder
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
-        /// If it is a ledger whose books are in PostgreSQL, their URL
+        /// If it is a ledger whose database is in PostgreSQL, their URL
         #[arg(long, value_name = "URL")]
         database: Option<String>,
     },
@@ -98,8 +98,8 @@ fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Ledger(args) => ledger::run(args),
-        Command::CreateLedger { network, books } => ledger::create(&network, &books),
-        Command::Postings(books) => ledger::postings(&books),
+        Command::CreateLedger { network, database } => ledger::create(&network, &database),
+        Command::Postings(database) => ledger::postings(&database),
         Command::Sim(args) => sim::run(args),
         Command::Forge(args) => forge::run(&args),
         Command::Dump { data, database } => dump::run(&data, database.as_deref()),

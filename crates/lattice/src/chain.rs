@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{Checkpoint, Hash, Network};
 
-/// More than one is loose at a time only in a schism.
+/// More than one is loose at a time only in an equivocation.
 const MOST_LOOSE: usize = 64;
 
 /// Tells whether some checkpoints, each listed before the one that follows it, all lead up to a signature.

@@ -29,7 +29,7 @@ pub enum Domain {
     Certificate,
     /// The ledger's checkpoint.
     Checkpoint,
-    /// The ledger wrote this entry in its books.
+    /// The ledger wrote this entry in its database.
     Entry,
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, Enrolment, Lattice, MemoryStore, PublicKey};
-use kestrel_ledger::{Books, Pace, Postgres, Replication, Settlement};
+use kestrel_ledger::{Database, Postgres, Replication, Settings, Settlement};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -24,7 +24,7 @@ struct Args {
     #[arg(long, default_value_t = 6)]
     rounds: usize,
     /// The blocks in each checkpoint.
-    #[arg(long, default_value_t = Pace::REDUNDANT.most)]
+    #[arg(long, default_value_t = Settings::REDUNDANT.most)]
     most: usize,
     /// Where to put the SQLite files for the length of the run.
     #[arg(long, default_value = ".")]
@@ -59,7 +59,7 @@ impl Valley {
         valley
     }
 
-    /// Anyone pays, which is the worst case for the books. Stalls are paid, and a few take most of the trade.
+    /// Anyone pays, which is the worst case for the database. Stalls are paid, and a few take most of the trade.
     fn trade(&mut self, payments: usize) {
         for _ in 0..payments {
             let payer = self.rng.random_range(1..self.heads.len());
@@ -89,15 +89,15 @@ fn main() -> Result<()> {
     let (args, fixture) = (Args::parse(), Fixture::new(rand::random()));
     let root = tempfile::tempdir_in(&args.dir)?;
     let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
-    let mut books: Box<dyn Books> = if let Some(url) = &args.database {
+    let mut database: Box<dyn Database> = if let Some(url) = &args.database {
         Postgres::create(url, &fixture.network)?;
         Box::new(Postgres::open(url, Replication::Waived)?)
     } else {
         kestrel_ledger::create(&dir, &fixture.network)?;
         kestrel_ledger::open(&dir, args.mirror.then_some(&mirror), &fixture.network)?.0
     };
-    let pace = Pace { interval: Duration::ZERO, most: args.most, ..Pace::REDUNDANT };
-    let mut settlement = Settlement::new(fixture.ledger.clone(), pace, Duration::ZERO);
+    let settings = Settings { interval: Duration::ZERO, most: args.most, ..Settings::REDUNDANT };
+    let mut settlement = Settlement::new(fixture.ledger.clone(), settings, Duration::ZERO);
     let mut valley = Valley::new(&fixture, args.accounts);
 
     println!("   history  blocks/s  prepare  commit  release (µs a block)  longest hold (ms)");
@@ -106,17 +106,17 @@ fn main() -> Result<()> {
         let (blocks, mut spent, mut longest) = (valley.lattice.provisional(), [Duration::ZERO; 3], Duration::ZERO);
         while valley.lattice.provisional() > 0 {
             let start = Instant::now();
-            let Some(errand) = settlement.prepare(&valley.lattice, Duration::ZERO, false) else { continue };
+            let Some(request) = settlement.prepare(&valley.lattice, Duration::ZERO, false) else { continue };
             let prepared = Instant::now();
-            let outcome = errand.run(&mut *books);
+            let response = request.run(&mut *database);
             let committed = Instant::now();
-            settlement.release(&mut valley.lattice, outcome)?;
+            settlement.release(&mut valley.lattice, response)?;
             let steps = [prepared - start, committed - prepared, committed.elapsed()];
             spent = std::array::from_fn(|step| spent[step] + steps[step]);
             longest = longest.max(steps[0]).max(steps[2]);
         }
         let history = valley.lattice.len();
-        ensure!(books.postings(u64::from(history) - 1, 2)?.len() == 1, "not every block was posted once");
+        ensure!(database.postings(u64::from(history) - 1, 2)?.len() == 1, "not every block was posted once");
         let [prepare, commit, release] = spent.map(|time| time.as_secs_f64() * 1e6 / f64::from(blocks));
         let (rate, longest) = (1e6 / (prepare + commit + release), longest.as_millis());
         println!("{history:10} {rate:9.0} {prepare:8.1} {commit:7.1} {release:8.1} {longest:31}");

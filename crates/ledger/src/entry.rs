@@ -1,4 +1,4 @@
-//! What the books keep for one checkpoint: enough to post it, and to make it count on an empty device.
+//! What the database keeps for one checkpoint: enough to post it, and to make it count on an empty device.
 
 use kestrel_lattice::{
     Block, BlockStore, Body, Checkpoint, Domain, Hash, LateCredit, Lattice, Network, Posting, Proof, SecretKey,
@@ -6,7 +6,7 @@ use kestrel_lattice::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BooksError, Tip};
+use crate::{DatabaseError, Tip};
 
 /// A checkpoint, and every block that it needs beyond those of earlier entries.
 ///
@@ -38,7 +38,7 @@ pub(crate) struct Anchored {
 
 impl Content {
     pub fn sign(mut self, network: &Network, key: &SecretKey) -> Entry {
-        // One that a gateway has brought back may lean on the next, and the books may be read before they have that.
+        // One that a gateway has brought back may lean on the next, and the database may be read before it has that.
         if !self.checkpoint.is_signed() {
             self.checkpoint.signature = key.sign(Domain::Checkpoint, &self.checkpoint.hash(network));
         }
@@ -56,7 +56,7 @@ impl Entry {
         &self.content.checkpoint
     }
 
-    /// The tip of books that end with it.
+    /// The tip of a database that ends with it.
     pub fn tip(&self, network: &Network) -> Tip {
         Tip { number: self.checkpoint().number, hash: self.checkpoint().hash(network) }
     }
@@ -91,13 +91,13 @@ impl Entry {
         postcard::to_stdvec(self).expect("an entry can be written")
     }
 
-    /// Reads what the books hold under `number`, and believes it only if the ledger wrote it there.
-    pub(crate) fn decode(bytes: &[u8], number: u64, network: &Network) -> Result<Self, BooksError> {
+    /// Reads what the database holds under `number`, and believes it only if the ledger wrote it there.
+    pub(crate) fn decode(bytes: &[u8], number: u64, network: &Network) -> Result<Self, DatabaseError> {
         let genuine = |entry: &Self| {
             entry.checkpoint().number == number
                 && network.ledger().signed(Domain::Entry, &entry.content.subject(network), &entry.signature)
         };
         let entry = postcard::from_bytes(bytes).ok().filter(genuine);
-        entry.ok_or_else(|| BooksError::Corrupt(format!("entry {number} is not what the ledger wrote")))
+        entry.ok_or_else(|| DatabaseError::Corrupt(format!("entry {number} is not what the ledger wrote")))
     }
 }

@@ -6,7 +6,7 @@ use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdi
 
 use crate::entry::{Anchored, Content};
 
-/// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the books.
+/// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the database.
 ///
 /// `postings` lists what it anchors, in the order applied. `before` tells how many of an account's blocks earlier
 /// checkpoints anchor. Blocks that are `kept` in that way already are left out.
@@ -58,7 +58,7 @@ pub fn gather<S: BlockStore>(
     (content, past)
 }
 
-/// What leads from each head of `past` to a signature, so that a device restored from the books can pass it on.
+/// What leads from each head of `past` to a signature, so that a device restored from the database can pass it on.
 fn proofs_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<Ref> {
     let prev = |at: &Ref| lattice.prev(*at, &lattice.record(*at));
     let proof =

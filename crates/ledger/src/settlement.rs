@@ -1,4 +1,4 @@
-//! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, errands come out.
+//! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,13 +7,13 @@ use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, Ref, Secr
 use kestrel_node::SettlementState as State;
 
 use crate::entry::Content;
-use crate::errand::{Done, Task, restore};
 use crate::gather::{gather, is_proved};
-use crate::{BooksError, Errand, Outcome, Tip};
+use crate::request::{Done, Task, restore};
+use crate::{DatabaseError, Request, Response, Tip};
 
 /// How often and how much the ledger settles.
 #[derive(Debug, Clone, Copy)]
-pub struct Pace {
+pub struct Settings {
     /// The time between checkpoints, unless there is a backlog.
     pub interval: Duration,
     /// The blocks in a checkpoint. A head takes 68 bytes, and the device's thread is held for each block.
@@ -22,34 +22,34 @@ pub struct Pace {
     pub listen: Duration,
 }
 
-impl Pace {
-    /// For books that are in two places, where one old copy is noticed without anybody's help.
+impl Settings {
+    /// For a database that is in two places, where one old copy is noticed without anybody's help.
     pub const REDUNDANT: Self = Self { interval: Duration::from_secs(1), most: 20_000, listen: Duration::ZERO };
     /// For a single copy. A gateway finds a restored link within five seconds.
     pub const ALONE: Self = Self { listen: Duration::from_secs(6), ..Self::REDUNDANT };
 }
 
-/// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the outcome of each errand to
+/// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
 pub struct Settlement {
     key: SecretKey,
-    pace: Pace,
+    settings: Settings,
     state: State,
     listen_until: Duration,
     due: Duration,
-    /// The books' tip as last seen, unless an errand has failed since.
+    /// The database's tip as last seen, unless a request has failed since.
     tip: Option<Tip>,
-    /// The last checkpoint that counted here when the books were last read.
+    /// The last checkpoint that counted here when the database was last read.
     counted_at_read: u64,
     /// The last that was held here then, whether or not it counted.
     shown_at_read: u64,
     away: Option<Away>,
-    /// Unanchored blocks that are in the books with their past, so that a long lost branch is written only once.
+    /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: BTreeSet<Ref>,
     history: PostingHistory,
 }
 
-/// An errand that has not come back.
+/// A request that has not come back.
 #[derive(Default)]
 struct Away {
     keeps: BTreeSet<Ref>,
@@ -57,13 +57,13 @@ struct Away {
 }
 
 impl Settlement {
-    /// Starts knowing nothing of the books. `now` is from any clock that never runs backwards.
-    pub fn new(key: SecretKey, pace: Pace, now: Duration) -> Self {
+    /// Starts knowing nothing of the database. `now` is from any clock that never runs backwards.
+    pub fn new(key: SecretKey, settings: Settings, now: Duration) -> Self {
         Self {
             key,
-            pace,
+            settings,
             state: State::Listening,
-            listen_until: now + pace.listen,
+            listen_until: now + settings.listen,
             due: now,
             tip: None,
             counted_at_read: 0,
@@ -84,7 +84,7 @@ impl Settlement {
         self.due
     }
 
-    /// The next errand, if one is due and none is away. The lattice must be settled.
+    /// The next request, if one is due and none is away. The lattice must be settled.
     ///
     /// While the device `is_admitting` a bundle, a loser's proof may be in a slice to come. An entry is never written
     /// twice, so one that needs such a loser waits.
@@ -93,30 +93,34 @@ impl Settlement {
         lattice: &Lattice<S>,
         now: Duration,
         is_admitting: bool,
-    ) -> Option<Errand> {
+    ) -> Option<Request> {
         if self.away.is_some() || now < self.due {
             return None;
         }
-        self.due = now + self.pace.interval;
+        self.due = now + self.settings.interval;
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
         self.state = self.judge(lattice, tip, now);
         match self.state {
-            State::Schism(_) => None,
+            State::Equivocation(_) => None,
             State::Signing => self.sign(lattice, tip, is_admitting).or_else(|| Some(self.read(lattice))),
             State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip, is_admitting),
             _ => Some(self.read(lattice)),
         }
     }
 
-    /// Takes an errand's outcome, and puts the checkpoints that are now safe into the lattice. An error is only
-    /// for the log: the next errand finds out what the books really hold.
-    pub fn release<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, outcome: Outcome) -> Result<(), BooksError> {
-        let away = self.away.take().expect("an outcome follows an errand");
+    /// Takes a request's response, and puts the checkpoints that are now safe into the lattice. An error is only
+    /// for the log: the next request finds out what the database really holds.
+    pub fn release<S: BlockStore>(
+        &mut self,
+        lattice: &mut Lattice<S>,
+        response: Response,
+    ) -> Result<(), DatabaseError> {
+        let away = self.away.take().expect("a response follows a request");
         let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
-        let hurry = match outcome.0 {
+        let hurry = match response.0 {
             Ok(Done::Committed(entry)) => {
                 let tip = *self.tip.insert(entry.tip(lattice.network()));
-                // If a rival turned up during the commit, ours stays in the books and nobody ever sees two.
+                // If a rival turned up during the commit, ours stays in the database and nobody ever sees two.
                 if !tip.is_contradicted_by(lattice) {
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
@@ -133,7 +137,7 @@ impl Settlement {
                 let is_news = known != Some(tip) && self.state != State::Unavailable;
                 is_news || lattice.last_checkpoint().0 > counted || tip.number < self.counted_at_read
             }
-            Err(BooksError::Overtaken) => true,
+            Err(DatabaseError::Overtaken) => true,
             Err(error) => {
                 self.state = State::Unavailable;
                 return Err(error);
@@ -147,8 +151,8 @@ impl Settlement {
 
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
-        if let Some(number) = lattice.schism().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
-            State::Schism(number)
+        if let Some(number) = lattice.equivocation().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
+            State::Equivocation(number)
         } else if tip.number < self.shown_at_read {
             State::Behind
         } else if tip.number != counted || lattice.pending_checkpoints().next().is_some() {
@@ -160,16 +164,16 @@ impl Settlement {
         }
     }
 
-    fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Errand {
+    fn read<S: BlockStore>(&mut self, lattice: &Lattice<S>) -> Request {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
         self.away = Some(Away::default());
-        Errand(Task::Read { after: self.counted_at_read, most: self.pace.most })
+        Request(Task::Read { after: self.counted_at_read, most: self.settings.most })
     }
 
-    fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
+    fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
-        let proposal = lattice.propose(self.pace.most);
+        let proposal = lattice.propose(self.settings.most);
         if proposal.postings.is_empty() {
             return None;
         }
@@ -178,8 +182,8 @@ impl Settlement {
         self.commit(lattice, gathered, proposal.is_partial, is_admitting)
     }
 
-    /// Writes down a checkpoint that counts here and that the books have lost.
-    fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Errand> {
+    /// Writes down a checkpoint that counts here and that the database has lost.
+    fn adopt<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
         if self.history.passed() > tip.number {
             self.history = PostingHistory::default();
         }
@@ -188,7 +192,7 @@ impl Settlement {
             let next = self.history.next(lattice).expect("a later checkpoint counts");
             if next.number > tip.number {
                 break next;
-            } else if work >= self.pace.most {
+            } else if work >= self.settings.most {
                 self.due = Duration::ZERO;
                 return None;
             }
@@ -206,11 +210,11 @@ impl Settlement {
         (content, keeps): (Content, BTreeSet<Ref>),
         has_backlog: bool,
         is_admitting: bool,
-    ) -> Option<Errand> {
+    ) -> Option<Request> {
         if is_admitting && !is_proved(lattice, &keeps) {
             return None;
         }
         self.away = Some(Away { keeps, has_backlog });
-        Some(Errand(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
+        Some(Request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
 }

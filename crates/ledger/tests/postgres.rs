@@ -50,26 +50,26 @@ fn a_commit_that_no_standby_has_is_never_released() {
     let Some(schema) = Schema::new() else { return };
     let (url, economy) = (&schema.url, Economy::new(0));
     let network = &economy.fixture.network;
-    assert!(matches!(Postgres::open(url, Replication::Waived), Err(BooksError::Missing(_))));
+    assert!(matches!(Postgres::open(url, Replication::Waived), Err(DatabaseError::Missing(_))));
     Postgres::create(url, network).unwrap();
-    assert!(matches!(Postgres::create(url, network), Err(BooksError::Exists(_))));
-    assert!(matches!(Postgres::open(url, Replication::Required), Err(BooksError::Unreplicated)));
+    assert!(matches!(Postgres::create(url, network), Err(DatabaseError::Exists(_))));
+    assert!(matches!(Postgres::open(url, Replication::Required), Err(DatabaseError::Unreplicated)));
 
     let standby = AbsentStandby::new(url);
     let [mut writer, mut reader] =
         [(); 2].map(|()| (Process::new(&economy.fixture), Postgres::open(url, Replication::Required).unwrap()));
     economy.show(&mut writer.0.lattice);
     writer.0.step(&mut writer.1).unwrap();
-    let unconfirmed = Err(BooksError::Failed("no standby confirmed the commit".into()));
+    let unconfirmed = Err(DatabaseError::Failed("no standby confirmed the commit".into()));
     assert_eq!(standby.cancelling(|| writer.0.step(&mut writer.1)), unconfirmed);
     assert_eq!(sql_on(url, "SELECT FROM checkpoints"), Ok(1), "the commit is there for anyone to read");
-    for (process, books) in [&mut writer, &mut reader] {
-        assert_eq!(standby.cancelling(|| process.step(books)), unconfirmed);
+    for (process, database) in [&mut writer, &mut reader] {
+        assert_eq!(standby.cancelling(|| process.step(database)), unconfirmed);
     }
 
     drop(standby);
-    for (process, books) in [&mut writer, &mut reader] {
-        assert_eq!(process.step(books), Err(BooksError::Unreplicated));
+    for (process, database) in [&mut writer, &mut reader] {
+        assert_eq!(process.step(database), Err(DatabaseError::Unreplicated));
         assert_eq!((process.settlement.state(), process.checkpoints()), (State::Unavailable, vec![]));
     }
 }

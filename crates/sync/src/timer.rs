@@ -1,7 +1,7 @@
 //! The table of all the protocol's timers, and the clock that knows when the next one is due.
 //!
 //! No timer is ever set or cancelled. Code asks the [`Clock`] whether one has expired, and each answer of "not yet"
-//! books a wake-up for the moment when it will have. So a device that has asked about nothing can sleep.
+//! database a wake-up for the moment when it will have. So a device that has asked about nothing can sleep.
 
 use std::cell::Cell;
 use std::time::Duration;

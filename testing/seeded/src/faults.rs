@@ -21,7 +21,7 @@ pub const FAULTS: [fn(&mut World, usize) -> Checked; 13] = [
     World::roll_back,
     World::mislead,
     World::black_out,
-    World::roll_back_books,
+    World::roll_back_database,
 ];
 
 impl World {
@@ -222,7 +222,7 @@ impl World {
 
     /// Stops a host, and takes from its disk what was durable.
     fn destroy(&mut self, host: usize, kind: Seen, damage: impl FnOnce(&mut Self)) -> Checked {
-        if self.is_ledger(host) && !self.books_are_whole() {
+        if self.is_ledger(host) && !self.database_is_whole() {
             return Ok(());
         }
         self.crash(host)?;

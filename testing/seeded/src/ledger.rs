@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::{BooksError, Errand, Outcome, Pace, Settlement, State};
+use kestrel_ledger::{DatabaseError, Request, Response, Settings, Settlement, State};
 
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
@@ -10,20 +10,20 @@ use crate::{Broken, Checked, Seen};
 /// What a ledger's process has besides its device.
 pub struct Keeper {
     settlement: Settlement,
-    errand: Option<Errand>,
-    /// An errand has added to the books, and its outcome is on its way back.
+    request: Option<Request>,
+    /// A request has added to the database, and its response is on its way back.
     has_committed: bool,
 }
 
 impl World {
     pub fn start_settlement(&mut self, host: usize) -> Checked {
         if self.plan.is_mirrored {
-            self.vault.books().tip().map_err(|error| Broken(format!("the books do not open: {error}")))?;
+            self.vault.database().tip().map_err(|error| Broken(format!("the database does not open: {error}")))?;
         }
-        let listen = if self.plan.is_mirrored { Pace::REDUNDANT.listen } else { Pace::ALONE.listen };
+        let listen = if self.plan.is_mirrored { Settings::REDUNDANT.listen } else { Settings::ALONE.listen };
         let settlement =
-            Settlement::new(self.fixture.ledger.clone(), Pace { listen, ..self.plan.pace }, Duration::ZERO);
-        self.hosts[host].life().keeper = Some(Keeper { settlement, errand: None, has_committed: false });
+            Settlement::new(self.fixture.ledger.clone(), Settings { listen, ..self.plan.pace }, Duration::ZERO);
+        self.hosts[host].life().keeper = Some(Keeper { settlement, request: None, has_committed: false });
         self.on(host, Duration::ZERO, move |world| world.prepare(host));
         Ok(())
     }
@@ -31,14 +31,14 @@ impl World {
     /// A database may carry out a commit whose client has died.
     pub fn bury(&mut self, keeper: Keeper) {
         self.coverage.note_if(keeper.has_committed, Seen::CrashBeforeRelease);
-        let Some(errand) = keeper.errand else { return };
+        let Some(request) = keeper.request else { return };
         self.coverage.note(Seen::CrashBeforeCommit);
         if !self.plan.is_mirrored && self.dice.percent(50) {
             let (delay, swaps) = (self.dice.millis(0..=3000), self.vault.volumes()[0].swaps);
             self.after(delay, move |world| {
-                // Not if they have been rolled back meanwhile: that takes the database down.
+                // Not if it has been rolled back meanwhile: that takes the database down.
                 if world.vault.volumes()[0].swaps == swaps {
-                    let (_, has_committed) = world.run_errand(errand)?;
+                    let (_, has_committed) = world.run_request(request)?;
                     world.coverage.note_if(has_committed, Seen::LateCommit);
                 }
                 Ok(())
@@ -47,15 +47,15 @@ impl World {
     }
 
     /// Whether every copy has every checkpoint that was released. The design bears one loss at a time.
-    pub fn books_are_whole(&mut self) -> bool {
+    pub fn database_is_whole(&mut self) -> bool {
         let released = self.truth.released();
         self.vault.volumes().iter().all(|volume| volume.tips.len() as u64 >= released)
     }
 
-    /// Swaps one copy of the books for an old or empty one. What it loses is in the mirror, or else in the log of
+    /// Swaps one copy of the database for an old or empty one. What it loses is in the mirror, or else in the log of
     /// the only ledger.
-    pub fn roll_back_books(&mut self, _: usize) -> Checked {
-        if !self.books_are_whole() {
+    pub fn roll_back_database(&mut self, _: usize) -> Checked {
+        if !self.database_is_whole() {
             return Ok(());
         }
         if !self.plan.is_mirrored {
@@ -73,7 +73,7 @@ impl World {
         let volume = volumes.swap_remove(self.dice.below(volumes.len()));
         let entries = self.dice.sometimes(0..=volume.tips.len() as u64);
         trace!(self, "A COPY OF THE BOOKS GOES BACK from {} to {entries}", volume.tips.len());
-        self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldBooks);
+        self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldDatabase);
         volume.roll_back(entries);
         Ok(())
     }
@@ -86,34 +86,34 @@ impl World {
         let now = self.hosts[host].clock(self.now);
         let life = self.hosts[host].life();
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
-        keeper.errand = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
+        keeper.request = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
         let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
         life.device.set_settlement(state);
-        if keeper.errand.is_some() {
+        if keeper.request.is_some() {
             self.take_step(host, move |world| world.commit(host));
         } else {
             self.on(host, wait + Duration::from_millis(1), move |world| world.prepare(host));
         }
-        ensure!(!matches!(state, State::Schism(_)), "{} is in {state:?}", self.hosts[host].name);
-        let is_adopting = state == State::Behind && !self.books_are_whole();
+        ensure!(!matches!(state, State::Equivocation(_)), "{} is in {state:?}", self.hosts[host].name);
+        let is_adopting = state == State::Behind && !self.database_is_whole();
         self.coverage.note_if(is_adopting, Seen::Adopting);
         Ok(())
     }
 
     fn commit(&mut self, host: usize) -> Checked {
-        let errand = self.keeper(host).errand.take().expect("it was prepared");
-        let (outcome, has_committed) = self.run_errand(errand)?;
+        let request = self.keeper(host).request.take().expect("it was prepared");
+        let (response, has_committed) = self.run_request(request)?;
         self.keeper(host).has_committed = has_committed;
-        self.take_step(host, move |world| world.release(host, outcome));
+        self.take_step(host, move |world| world.release(host, response));
         Ok(())
     }
 
-    fn release(&mut self, host: usize, outcome: Outcome) -> Checked {
+    fn release(&mut self, host: usize, response: Response) -> Checked {
         let life = self.hosts[host].life();
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
-        let released = life.device.admit(|lattice| keeper.settlement.release(lattice, outcome));
+        let released = life.device.admit(|lattice| keeper.settlement.release(lattice, response));
         keeper.has_committed = false;
-        ensure!(matches!(released, Ok(()) | Err(BooksError::Failed(_))), "the books answered {released:?}");
+        ensure!(matches!(released, Ok(()) | Err(DatabaseError::Failed(_))), "the database answered {released:?}");
         self.on(host, Duration::ZERO, move |world| world.prepare(host));
         self.flush(host)
     }
@@ -121,7 +121,7 @@ impl World {
     fn take_step(&mut self, host: usize, step: impl FnOnce(&mut Self) -> Checked + 'static) {
         let delay = Duration::from_millis(self.dice.skewed(1..=if self.is_calm { 20 } else { 1500 }));
         self.on(host, delay, move |world| {
-            if !world.is_calm && world.dice.percent(world.plan.books_failure / 3) {
+            if !world.is_calm && world.dice.percent(world.plan.database_failure / 3) {
                 world.crash(host)
             } else {
                 step(world)
@@ -129,21 +129,24 @@ impl World {
         });
     }
 
-    /// Also tells whether the books grew.
-    fn run_errand(&mut self, errand: Errand) -> Checked<(Outcome, bool)> {
+    /// Also tells whether the database grew.
+    fn run_request(&mut self, request: Request) -> Checked<(Response, bool)> {
         let before = self.vault.volumes()[0].tips.len();
         for volume in self.vault.volumes() {
             volume.failure =
-                (!self.is_calm && self.dice.percent(self.plan.books_failure)).then(|| self.dice.percent(50));
-            self.coverage.note_if(volume.failure.is_some(), Seen::BooksFailed);
+                (!self.is_calm && self.dice.percent(self.plan.database_failure)).then(|| self.dice.percent(50));
+            self.coverage.note_if(volume.failure.is_some(), Seen::DatabaseFailed);
         }
-        let outcome = errand.run(self.vault.books());
+        let response = request.run(self.vault.database());
         for volume in self.vault.volumes() {
             volume.failure = None;
             let refusal = volume.refusal.take();
-            ensure!(matches!(refusal, None | Some(BooksError::Overtaken)), "the books refused an entry: {refusal:?}");
+            ensure!(
+                matches!(refusal, None | Some(DatabaseError::Overtaken)),
+                "the database refused an entry: {refusal:?}"
+            );
             self.coverage.note_if(refusal.is_some() && self.plan.ledgers > 1, Seen::Raced);
         }
-        Ok((outcome, self.vault.volumes()[0].tips.len() > before))
+        Ok((response, self.vault.volumes()[0].tips.len() > before))
     }
 }

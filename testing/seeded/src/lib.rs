@@ -23,11 +23,11 @@ macro_rules! trace {
     };
 }
 
-mod books;
 mod cheat;
 mod check;
 mod clients;
 mod coverage;
+mod database;
 mod dice;
 mod faults;
 mod forger;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::Pace;
+use kestrel_ledger::Settings;
 use kestrel_sync::Config;
 
 use crate::dice::Dice;
@@ -19,7 +19,7 @@ pub struct Plan {
     /// The first cheat is the agency, so that a fork can take away everybody's money.
     pub agency_cheats: bool,
     pub is_mirrored: bool,
-    pub pace: Pace,
+    pub pace: Settings,
     pub config: Config,
     pub storm: Duration,
     pub bursts: u64,
@@ -32,7 +32,7 @@ pub struct Plan {
     pub loss: u64,
     pub duplication: u64,
     pub reordering: u64,
-    pub books_failure: u64,
+    pub database_failure: u64,
     pub edges: Vec<[usize; 2]>,
 }
 
@@ -48,7 +48,11 @@ impl Plan {
             cheats,
             agency_cheats: cheats > 0 && dice.percent(15),
             is_mirrored: dice.percent(60),
-            pace: Pace { interval: dice.millis(300..=4000), most: dice.skewed(2..=500) as usize, ..Pace::REDUNDANT },
+            pace: Settings {
+                interval: dice.millis(300..=4000),
+                most: dice.skewed(2..=500) as usize,
+                ..Settings::REDUNDANT
+            },
             config: Config {
                 inline_bytes: if dice.percent(50) {
                     dice.skewed(0..=2000) as usize
@@ -80,7 +84,7 @@ impl Plan {
             loss: dice.sometimes(1..=30),
             duplication: dice.sometimes(1..=20),
             reordering: dice.sometimes(1..=40),
-            books_failure: dice.sometimes(1..=20),
+            database_failure: dice.sometimes(1..=20),
             edges: Vec::new(),
         };
         plan.link(dice);

@@ -7,9 +7,9 @@ use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
 use kestrel_wallet::Identity;
 
-use crate::books::Vault;
 use crate::cheat::Cheat;
 use crate::check::Truth;
+use crate::database::Vault;
 use crate::dice::Dice;
 use crate::host::Host;
 use crate::net::Edge;

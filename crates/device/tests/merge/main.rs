@@ -297,7 +297,7 @@ fn two_checkpoints_with_one_number_reach_everybody() {
     mesh.join(0, 1, SLOW);
     mesh.until(|mesh| mesh.now.as_secs() > 30);
     mesh.join(1, 2, SLOW);
-    mesh.until(|mesh| mesh.phones.iter().all(|phone| phone.lattice().schism() == Some(1)));
+    mesh.until(|mesh| mesh.phones.iter().all(|phone| phone.lattice().equivocation() == Some(1)));
 }
 
 #[test]

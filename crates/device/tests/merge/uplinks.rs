@@ -14,7 +14,7 @@ use crate::rig::{History, Mesh, SLOW};
 
 const LEDGER: usize = 0;
 
-/// Plays the books' part.
+/// Plays the database's part.
 fn anchor(mesh: &mut Mesh) {
     let fixture = &mesh.fixture;
     mesh.phones[LEDGER].admit(|lattice| {
@@ -229,7 +229,7 @@ fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the
 }
 
 #[test]
-fn a_ledger_that_has_not_read_its_books_tells_nobody_that_it_is_caught_up() {
+fn a_ledger_that_has_not_read_its_database_tells_nobody_that_it_is_caught_up() {
     // Its log is whole, and says that it was caught up. But it may be an old one.
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED), None]);
     mesh.make_ledger(LEDGER);

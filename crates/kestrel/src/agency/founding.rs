@@ -23,7 +23,7 @@ pub struct Create {
     /// Read that passphrase from this file
     #[arg(long, value_name = "FILE", env = "KESTREL_PASSPHRASE_FILE")]
     passphrase_file: Option<PathBuf>,
-    /// Make the ledger's books in this PostgreSQL database instead of in the folder
+    /// Keep the ledger in this PostgreSQL database instead of in the folder
     #[arg(long, value_name = "URL")]
     database: Option<String>,
 }

@@ -47,7 +47,7 @@ pub(super) fn history(payments: &Value) -> String {
 
 pub(super) fn status(status: &Value) -> String {
     let state = match status["settlement"].as_str() {
-        _ if !status["schism"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
+        _ if !status["equivocation"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
         _ if status["storage_full"] == true => "the disk is full".into(),
         Some(settlement) => format!("ledger, {settlement}"),
         None if status["caught_up"] != true && status["may_sign"] == true => "far behind its neighbours".into(),

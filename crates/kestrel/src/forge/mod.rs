@@ -32,7 +32,7 @@ pub struct Args {
     /// The accounts to write key files for
     #[arg(long, value_delimiter = ',', value_name = "N,N,...")]
     keys: Vec<u64>,
-    /// Anchor each second of the trace with a checkpoint. With more than one side beside `all`, that is a schism
+    /// Anchor each second of the trace with a checkpoint. With more than one side beside `all`, that is an equivocation
     #[arg(long)]
     settled: bool,
     /// Anchor the side `all` in that way, and leave the others unsettled
@@ -152,7 +152,7 @@ impl Forge<'_> {
 /// Signs checkpoints, of the size that a ledger would, until all is anchored.
 fn anchor(lattice: &mut Lattice<Log<MappedFile>>, key: &SecretKey) {
     lattice.update();
-    while let heads = lattice.propose(kestrel_ledger::Pace::ALONE.most).heads
+    while let heads = lattice.propose(kestrel_ledger::Settings::ALONE.most).heads
         && !heads.is_empty()
     {
         let (number, hash) = lattice.last_checkpoint();

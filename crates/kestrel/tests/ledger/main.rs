@@ -3,9 +3,9 @@
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
 #![allow(clippy::unwrap_used)]
 
+mod equivocation;
 #[path = "../rig/mod.rs"]
 mod rig;
-mod schism;
 
 use std::fs;
 use std::path::PathBuf;
@@ -89,14 +89,17 @@ impl Valley {
 fn settled(nodes: &[&Node]) -> Value {
     PATIENCE.wait_for(|| {
         let views = nodes.iter().map(|node| node.status()).collect::<Option<Vec<_>>>()?;
-        assert!(views.iter().all(|view| view["schism"].is_null() && view["settlement"] != "schism"), "{views:?}");
+        assert!(
+            views.iter().all(|view| view["equivocation"].is_null() && view["settlement"] != "equivocation"),
+            "{views:?}"
+        );
         let agrees = |view: &Value| view["provisional"] == 0 && view["digest"] == views[0]["digest"];
         views.iter().all(agrees).then(|| views[0]["checkpoint"].clone())
     })
 }
 
 #[test]
-fn with_a_mirror_the_books_alone_make_up_for_any_one_bad_disk() {
+fn with_a_mirror_the_database_alone_makes_up_for_any_one_bad_disk() {
     let faults: [fn(&Valley); 6] = [
         |valley| valley.copy("old-ledger", "net/ledger"),
         |valley| valley.copy("old-mirror", "mirror"),
@@ -134,7 +137,7 @@ fn with_a_mirror_the_books_alone_make_up_for_any_one_bad_disk() {
 
     let dump = |data| valley.output(&format!("dump --data {data}")).unwrap().lines().map(String::from).collect();
     let [main, mirror]: [std::collections::BTreeSet<String>; 2] = ["net/ledger", "mirror"].map(dump);
-    assert_eq!(main, mirror, "books with no log beside them dump the same");
+    assert_eq!(main, mirror, "a database with no log beside it dumps the same");
 }
 
 #[test]
@@ -149,7 +152,7 @@ fn without_a_mirror_a_ledger_says_so_and_learns_from_a_gateway_what_it_forgot() 
     let (knowing, ledger) = (valley.gateway(1), valley.ledger(""));
     settled(&[&ledger, &knowing]);
     settled(&[&ledger, &knowing, &valley.gateway(2)]);
-    assert!(valley.ledger_log().contains("checkpoints that the books lack"));
+    assert!(valley.ledger_log().contains("checkpoints that the database lacks"));
     let after = valley.output("postings --data net/ledger").unwrap();
     assert!(before.lines().all(|posting| after.lines().any(|kept| kept == posting)));
     assert_eq!(after.lines().count(), before.lines().count() + 8);

@@ -19,7 +19,7 @@ pub(super) struct Checkpoints {
     /// Those that are held and do not count, by number and hash.
     pending: BTreeMap<(u64, Hash), u32>,
     /// The lowest number that the ledger is known to have signed twice.
-    schism: Option<u64>,
+    equivocation: Option<u64>,
     next: Option<Attempt>,
     recent: Recent,
 }
@@ -57,7 +57,7 @@ impl<S: BlockStore> Lattice<S> {
         (self.checkpoints.counted.len() as u64, self.checkpoints.last_hash)
     }
 
-    /// The checkpoints held with this number: one that counts first, and more than one only in a schism.
+    /// The checkpoints held with this number: one that counts first, and more than one only in an equivocation.
     pub fn checkpoints_numbered(&self, number: u64) -> impl Iterator<Item = Checkpoint> {
         let index = number.checked_sub(1);
         let counted = index.and_then(|index| self.checkpoints.counted.get(usize::try_from(index).ok()?));
@@ -67,9 +67,9 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Where in the store the checkpoints after `number` are, those that count first, each kind in order.
     pub fn checkpoints_after(&self, number: u64) -> impl Iterator<Item = u32> {
-        let Checkpoints { counted, pending, schism, .. } = &self.checkpoints;
-        // Only both sides of a schism show it to a device that has counted one of them.
-        let number = schism.map_or(number, |schism| number.min(schism.saturating_sub(1)));
+        let Checkpoints { counted, pending, equivocation, .. } = &self.checkpoints;
+        // Only both sides of an equivocation show it to a device that has counted one of them.
+        let number = equivocation.map_or(number, |equivocation| number.min(equivocation.saturating_sub(1)));
         let counted = counted.iter().skip(usize::try_from(number).unwrap_or(usize::MAX));
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
     }
@@ -109,13 +109,13 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// The lowest number that the ledger signed twice. No checkpoint from there on starts to count.
-    pub fn schism(&self) -> Option<u64> {
-        self.checkpoints.schism
+    pub fn equivocation(&self) -> Option<u64> {
+        self.checkpoints.equivocation
     }
 
     pub(super) fn note_checkpoint(&mut self, checkpoint: &Checkpoint, index: u32) {
         if self.checkpoints_numbered(checkpoint.number).next().is_some() {
-            self.note_schism(checkpoint.number);
+            self.note_equivocation(checkpoint.number);
         }
         self.checkpoints.pending.insert((checkpoint.number, checkpoint.hash(&self.network)), index);
     }
@@ -124,10 +124,10 @@ impl<S: BlockStore> Lattice<S> {
     pub(super) fn count_next_checkpoint(&mut self) -> bool {
         let number = self.last_checkpoint().0 + 1;
         let next = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX)).next();
-        let Some((&(_, hash), &index)) = next.filter(|_| self.schism().is_none()) else { return false };
+        let Some((&(_, hash), &index)) = next.filter(|_| self.equivocation().is_none()) else { return false };
         let mut attempt = self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.store.checkpoint(index)));
         if attempt.checkpoint.prev != self.checkpoints.last_hash {
-            self.note_schism(number - 1);
+            self.note_equivocation(number - 1);
             return false;
         }
         let Some(anchored) = self.try_to_anchor(&mut attempt) else {
@@ -141,7 +141,7 @@ impl<S: BlockStore> Lattice<S> {
         true
     }
 
-    fn note_schism(&mut self, number: u64) {
-        self.checkpoints.schism = Some(self.schism().map_or(number, |known| known.min(number)));
+    fn note_equivocation(&mut self, number: u64) {
+        self.checkpoints.equivocation = Some(self.equivocation().map_or(number, |known| known.min(number)));
     }
 }

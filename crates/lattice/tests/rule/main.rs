@@ -241,7 +241,7 @@ fn two_checkpoints_with_one_number_are_both_kept_and_nothing_later_counts() {
         lattice.update();
     }
     for lattice in [&lattice, &Lattice::new(fixture.network.clone(), lattice.store().clone())] {
-        assert_eq!((lattice.schism(), lattice.last_checkpoint().0), (Some(1), 1));
+        assert_eq!((lattice.equivocation(), lattice.last_checkpoint().0), (Some(1), 1));
         assert_eq!(lattice.checkpoints_numbered(1).count(), 2);
     }
 }

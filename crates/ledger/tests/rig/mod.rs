@@ -1,4 +1,4 @@
-//! An unruly economy, and books of every kind to settle it in.
+//! An unruly economy, and databases of every kind to settle it in.
 #![allow(dead_code, clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNTS: u64 = 6;
-pub const PACE: Pace = Pace { interval: Duration::from_secs(1), most: 5, listen: Duration::ZERO };
+pub const SETTINGS: Settings = Settings { interval: Duration::from_secs(1), most: 5, listen: Duration::ZERO };
 
 /// Each account's key and address, which are slow to derive.
 static KEYS: LazyLock<Vec<(SecretKey, Address)>> = LazyLock::new(|| {
@@ -81,7 +81,7 @@ impl Economy {
     }
 }
 
-/// One ledger process, apart from its books.
+/// One ledger process, apart from its database.
 pub struct Process {
     pub lattice: Lattice<MemoryStore>,
     pub settlement: Settlement,
@@ -93,27 +93,27 @@ impl Process {
     pub fn new(fixture: &Fixture) -> Self {
         Self {
             lattice: Lattice::new(fixture.network.clone(), MemoryStore::default()),
-            settlement: Settlement::new(fixture.ledger.clone(), PACE, Duration::ZERO),
+            settlement: Settlement::new(fixture.ledger.clone(), SETTINGS, Duration::ZERO),
             now: Duration::ZERO,
             is_admitting: false,
         }
     }
 
-    pub fn prepare(&mut self) -> Option<Errand> {
-        self.now += PACE.interval;
+    pub fn prepare(&mut self) -> Option<Request> {
+        self.now += SETTINGS.interval;
         self.settlement.prepare(&self.lattice, self.now, self.is_admitting)
     }
 
-    pub fn step(&mut self, books: &mut dyn Books) -> Result<(), BooksError> {
-        self.prepare().map_or(Ok(()), |errand| self.settlement.release(&mut self.lattice, errand.run(books)))
+    pub fn step(&mut self, database: &mut dyn Database) -> Result<(), DatabaseError> {
+        self.prepare().map_or(Ok(()), |request| self.settlement.release(&mut self.lattice, request.run(database)))
     }
 
     /// Steps until a good many steps have changed nothing.
-    pub fn finish(&mut self, books: &mut dyn Books) {
+    pub fn finish(&mut self, database: &mut dyn Database) {
         loop {
-            let before = (self.lattice.last_checkpoint(), books.tip().unwrap());
-            (0..20).for_each(|_| self.step(books).unwrap());
-            if before == (self.lattice.last_checkpoint(), books.tip().unwrap()) {
+            let before = (self.lattice.last_checkpoint(), database.tip().unwrap());
+            (0..20).for_each(|_| self.step(database).unwrap());
+            if before == (self.lattice.last_checkpoint(), database.tip().unwrap()) {
                 return;
             }
         }
@@ -124,10 +124,10 @@ impl Process {
     }
 }
 
-/// The books post exactly what `lattice` anchors, and suffice to rebuild it.
-pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryStore>) {
+/// The database posts exactly what `lattice` anchors, and suffices to rebuild it.
+pub fn audit(database: &mut dyn Database, lattice: &Lattice<MemoryStore>) {
     let mut postings = Vec::new();
-    while let page @ [_, ..] = &books.postings(postings.len() as u64, 50).unwrap()[..] {
+    while let page @ [_, ..] = &database.postings(postings.len() as u64, 50).unwrap()[..] {
         postings.extend_from_slice(page);
     }
     let mut accounts = BTreeMap::<Address, (u32, i64)>::new();
@@ -152,7 +152,7 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryStore>) {
 
     let mut rebuilt = Lattice::new(lattice.network().clone(), MemoryStore::default());
     for number in 1..=lattice.last_checkpoint().0 {
-        assert!(catch_up(books, &mut rebuilt, 1).unwrap(), "checkpoint {number} counts on the books alone");
+        assert!(catch_up(database, &mut rebuilt, 1).unwrap(), "checkpoint {number} counts on the database alone");
     }
     assert_eq!(rebuilt.last_checkpoint(), lattice.last_checkpoint());
     for at in (0..rebuilt.len()).map(Ref) {
@@ -167,14 +167,14 @@ pub fn audit(books: &mut dyn Books, lattice: &Lattice<MemoryStore>) {
     }
 }
 
-/// A place for books, which any number of connections can be made to.
+/// A place for database, which any number of connections can be made to.
 pub enum Place {
     Sqlite(tempfile::TempDir),
     Postgres(Schema),
 }
 
 impl Place {
-    /// New, empty books on each kind of database that is to hand.
+    /// A new, empty database of each kind that is to hand.
     pub fn all(network: &Network) -> Vec<Self> {
         let dir = tempfile::tempdir().unwrap();
         create(dir.path(), network).unwrap();
@@ -182,7 +182,7 @@ impl Place {
         std::iter::once(Self::Sqlite(dir)).chain(schema.map(Self::Postgres)).collect()
     }
 
-    pub fn connect(&self) -> Box<dyn Books> {
+    pub fn connect(&self) -> Box<dyn Database> {
         match self {
             Self::Sqlite(dir) => Box::new(Sqlite::in_folder(dir.path()).unwrap()),
             Self::Postgres(schema) => Box::new(Postgres::open(&schema.url, Replication::Waived).unwrap()),
@@ -194,7 +194,7 @@ impl Place {
         match self {
             Self::Postgres(schema) => sql_on(&schema.url, sql).map(drop),
             Self::Sqlite(dir) => {
-                let connection = rusqlite::Connection::open(dir.path().join("books.sqlite")).unwrap();
+                let connection = rusqlite::Connection::open(dir.path().join("ledger.sqlite")).unwrap();
                 connection.execute_batch(sql).map_err(|error| error.to_string())
             }
         }

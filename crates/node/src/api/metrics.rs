@@ -50,7 +50,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("caught_up", "1 once it has had all that a peer had", device.is_caught_up().into()),
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
-            ("schism", "1 if the ledger has signed one number twice", lattice.schism().is_some().into()),
+            ("equivocation", "1 if the ledger has signed one number twice", lattice.equivocation().is_some().into()),
         ]
     });
     let mut registry = Registry::with_prefix("kestrel");

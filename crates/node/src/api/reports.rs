@@ -36,7 +36,7 @@ pub struct Status {
     /// Bytes of the log that recovery would not believe.
     dropped_bytes: usize,
     /// The number that the ledger signed twice, if it has.
-    schism: Option<u64>,
+    equivocation: Option<u64>,
     /// Bytes of messages received since the start, by what they were for.
     heard_bytes: BTreeMap<&'static str, u64>,
     /// Blocks received since the start that were held already.
@@ -83,7 +83,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.store().dropped(),
-            schism: lattice.schism(),
+            equivocation: lattice.equivocation(),
             heard_bytes: device.heard().clone(),
             repeats: lattice.repeats(),
             merge: device.merge_progress().map(|progress| Merge {

@@ -18,8 +18,8 @@ const NEAREST_SIGNATURE: usize = 16;
 
 pub(super) fn show<S: BlockStore>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> impl Iterator<Item = Message> {
     let blocks = offer.lack.blocks.len();
-    // After a schism every bundle carries checkpoints, and so none is small.
-    let is_worth_it = blocks > heavy && lattice.schism().is_none();
+    // After an equivocation every bundle carries checkpoints, and so none is small.
+    let is_worth_it = blocks > heavy && lattice.equivocation().is_none();
     let most = if is_worth_it { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
     let mut branches = offer.fork_points.iter().filter_map(|at| signed_branch(lattice, &offer.lack, *at)).take(most);
     std::iter::from_fn(move || {

@@ -45,7 +45,7 @@ impl<D: Depot> Merge<D> {
         let blocked = is_bringing || must_wait || !self.has_room || self.swarm.is_unexplained(now, peer);
         let is_changing = self.is_admitting || neighbour.is_unpacking;
         neighbour.watch.look(now, lattice);
-        if lattice.schism().is_none() {
+        if lattice.equivocation().is_none() {
             neighbour.skip_first_round(now, us);
         }
         let leads = neighbour.is_due(now, us, blocked || is_changing);
@@ -77,7 +77,7 @@ impl<D: Depot> Merge<D> {
             return;
         }
         // A round compares checkpoints only by number, so it would miss two that the ledger signed with the same.
-        let numbers = lattice.schism().into_iter().chain([lattice.last_checkpoint().0]);
+        let numbers = lattice.equivocation().into_iter().chain([lattice.last_checkpoint().0]);
         let checkpoints = numbers.flat_map(|number| lattice.checkpoints_numbered(number));
         gossip.cover(peer, checkpoints.map(|checkpoint| Item::checkpoint(lattice, &checkpoint)));
     }

@@ -106,9 +106,9 @@ proptest! {
             let mut held = checkpoints(peer);
             held.sort_by_key(|checkpoint| checkpoint.number);
             prop_assert_eq!(Chain::uncovered(peer.network(), &held), None);
-            prop_assert!(packer.schism().is_none() || peer.schism().is_some());
+            prop_assert!(packer.equivocation().is_none() || peer.equivocation().is_some());
             let (said, due) = plain::said_and_due(peer);
-            prop_assert!(peer.schism().is_some() || said == due);
+            prop_assert!(peer.equivocation().is_some() || said == due);
             prop_assert_eq!(unpack(&bytes, peer), Ok(Admitted::default()));
         }
     }
@@ -140,7 +140,7 @@ proptest! {
         let (lack, due) = (lack(&packer, &peer), &(&ids(&packer) | &ids(&peer)) | &ids(&late));
         let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
         let bytes = Draft::extract(&packer, &lack).encode();
-        let schism = packer.schism();
+        let equivocation = packer.equivocation();
         let (mut extraction, mut arrivals) = (Extraction::new(&packer, lack.clone()), 0..late.len());
         let in_slices = std::iter::repeat_with(|| {
             let draft = extraction.advance(&packer, 7);
@@ -150,14 +150,14 @@ proptest! {
         prop_assert_eq!(&in_slices.flatten().next().unwrap().encode(), &bytes);
         hear_late(&mut packer);
         let again = Draft::extract(&packer, &lack).encode();
-        if packer.schism() == schism {
+        if packer.equivocation() == equivocation {
             prop_assert_eq!(&again, &bytes);
         } else {
-            // A late block has let a checkpoint count, and so shown a schism. The peer must be shown it too.
+            // A late block has let a checkpoint count, and so shown an equivocation. The peer must be shown it too.
             let mut shown = copy(&peer);
             unpack(&again, &mut shown).unwrap();
             prop_assert_eq!(ids(&shown), &ids(&peer) | &lack.blocks.iter().map(|at| packer.id(*at)).collect());
-            for checkpoint in packer.checkpoints_numbered(packer.schism().unwrap()) {
+            for checkpoint in packer.checkpoints_numbered(packer.equivocation().unwrap()) {
                 prop_assert!(shown.holds_checkpoint(checkpoint.number, &checkpoint.hash(shown.network())));
             }
         }

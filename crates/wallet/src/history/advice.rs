@@ -23,7 +23,7 @@ pub struct Outlook {
     /// If this device has not caught up, its not knowing of a fork means nothing.
     pub caught_up: bool,
     /// The ledger has contradicted itself, so not even a final payment is sure.
-    pub schism: bool,
+    pub equivocation: bool,
     /// See [`super::Money::at_risk`]. It includes this payment.
     pub at_risk: u64,
     /// How much of that she will bear.
@@ -35,7 +35,7 @@ impl Outlook {
     pub fn advise(&self, payment: &State) -> Advice {
         match payment.stage() {
             Stage::Rejected => Advice::Refuse,
-            _ if self.schism => Advice::Risky,
+            _ if self.equivocation => Advice::Risky,
             Stage::Final => Advice::Accept,
             _ if payment.payer_forked => Advice::Risky,
             Stage::Sending => Advice::Wait,

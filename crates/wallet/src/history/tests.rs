@@ -3,7 +3,7 @@ use kestrel_lattice::{Block, BlockId, Body, MemoryStore};
 
 use super::*;
 
-const OUTLOOK: Outlook = Outlook { caught_up: true, schism: false, at_risk: 0, limit: 100 };
+const OUTLOOK: Outlook = Outlook { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
 
 /// The agency, which has 1,000 cents, and a stall.
 struct Market {

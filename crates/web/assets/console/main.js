@@ -42,12 +42,12 @@ async function refresh() {
   try {
     state.node = await call("console");
     await Promise.all(watchers.map((draw) => draw()));
-    const { schism, money, settlement } = state.node;
+    const { equivocation, money, settlement } = state.node;
     show(
       notices,
-      schism && note("bad", "warning", t("notice-schism")),
+      equivocation && note("bad", "warning", t("notice-equivocation")),
       !money && note("care", "wait", t("notice-catching-up")),
-      ["behind", "unavailable", "schism"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
+      ["behind", "unavailable", "equivocation"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
     );
   } catch (error) {
     show(notices, note("bad", "alone", explain(error)));

@@ -36,7 +36,7 @@ function notices() {
   if (trouble) return note("bad", "alone", explain(trouble));
   if (!wallet) return null;
   return [
-    wallet.schism && note("bad", "warning", t("notice-schism")),
+    wallet.equivocation && note("bad", "warning", t("notice-equivocation")),
     wallet.storage_full && note("bad", "warning", t("problem-storage-full")),
     wallet.forked && note("care", "warning", t("notice-own-fork")),
     !wallet.may_sign && note("care", "wait", t(wallet.peers ? "notice-catching-up" : "notice-find-a-phone")),

@@ -85,7 +85,7 @@ struct Overview {
     /// Its hash, which an audit prints too.
     checkpoint_hash: String,
     /// Whether the ledger has signed one number twice.
-    schism: bool,
+    equivocation: bool,
     /// On a ledger, `signing` or the reason why not.
     settlement: Option<&'static str>,
     /// On a ledger, all that it has heard from. On a gateway, itself.
@@ -128,7 +128,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             }),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
-            schism: lattice.schism().is_some(),
+            equivocation: lattice.equivocation().is_some(),
             settlement: device.settlement().map(|state| state.name()),
             gateways,
             now: now(),

@@ -33,7 +33,7 @@ pub struct Summary {
     peers: usize,
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
-    schism: bool,
+    equivocation: bool,
 }
 
 /// In cents.
@@ -103,7 +103,7 @@ impl View<'_> {
             forked: lattice.is_forked(self.history.account()),
             peers: self.device.peers().len(),
             storage_full: self.device.is_storage_full(),
-            schism: outlook.schism,
+            equivocation: outlook.equivocation,
         }
     }
 
@@ -147,7 +147,7 @@ impl View<'_> {
         let lattice = self.device.lattice();
         Outlook {
             caught_up: lattice.store().is_caught_up(),
-            schism: lattice.schism().is_some(),
+            equivocation: lattice.equivocation().is_some(),
             at_risk: self.history.money().at_risk,
             limit: self.limit,
         }

@@ -34,7 +34,7 @@ pub fn folder(bytes: &[u8]) {
     assert!((0..device.lattice().len()).all(|at| sound.lattice().find(&device.lattice().id(Ref(at))).is_some()));
 }
 
-/// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's books.
+/// Any bytes as a key file, as the network's file, as a recovery phrase, and as an entry of the ledger's database.
 pub fn file(bytes: &[u8]) {
     if let Some(file) = serde_json::from_slice::<KeyFile>(bytes).ok().filter(|file| !file.is_locked()) {
         file.open("").map(|identity| identity.belongs_to(&WORLD.fixture.network));

@@ -161,7 +161,7 @@ impl World {
 
     /// Promise 4: each anchored block is posted once, in its account's order, for what it did.
     fn check_postings(&mut self, ledger: usize) -> Checked {
-        let postings = self.vault.books().postings(0, u32::MAX).map_err(|error| Broken(error.to_string()))?;
+        let postings = self.vault.database().postings(0, u32::MAX).map_err(|error| Broken(error.to_string()))?;
         let lattice = self.hosts[ledger].life().device.lattice();
         let mut accounts: BTreeMap<Address, (u32, i64)> = BTreeMap::new();
         for posting @ Posting { id, change, .. } in &postings {

@@ -25,7 +25,7 @@ impl World {
                 trace!(self, "{name} releases checkpoint {number}: {:?}", checkpoint.heads);
                 self.coverage.note(Seen::Checkpoint);
                 let is_safe = self.vault.volumes().iter().all(|volume| volume.tips.contains(&tip));
-                ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the books");
+                ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the database");
             }
         }
         Ok(())

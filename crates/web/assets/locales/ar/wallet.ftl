@@ -24,7 +24,7 @@ phones-near =
 notice-find-a-phone = لا يمكنك الدفع بعد. اقترب من هاتف كيستريل آخر.
 notice-catching-up = جارٍ التحديث. يمكنك الدفع عند انتهائه.
 notice-own-fork = حسابك صرف المال نفسه مرتين. استخدمه على هاتف واحد فقط.
-notice-schism = سجلات الهيئة متعارضة. أبلغ الهيئة الآن.
+notice-equivocation = سجلات الهيئة متعارضة. أبلغ الهيئة الآن.
 notice-unanswered = لم يصل رد على دفعتك بمبلغ { $amount }. اضغط لإكمالها.
 
 ## Paying

@@ -21,7 +21,7 @@ phones-near =
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-catching-up = Catching up. You can pay when it is done.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.
-notice-schism = The agency’s records disagree. Tell the agency now.
+notice-equivocation = The agency’s records disagree. Tell the agency now.
 notice-unanswered = Your payment of { $amount } got no answer. Tap to finish it.
 
 ## Paying

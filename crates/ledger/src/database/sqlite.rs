@@ -1,11 +1,11 @@
-//! Books in one SQLite file.
+//! The database in one SQLite file.
 
 use std::path::Path;
 
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, PublicKey};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::{Books, BooksError, Tip};
+use super::{Database, DatabaseError, Tip};
 use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large
@@ -14,20 +14,20 @@ const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PR
     PRAGMA foreign_keys = ON; PRAGMA cache_size = -131072; PRAGMA temp_store = MEMORY;
     PRAGMA wal_autocheckpoint = 16384;";
 
-/// Books in one SQLite file.
+/// The database in one SQLite file.
 pub struct Sqlite {
     connection: Connection,
     network: Network,
 }
 
 impl Sqlite {
-    /// Makes empty books in a file that holds none. The path `:memory:` keeps them off the disk.
-    pub fn create(file: &Path, network: &Network) -> Result<Self, BooksError> {
+    /// Makes an empty database in a file that holds none. The path `:memory:` keeps it off the disk.
+    pub fn create(file: &Path, network: &Network) -> Result<Self, DatabaseError> {
         let mut connection = Connection::open(file)?;
         connection.execute_batch(SETTINGS)?;
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if transaction.table_exists(None, "network")? {
-            return Err(BooksError::Exists(file.display().to_string()));
+            return Err(DatabaseError::Exists(file.display().to_string()));
         }
         transaction.execute_batch(include_str!("sqlite.sql"))?;
         transaction.execute("INSERT INTO network VALUES (?, ?)", [network.agency().0, network.ledger().0])?;
@@ -35,9 +35,9 @@ impl Sqlite {
         Ok(Self { connection, network: network.clone() })
     }
 
-    /// Opens books that exist.
-    pub fn open(file: &Path) -> Result<Self, BooksError> {
-        let missing = || BooksError::Missing(file.parent().unwrap_or(file).display().to_string());
+    /// Opens a database that exists.
+    pub fn open(file: &Path) -> Result<Self, DatabaseError> {
+        let missing = || DatabaseError::Missing(file.parent().unwrap_or(file).display().to_string());
         if !file.try_exists()? {
             return Err(missing());
         }
@@ -55,26 +55,26 @@ impl Sqlite {
     }
 }
 
-impl Books for Sqlite {
+impl Database for Sqlite {
     fn network(&self) -> &Network {
         &self.network
     }
 
-    fn tip(&mut self) -> Result<Tip, BooksError> {
+    fn tip(&mut self) -> Result<Tip, DatabaseError> {
         tip(&self.connection)
     }
 
-    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+    fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
         let mut select = self.connection.prepare_cached("SELECT entry FROM checkpoints WHERE number = ?")?;
         let bytes: Vec<u8> = select.query_row([number as i64], |row| row.get(0))?;
         Entry::decode(&bytes, number, &self.network)
     }
 
-    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+    fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         let (checkpoint, hash) = (entry.checkpoint(), entry.tip(&self.network).hash);
         let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         if tip(&transaction)? != (Tip { number: checkpoint.number - 1, hash: checkpoint.prev }) {
-            return Err(BooksError::Overtaken);
+            return Err(DatabaseError::Overtaken);
         }
         let number = checkpoint.number as i64;
         transaction.prepare_cached("INSERT INTO checkpoints VALUES (?, ?, ?, ?)")?.execute(params![
@@ -102,7 +102,7 @@ impl Books for Sqlite {
         Ok(transaction.commit()?)
     }
 
-    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         let mut select = self.connection.prepare_cached(
             "SELECT checkpoint, owner.address, seq, hash, change, payee.address, late FROM postings
              JOIN accounts owner ON owner.id = account LEFT JOIN accounts payee ON payee.id = late_payee
@@ -118,13 +118,13 @@ impl Books for Sqlite {
     }
 }
 
-fn tip(connection: &Connection) -> Result<Tip, BooksError> {
+fn tip(connection: &Connection) -> Result<Tip, DatabaseError> {
     let mut select = connection.prepare_cached("SELECT number, hash FROM checkpoints ORDER BY number DESC LIMIT 1")?;
     let tip = select.query_row([], |row| Ok(Tip { number: row.get::<_, i64>(0)? as u64, hash: Hash(row.get(1)?) }));
     Ok(tip.optional()?.unwrap_or_default())
 }
 
-impl From<rusqlite::Error> for BooksError {
+impl From<rusqlite::Error> for DatabaseError {
     fn from(error: rusqlite::Error) -> Self {
         use rusqlite::Error::{FromSqlConversionFailure, InvalidColumnType, QueryReturnedNoRows};
         let is_corrupt =
@@ -134,7 +134,7 @@ impl From<rusqlite::Error> for BooksError {
     }
 }
 
-impl From<std::io::Error> for BooksError {
+impl From<std::io::Error> for DatabaseError {
     fn from(error: std::io::Error) -> Self {
         Self::Failed(error.to_string())
     }

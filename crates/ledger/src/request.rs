@@ -1,11 +1,11 @@
-//! The one step of settlement that touches the books.
+//! The one step of settlement that touches the database.
 
 use kestrel_lattice::{BlockStore, Lattice};
 
-use crate::{Books, BooksError, Entry, Tip};
+use crate::{Database, DatabaseError, Entry, Tip};
 
-/// Work for the books' thread. It may hold a checkpoint that is not committed, so nothing can be read out of it.
-pub struct Errand(pub(crate) Task);
+/// Work for the database's thread. It may hold a checkpoint that is not committed, so nothing can be read out of it.
+pub struct Request(pub(crate) Task);
 
 pub(crate) enum Task {
     Commit(Box<Entry>),
@@ -16,29 +16,29 @@ pub(crate) enum Task {
     },
 }
 
-/// What came of an errand. Every checkpoint in it is safe in the books.
-pub struct Outcome(pub(crate) Result<Done, BooksError>);
+/// What came of a request. Every checkpoint in it is safe in the database.
+pub struct Response(pub(crate) Result<Done, DatabaseError>);
 
 pub(crate) enum Done {
     Committed(Box<Entry>),
     Read(Tip, Vec<Entry>),
 }
 
-impl Errand {
+impl Request {
     /// Does the work, and waits until it is durable.
-    pub fn run(self, books: &mut dyn Books) -> Outcome {
-        Outcome(match self.0 {
-            Task::Commit(entry) => books.append(&entry).map(|()| Done::Committed(entry)),
-            Task::Read { after, most } => read(books, after, most),
+    pub fn run(self, database: &mut dyn Database) -> Response {
+        Response(match self.0 {
+            Task::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
+            Task::Read { after, most } => read(database, after, most),
         })
     }
 }
 
-fn read(books: &mut dyn Books, after: u64, most: usize) -> Result<Done, BooksError> {
-    let tip = books.tip()?;
+fn read(database: &mut dyn Database, after: u64, most: usize) -> Result<Done, DatabaseError> {
+    let tip = database.tip()?;
     let (mut entries, mut weight) = (Vec::new(), 0);
     for number in after + 1..=tip.number {
-        let entry = books.entry(number)?;
+        let entry = database.entry(number)?;
         weight += entry.weight();
         entries.push(entry);
         if weight >= most {
@@ -50,18 +50,18 @@ fn read(books: &mut dyn Books, after: u64, most: usize) -> Result<Done, BooksErr
 
 /// Gives a lattice the next entries that it lacks, up to about `most` blocks. False if there were none to give.
 pub fn catch_up<S: BlockStore>(
-    books: &mut dyn Books,
+    database: &mut dyn Database,
     lattice: &mut Lattice<S>,
     most: usize,
-) -> Result<bool, BooksError> {
+) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
-    if let Done::Read(_, entries) = read(books, before, most)? {
+    if let Done::Read(_, entries) = read(database, before, most)? {
         restore(lattice, &entries);
     }
     Ok(lattice.last_checkpoint().0 > before)
 }
 
-/// Gives a lattice entries that are safe in the books, stopping at any that it contradicts.
+/// Gives a lattice entries that are safe in the database, stopping at any that it contradicts.
 pub(crate) fn restore<S: BlockStore>(lattice: &mut Lattice<S>, entries: &[Entry]) {
     for entry in entries {
         if entry.tip(lattice.network()).is_contradicted_by(lattice) {

@@ -29,15 +29,15 @@ fn the_alarm_reaches_a_phone_that_never_meets_the_ledger_and_outlives_its_restar
 
     let near = valley.gateway(1);
     for node in [&ledger, &near, &far, &phone] {
-        PATIENCE.until(|| node.status().is_some_and(|status| status["schism"].is_u64()));
+        PATIENCE.until(|| node.status().is_some_and(|status| status["equivocation"].is_u64()));
     }
-    PATIENCE.until(|| ledger.status().is_some_and(|status| status["settlement"] == "schism"));
+    PATIENCE.until(|| ledger.status().is_some_and(|status| status["settlement"] == "equivocation"));
     PATIENCE.until(|| fs::read_to_string(valley.path("9003.log")).unwrap().contains("ALARM"));
     drop((ledger, near, far, phone));
 
     let phone = stall();
     assert_eq!(PATIENCE.wait_for(|| phone.status())["checkpoint"], counted, "it counts neither side's any more");
-    assert_eq!(phone.call("GET /v1/wallet", "").unwrap()["schism"], true);
+    assert_eq!(phone.call("GET /v1/wallet", "").unwrap()["equivocation"], true);
     assert_eq!(advice(&phone), "risky", "not even a final payment is sure");
     assert!(valley.output("status --data net/all").unwrap().contains("ALARM"));
 }

@@ -1,4 +1,4 @@
--- The ledger's books. The database itself refuses a repeat, a gap, an overdraft and any change to the past.
+-- The ledger's database. The schema itself refuses a repeat, a gap, an overdraft and any change to the past.
 
 CREATE TABLE network (agency BLOB NOT NULL, ledger BLOB NOT NULL) STRICT;
 

@@ -9,11 +9,11 @@ use kestrel_lattice::fixture::Fixture;
 use kestrel_ledger::*;
 use rig::*;
 
-fn settle(economy: &mut Economy, books: &mut dyn Books) -> Process {
+fn settle(economy: &mut Economy, database: &mut dyn Database) -> Process {
     let mut process = Process::new(&economy.fixture);
     economy.grow(10);
     economy.show(&mut process.lattice);
-    process.finish(books);
+    process.finish(database);
     process
 }
 
@@ -72,16 +72,16 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
             let error = place.execute(&sql).expect_err(&sql);
             assert!(error.contains(complaint), "{sql}: {error}");
         }
-        let mut books = place.connect();
-        let first = books.entry(1).unwrap();
-        assert_eq!(books.append(&first), Err(BooksError::Overtaken));
-        audit(&mut *books, &process.lattice);
+        let mut database = place.connect();
+        let first = database.entry(1).unwrap();
+        assert_eq!(database.append(&first), Err(DatabaseError::Overtaken));
+        audit(&mut *database, &process.lattice);
         assert_eq!(place.execute(&late("1")), Ok(()));
         assert_eq!(place.execute(&pair("height + 1", "-balance", "1")), Ok(()));
         assert_eq!(place.execute(&post("height", "-balance")), Ok(()));
         assert_eq!(place.execute(&checkpoint("number + 1", "hash")), Ok(()));
-        let forged = books.tip().unwrap().number;
-        assert!(matches!(books.entry(forged), Err(BooksError::Corrupt(_))));
+        let forged = database.tip().unwrap().number;
+        assert!(matches!(database.entry(forged), Err(DatabaseError::Corrupt(_))));
     }
 }
 
@@ -89,12 +89,12 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
 fn a_ledger_is_made_once_and_only_on_request() {
     let (root, network) = (tempfile::tempdir().unwrap(), Fixture::new(1).network);
     let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
-    assert!(matches!(open(&dir, None, &network), Err(BooksError::Missing(_))));
-    assert!(matches!(open(&dir, Some(&mirror), &network), Err(BooksError::Missing(_))));
+    assert!(matches!(open(&dir, None, &network), Err(DatabaseError::Missing(_))));
+    assert!(matches!(open(&dir, Some(&mirror), &network), Err(DatabaseError::Missing(_))));
     assert!(!dir.exists() && !mirror.exists());
     create(&dir, &network).unwrap();
-    assert!(matches!(create(&dir, &network), Err(BooksError::Exists(_))));
-    assert!(matches!(open(&dir, None, &Fixture::new(2).network), Err(BooksError::Foreign(_))));
+    assert!(matches!(create(&dir, &network), Err(DatabaseError::Exists(_))));
+    assert!(matches!(open(&dir, None, &Fixture::new(2).network), Err(DatabaseError::Foreign(_))));
     assert!(open(&dir, Some(&dir), &network).is_err());
 }
 
@@ -114,7 +114,7 @@ fn one_old_empty_or_corrupt_copy_is_refilled_from_the_other() {
         let reopen = || open(&dir, Some(&mirror), &network).unwrap().0;
         create(&dir, &network).unwrap();
         settle(&mut economy, &mut *reopen());
-        let file = root.path().join(victim).join("books.sqlite");
+        let file = root.path().join(victim).join("ledger.sqlite");
         let old = fs::read(&file).unwrap();
         let released = settle(&mut economy, &mut *reopen()).checkpoints();
 
@@ -135,7 +135,7 @@ fn copies_that_disagree_are_refused() {
         create(dir, &network).unwrap();
         settle(&mut Economy::new(seed as u64), &mut Sqlite::in_folder(dir).unwrap());
     }
-    assert!(matches!(open(&dirs[0], Some(&dirs[1]), &network), Err(BooksError::Diverged(_))));
+    assert!(matches!(open(&dirs[0], Some(&dirs[1]), &network), Err(DatabaseError::Diverged(_))));
 }
 
 #[test]
@@ -144,7 +144,7 @@ fn a_mirror_takes_nothing_that_the_main_copy_refused() {
     let [mut main, mut other, mirror] = [(); 3].map(|()| Sqlite::create(Path::new(":memory:"), &network).unwrap());
     settle(&mut Economy::new(1), &mut main);
     settle(&mut Economy::new(2), &mut other);
-    let mut books = Mirrored { main, mirror };
-    assert_eq!(books.append(&other.entry(1).unwrap()), Err(BooksError::Overtaken));
-    assert_eq!(books.mirror.tip(), Ok(Tip::default()));
+    let mut database = Mirrored { main, mirror };
+    assert_eq!(database.append(&other.entry(1).unwrap()), Err(DatabaseError::Overtaken));
+    assert_eq!(database.mirror.tip(), Ok(Tip::default()));
 }

@@ -1,11 +1,11 @@
-//! Two copies of the books, so that one that has gone back in time is noticed.
+//! Two copies of the database, so that one that has gone back in time is noticed.
 
 use kestrel_lattice::{Network, Posting};
 
-use super::{Books, BooksError, Tip};
+use super::{Database, DatabaseError, Tip};
 use crate::Entry;
 
-/// Books whose entries are safe only once both copies have them.
+/// A database whose entries are safe only once both copies have them.
 pub struct Mirrored<B> {
     /// The copy that is written first.
     pub main: B,
@@ -13,31 +13,31 @@ pub struct Mirrored<B> {
     pub mirror: B,
 }
 
-impl<B: Books> Books for Mirrored<B> {
+impl<B: Database> Database for Mirrored<B> {
     fn network(&self) -> &Network {
         self.main.network()
     }
 
     /// Refills the shorter copy from the longer first.
-    fn tip(&mut self) -> Result<Tip, BooksError> {
+    fn tip(&mut self) -> Result<Tip, DatabaseError> {
         let mut copies = [(self.main.tip()?, &mut self.main, "main"), (self.mirror.tip()?, &mut self.mirror, "mirror")];
         copies.sort_by_key(|(tip, ..)| tip.number);
         let [(behind, shorter, name), (tip, longer, _)] = copies;
         if behind.number < tip.number {
-            tracing::warn!("the {name} copy of the books ends at {} of {}: refilling it", behind.number, tip.number);
+            tracing::warn!("the {name} copy of the database ends at {} of {}: refilling it", behind.number, tip.number);
         } else if behind != tip {
-            return Err(BooksError::Diverged(tip.number));
+            return Err(DatabaseError::Diverged(tip.number));
         }
         for number in behind.number + 1..=tip.number {
             match shorter.append(&longer.entry(number)?) {
-                Err(BooksError::Overtaken) => return Err(BooksError::Diverged(number - 1)),
+                Err(DatabaseError::Overtaken) => return Err(DatabaseError::Diverged(number - 1)),
                 other => other?,
             }
         }
         Ok(tip)
     }
 
-    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+    fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
         self.main.entry(number).or_else(|error| {
             tracing::error!("reading the mirror, because {error}; remove the main copy to have it rebuilt");
             self.mirror.entry(number)
@@ -45,12 +45,12 @@ impl<B: Books> Books for Mirrored<B> {
     }
 
     /// One after the other, so that the main copy alone decides between two entries with one number.
-    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+    fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         self.main.append(entry)?;
-        self.mirror.append(entry).map_err(|error| BooksError::Failed(format!("in the mirror, {error}")))
+        self.mirror.append(entry).map_err(|error| DatabaseError::Failed(format!("in the mirror, {error}")))
     }
 
-    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.main.postings(skip, most)
     }
 }

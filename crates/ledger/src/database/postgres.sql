@@ -1,4 +1,4 @@
--- The ledger's books. The database itself refuses a repeat, a gap, an overdraft and any change to the past.
+-- The ledger's database. The schema itself refuses a repeat, a gap, an overdraft and any change to the past.
 
 -- One row. Writers take turns by locking it.
 CREATE TABLE network (agency bytea NOT NULL, ledger bytea NOT NULL);

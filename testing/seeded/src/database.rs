@@ -1,17 +1,17 @@
-//! The ledger's books: real SQLite, perhaps mirrored, behind a door that sometimes fails.
+//! The ledger's database: real SQLite, perhaps mirrored, behind a door that sometimes fails.
 
 use std::path::Path;
 
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Books, BooksError, Entry, Mirrored, Sqlite, Tip};
+use kestrel_ledger::{Database, DatabaseError, Entry, Mirrored, Sqlite, Tip};
 
-/// Every ledger process uses these same books.
+/// Every ledger process uses this same database.
 pub enum Vault {
     Alone(Box<Volume>),
     Mirrored(Box<Mirrored<Volume>>),
 }
 
-/// One copy of the books.
+/// One copy of the database.
 pub struct Volume {
     sqlite: Sqlite,
     /// The tip after each entry.
@@ -21,7 +21,7 @@ pub struct Volume {
     /// How many times it has been swapped for an old copy.
     pub swaps: u32,
     /// What the database itself has refused.
-    pub refusal: Option<BooksError>,
+    pub refusal: Option<DatabaseError>,
 }
 
 impl Vault {
@@ -33,7 +33,7 @@ impl Vault {
         }
     }
 
-    pub fn books(&mut self) -> &mut dyn Books {
+    pub fn database(&mut self) -> &mut dyn Database {
         match self {
             Self::Alone(volume) => &mut **volume,
             Self::Mirrored(mirrored) => &mut **mirrored,
@@ -50,7 +50,7 @@ impl Vault {
 
 impl Volume {
     fn new(network: &Network) -> Self {
-        let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("books can be made in memory");
+        let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("a database can be made in memory");
         Self { sqlite, tips: Vec::new(), failure: None, swaps: 0, refusal: None }
     }
 
@@ -63,27 +63,27 @@ impl Volume {
         *self = Self { swaps: self.swaps + 1, ..old };
     }
 
-    fn door(&mut self) -> Result<(), BooksError> {
-        self.failure.take().map_or(Ok(()), |_| Err(BooksError::Failed("the storm".into())))
+    fn door(&mut self) -> Result<(), DatabaseError> {
+        self.failure.take().map_or(Ok(()), |_| Err(DatabaseError::Failed("the storm".into())))
     }
 }
 
-impl Books for Volume {
+impl Database for Volume {
     fn network(&self) -> &Network {
         self.sqlite.network()
     }
 
-    fn tip(&mut self) -> Result<Tip, BooksError> {
+    fn tip(&mut self) -> Result<Tip, DatabaseError> {
         self.door()?;
         self.sqlite.tip()
     }
 
-    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+    fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
         self.door()?;
         self.sqlite.entry(number)
     }
 
-    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+    fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         if self.failure != Some(false) {
             self.sqlite.append(entry).inspect_err(|error| self.refusal = Some(error.clone()))?;
             self.tips.push(entry.tip(self.network()));
@@ -91,7 +91,7 @@ impl Books for Volume {
         self.door()
     }
 
-    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.sqlite.postings(skip, most)
     }
 }

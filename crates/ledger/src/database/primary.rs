@@ -13,7 +13,7 @@ use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::BooksError;
+use super::DatabaseError;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 
@@ -33,8 +33,8 @@ pub struct Primary {
 }
 
 impl Servers {
-    pub fn parse(url: &str) -> Result<Self, BooksError> {
-        let all = url.parse::<Config>().ok().filter(|all| !all.get_hosts().is_empty()).ok_or(BooksError::BadUrl)?;
+    pub fn parse(url: &str) -> Result<Self, DatabaseError> {
+        let all = url.parse::<Config>().ok().filter(|all| !all.get_hosts().is_empty()).ok_or(DatabaseError::BadUrl)?;
         let servers = all.get_hosts().iter().enumerate().map(|(index, host)| {
             let mut one = Config::new();
             match host {
@@ -57,7 +57,7 @@ impl Servers {
     }
 
     /// Asks all at once, so that one that is frozen delays nothing.
-    pub async fn primary(&self) -> Result<Primary, BooksError> {
+    pub async fn primary(&self) -> Result<Primary, DatabaseError> {
         let attempt = |server: &Config| tokio::time::timeout(CONNECT_WITHIN, Primary::connect(server.clone()));
         let mut attempts: JoinSet<_> = self.0.iter().map(attempt).collect();
         let mut refusals = Vec::new();
@@ -68,7 +68,7 @@ impl Servers {
                 _ => refusals.push("no answer".into()),
             }
         }
-        Err(BooksError::Failed(format!("no server is the primary ({})", refusals.join("; "))))
+        Err(DatabaseError::Failed(format!("no server is the primary ({})", refusals.join("; "))))
     }
 }
 
@@ -105,15 +105,15 @@ impl Primary {
     }
 
     /// Whether commits wait for a standby.
-    pub async fn is_replicated(&self) -> Result<bool, BooksError> {
+    pub async fn is_replicated(&self) -> Result<bool, DatabaseError> {
         let row = self.client.query_one("SELECT current_setting('synchronous_standby_names') <> ''", &[]).await?;
         Ok(row.try_get(0)?)
     }
 
     /// Commits, and succeeds only if a standby confirmed it, where one is `required`.
-    pub async fn commit(&self, required: bool) -> Result<(), BooksError> {
+    pub async fn commit(&self, required: bool) -> Result<(), DatabaseError> {
         if required && !self.is_replicated().await? {
-            return Err(BooksError::Unreplicated);
+            return Err(DatabaseError::Unreplicated);
         }
         self.warned.store(false, SeqCst);
         self.client.batch_execute("COMMIT").await?;
@@ -121,9 +121,9 @@ impl Primary {
         // ends in plain success. Asking again catches the second, and lets the driver deliver the first.
         let is_replicated = self.is_replicated().await?;
         if self.warned.load(SeqCst) {
-            return Err(BooksError::Failed("no standby confirmed the commit".into()));
+            return Err(DatabaseError::Failed("no standby confirmed the commit".into()));
         }
-        if required && !is_replicated { Err(BooksError::Unreplicated) } else { Ok(()) }
+        if required && !is_replicated { Err(DatabaseError::Unreplicated) } else { Ok(()) }
     }
 }
 
@@ -133,7 +133,7 @@ impl Drop for Primary {
     }
 }
 
-impl From<tokio_postgres::Error> for BooksError {
+impl From<tokio_postgres::Error> for DatabaseError {
     fn from(error: tokio_postgres::Error) -> Self {
         match error.code() {
             Some(&SqlState::UNDEFINED_TABLE) => Self::Missing("that database".into()),

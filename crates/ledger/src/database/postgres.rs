@@ -1,4 +1,4 @@
-//! Books in PostgreSQL, which several ledger processes may share, and which outlive any one machine.
+//! The database in PostgreSQL, which several ledger processes may share, and which outlives any one machine.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
 use super::primary::{Primary, Servers};
-use super::{Books, BooksError, Tip};
+use super::{Database, DatabaseError, Tip};
 use crate::Entry;
 
 /// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.
@@ -24,7 +24,7 @@ pub enum Replication {
     Waived,
 }
 
-/// Books in PostgreSQL. Its methods block, so call them outside any async runtime.
+/// The database in PostgreSQL. Its methods block, so call them outside any async runtime.
 pub struct Postgres {
     session: Session,
     network: Network,
@@ -41,7 +41,7 @@ struct Session {
 
 impl Postgres {
     /// Makes a new, empty ledger in a database. Do this once in a network's life.
-    pub fn create(url: &str, network: &Network) -> Result<(), BooksError> {
+    pub fn create(url: &str, network: &Network) -> Result<(), DatabaseError> {
         Session::new(url)?.run(ANSWER_WITHIN, async |primary| {
             primary.client.batch_execute(concat!("BEGIN;", include_str!("postgres.sql"))).await?;
             let (agency, ledger) = (&network.agency().0[..], &network.ledger().0[..]);
@@ -50,13 +50,13 @@ impl Postgres {
         })
     }
 
-    /// Opens books that exist. The URL may name several servers; whichever is the primary at any time is used.
-    pub fn open(url: &str, replication: Replication) -> Result<Self, BooksError> {
+    /// Opens a database that exists. The URL may name several servers; whichever is the primary at any time is used.
+    pub fn open(url: &str, replication: Replication) -> Result<Self, DatabaseError> {
         let mut session = Session::new(url)?;
         let network = session.run(ANSWER_WITHIN, async |primary| {
             let row = primary.client.query_one("SELECT agency, ledger FROM network", &[]).await?;
             if replication == Replication::Required && !primary.is_replicated().await? {
-                return Err(BooksError::Unreplicated);
+                return Err(DatabaseError::Unreplicated);
             }
             Ok(Network::new(PublicKey(bytes(&row, 0)?), PublicKey(bytes(&row, 1)?)))
         })?;
@@ -64,14 +64,14 @@ impl Postgres {
     }
 }
 
-impl Books for Postgres {
+impl Database for Postgres {
     fn network(&self) -> &Network {
         &self.network
     }
 
     /// A commit whose wait for the standby was cut short can be read, yet is lost if the primary dies. So a new tip
     /// is followed by a write on the same server: the log is replicated in order, and confirming one confirms both.
-    fn tip(&mut self) -> Result<Tip, BooksError> {
+    fn tip(&mut self) -> Result<Tip, DatabaseError> {
         self.safe = self.session.run(ANSWER_WITHIN, async |primary| {
             let tip = tip(primary).await?;
             if tip != self.safe {
@@ -83,7 +83,7 @@ impl Books for Postgres {
         Ok(self.safe)
     }
 
-    fn entry(&mut self, number: u64) -> Result<Entry, BooksError> {
+    fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
         self.session.run(ANSWER_WITHIN, async |primary| {
             let select = "SELECT entry FROM checkpoints WHERE number = $1";
             let row = primary.client.query_one(select, &[&(number as i64)]).await?;
@@ -91,7 +91,7 @@ impl Books for Postgres {
         })
     }
 
-    fn append(&mut self, entry: &Entry) -> Result<(), BooksError> {
+    fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError> {
         let (checkpoint, new) = (entry.checkpoint(), entry.tip(&self.network));
         let postings: Vec<Posting> = entry.postings(&self.network).collect();
         let accounts: Vec<&[u8]> = postings.iter().map(|posting| &posting.id.account.0[..]).collect();
@@ -122,13 +122,13 @@ impl Books for Postgres {
             primary.commit(self.replication == Replication::Required).await.map(|()| true)
         })?;
         if !is_added {
-            return Err(BooksError::Overtaken);
+            return Err(DatabaseError::Overtaken);
         }
         self.safe = new;
         Ok(())
     }
 
-    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError> {
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         let posting = |row: &Row| {
             let seq = row.try_get::<_, i64>(2)? as u32;
             let id = BlockId { account: Address(bytes(row, 1)?), seq, hash: Hash(bytes(row, 3)?) };
@@ -147,7 +147,7 @@ impl Books for Postgres {
 }
 
 impl Session {
-    fn new(url: &str) -> Result<Self, BooksError> {
+    fn new(url: &str) -> Result<Self, DatabaseError> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         Ok(Self { servers: Servers::parse(url)?, primary: None, runtime })
     }
@@ -156,15 +156,15 @@ impl Session {
     fn run<T>(
         &mut self,
         within: Duration,
-        work: impl AsyncFnOnce(&Primary) -> Result<T, BooksError>,
-    ) -> Result<T, BooksError> {
+        work: impl AsyncFnOnce(&Primary) -> Result<T, DatabaseError>,
+    ) -> Result<T, DatabaseError> {
         self.runtime.block_on(async {
             let primary = match self.primary.take() {
                 Some(primary) => primary,
                 None => self.servers.primary().await?,
             };
             let result = tokio::time::timeout(within, work(&primary)).await;
-            let result = result.unwrap_or_else(|_| Err(BooksError::Failed("the primary did not answer".into())));
+            let result = result.unwrap_or_else(|_| Err(DatabaseError::Failed("the primary did not answer".into())));
             self.primary = result.is_ok().then_some(primary);
             // Lets the socket close now, and with it any lock, since nothing drives it between calls.
             tokio::task::yield_now().await;
@@ -173,13 +173,13 @@ impl Session {
     }
 }
 
-async fn tip(primary: &Primary) -> Result<Tip, BooksError> {
+async fn tip(primary: &Primary) -> Result<Tip, DatabaseError> {
     let select = "SELECT number, hash FROM checkpoints ORDER BY number DESC LIMIT 1";
     let Some(row) = primary.client.query_opt(select, &[]).await? else { return Ok(Tip::default()) };
     Ok(Tip { number: row.try_get::<_, i64>(0)? as u64, hash: Hash(bytes(&row, 1)?) })
 }
 
-fn bytes<const N: usize>(row: &Row, column: usize) -> Result<[u8; N], BooksError> {
+fn bytes<const N: usize>(row: &Row, column: usize) -> Result<[u8; N], DatabaseError> {
     let bytes: &[u8] = row.try_get(column)?;
-    bytes.try_into().map_err(|_| BooksError::Corrupt("a hash or key has the wrong length".into()))
+    bytes.try_into().map_err(|_| DatabaseError::Corrupt("a hash or key has the wrong length".into()))
 }

@@ -1,4 +1,4 @@
-//! The books: every checkpoint that the ledger has signed, with its postings and its blocks.
+//! The database: every checkpoint that the ledger has signed, with its postings and its blocks.
 
 mod folder;
 mod mirrored;
@@ -16,26 +16,26 @@ use crate::Entry;
 
 /// An append-only chain of entries.
 ///
-/// *Safe* below means durable in as many places as these books keep, so that the checkpoint may be released.
-pub trait Books {
-    /// The network that they belong to.
+/// *Safe* below means durable in as many places as this database keep, so that the checkpoint may be released.
+pub trait Database {
+    /// The network that it belongs to.
     fn network(&self) -> &Network;
 
     /// The last checkpoint. It and all before it are safe, even if their `append` failed.
-    fn tip(&mut self) -> Result<Tip, BooksError>;
+    fn tip(&mut self) -> Result<Tip, DatabaseError>;
 
     /// Reads an entry no later than the tip.
-    fn entry(&mut self, number: u64) -> Result<Entry, BooksError>;
+    fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError>;
 
     /// Adds the entry that follows the tip, and its postings, all or nothing. On success it is safe. After an
     /// error it may or may not be there.
-    fn append(&mut self, entry: &Entry) -> Result<(), BooksError>;
+    fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError>;
 
     /// Up to `most` postings in the order applied, leaving out the first `skip`.
-    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, BooksError>;
+    fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError>;
 }
 
-/// The number and hash of the last checkpoint in some books; zeros if they have none.
+/// The number and hash of the last checkpoint in a database; zeros if it has none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Tip {
     /// Its number.
@@ -51,28 +51,28 @@ impl Tip {
     }
 }
 
-/// Why the books did not do as they were asked.
+/// Why the database did not do as it was asked.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum BooksError {
-    /// They were never made in that place, or are gone from it.
+pub enum DatabaseError {
+    /// It was never made in that place, or is gone from it.
     #[error("there is no ledger in {0}; if this network has never had one, make it with `kestrel create-ledger`")]
     Missing(String),
-    /// They were to be made, and are there already.
+    /// It was to be made, and is there already.
     #[error("there is already a ledger in {0}")]
     Exists(String),
-    /// They name other keys.
+    /// It names other keys.
     #[error("the ledger in {0} belongs to another network")]
     Foreign(String),
     /// The entry does not follow the tip, as when a second process wrote first. Nothing was added.
-    #[error("the books are not at the checkpoint before this one")]
+    #[error("the database is not at the checkpoint before this one")]
     Overtaken,
     /// Neither copy continues the other, so neither can mend it.
     #[error(
-        "the books and their mirror hold different checkpoints numbered {0}; keep the copy that gateways agree with"
+        "the database and its mirror hold different checkpoints numbered {0}; keep the copy that gateways agree with"
     )]
     Diverged(u64),
     /// What was read is not what the ledger wrote.
-    #[error("the books are corrupt: {0}")]
+    #[error("the database is corrupt: {0}")]
     Corrupt(String),
     /// A commit would be on one machine only.
     #[error("PostgreSQL waits for no standby (synchronous_standby_names is empty), so it could lose a checkpoint")]
@@ -81,6 +81,6 @@ pub enum BooksError {
     #[error("not a PostgreSQL URL such as postgres://USER@HOST1,HOST2/NAME")]
     BadUrl,
     /// Anything else, a broken constraint included.
-    #[error("the books failed: {0}")]
+    #[error("the database failed: {0}")]
     Failed(String),
 }
