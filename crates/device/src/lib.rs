@@ -24,7 +24,7 @@ use kestrel_sync::session::{Job, Merge};
 use kestrel_sync::{Clock, Meter, Peer, Role};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
-pub use settlement::SettlementState;
+pub use settlement::{SettlementReport, SettlementState};
 pub use uplink::Uplink;
 
 /// What the world is to do for a device.
@@ -65,7 +65,7 @@ pub struct Device<D: Disk> {
     alarmed: bool,
     heard: BTreeMap<&'static str, u64>,
     /// Only the ledger has one.
-    database: Option<settlement::Database>,
+    ledger: Option<settlement::Ledger>,
     /// Last, so that the folder stays locked until its files are closed.
     disk: D,
 }
@@ -112,7 +112,7 @@ impl<D: Disk> Device<D> {
             owner =
                 Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
-        let database = (identity.key.public() == *network.ledger()).then_some(settlement::Database::UNREAD);
+        let ledger = (identity.key.public() == *network.ledger()).then(settlement::Ledger::new);
         let role = Role::of(network, &identity.address());
         Ok(Self {
             merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
@@ -133,7 +133,7 @@ impl<D: Disk> Device<D> {
             storage_full: false,
             alarmed: false,
             heard: BTreeMap::new(),
-            database,
+            ledger,
             disk,
         })
     }

@@ -1,5 +1,8 @@
 //! What a ledger's device knows of its database, which the crate above keeps.
 
+use std::time::Duration;
+
+use kestrel_lattice::Address;
 use kestrel_store::Disk;
 
 use super::Device;
@@ -7,7 +10,7 @@ use super::Device;
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SettlementState {
-    /// It has only just started.
+    /// It has not yet heard from its gateways whether it has forgotten any checkpoint.
     Listening,
     /// It anchors whatever wins.
     Signing,
@@ -17,7 +20,7 @@ pub enum SettlementState {
     Behind,
     /// Its database does not answer.
     Unavailable,
-    /// Two different checkpoints have this number. Only people can put that right.
+    /// Two different checkpoints have this number. The agency must name a new ledger key.
     Equivocation(u64),
 }
 
@@ -35,34 +38,61 @@ impl SettlementState {
     }
 }
 
-pub(super) struct Database {
-    state: SettlementState,
-    /// It has been read to its end since the start. Until then, the log may be an old one.
-    are_read: bool,
+/// What a ledger is doing, and what it waits for.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SettlementReport {
+    /// Whether it is signing.
+    pub state: SettlementState,
+    /// The gateways that it has yet to hear before it signs.
+    pub awaited_gateways: Vec<Address>,
+    /// How many sends it cannot anchor, because their money has not come.
+    pub waiting_sends: usize,
+    /// How long the oldest of those has waited.
+    pub longest_wait: Duration,
 }
 
-impl Database {
-    pub const UNREAD: Self = Self { state: SettlementState::Listening, are_read: false };
+impl From<SettlementState> for SettlementReport {
+    fn from(state: SettlementState) -> Self {
+        Self { state, awaited_gateways: Vec::new(), waiting_sends: 0, longest_wait: Duration::ZERO }
+    }
+}
+
+pub(super) struct Ledger {
+    report: SettlementReport,
+    /// The database has been read to its end since the start. Until then, the log may be an old one.
+    has_read_database: bool,
+}
+
+impl Ledger {
+    pub fn new() -> Self {
+        Self { report: SettlementState::Listening.into(), has_read_database: false }
+    }
 }
 
 impl<D: Disk> Device<D> {
     /// On a ledger, what its settlement is doing.
-    pub fn settlement(&self) -> Option<SettlementState> {
-        self.database.as_ref().map(|database| database.state)
+    pub fn settlement(&self) -> Option<&SettlementReport> {
+        self.ledger.as_ref().map(|ledger| &ledger.report)
     }
 
     /// Changes that. A ledger that signs has all that was ever settled, and so is caught up.
-    pub fn set_settlement(&mut self, state: SettlementState) {
-        let database = self.database.as_mut().expect("only the ledger settles");
-        database.state = state;
-        database.are_read |= matches!(state, SettlementState::Signing | SettlementState::Equivocation(_));
+    pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
+        let ledger = self.ledger.as_mut().expect("only the ledger settles");
+        ledger.report = report.into();
+        let state = ledger.report.state;
+        ledger.has_read_database |= matches!(state, SettlementState::Signing | SettlementState::Equivocation(_));
         if state == SettlementState::Signing {
             self.lattice.store_mut().set_caught_up(true);
         }
     }
 
+    /// Each neighbour that has said how many checkpoints it has, and that number. A restarted ledger waits for these.
+    pub fn peer_checkpoints(&self) -> impl Iterator<Item = (Address, u64)> {
+        self.neighbours.iter().filter_map(|(peer, it)| Some((it.key.address(), self.feed.claimed_by(*peer)?)))
+    }
+
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn vouches(&self) -> bool {
-        self.lattice.store().is_caught_up() && self.database.as_ref().is_none_or(|database| database.are_read)
+        self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)
     }
 }

@@ -53,6 +53,13 @@ enum Command {
         #[command(flatten)]
         database: ledger::Place,
     },
+    /// See what a running ledger waits for, or tell it to stop waiting
+    #[command(subcommand)]
+    Settlement(ledger::settlement::Command),
+    /// Copy a ledger's database into a folder, while it runs or not
+    Backup(ledger::backup::Backup),
+    /// Put a stopped ledger's database back, so that it hears all its gateways before it signs again
+    Restore(ledger::backup::Restore),
     /// Print a ledger's postings as CSV, in the order applied
     Postings(ledger::Place),
     /// Start a whole mesh of processes, load it, and check the promises
@@ -99,6 +106,9 @@ fn run(command: Command) -> Result<()> {
         }
         Command::Ledger(args) => ledger::run(args),
         Command::CreateLedger { network, database } => ledger::create(&network, &database),
+        Command::Settlement(command) => ledger::settlement::run(command),
+        Command::Backup(args) => ledger::backup::back_up(&args),
+        Command::Restore(args) => ledger::backup::restore(&args),
         Command::Postings(database) => ledger::postings(&database),
         Command::Sim(args) => sim::run(args),
         Command::Forge(args) => forge::run(&args),

@@ -9,16 +9,24 @@
 //!
 //! Only the second step does IO. [`run`] drives all three on a real node.
 
+mod api;
 mod database;
+mod deadline;
 mod driver;
 mod entry;
 mod gather;
+mod listening;
 mod request;
+mod settings;
 mod settlement;
 
-pub use database::{Database, DatabaseError, Mirrored, Postgres, Replication, Sqlite, Tip, create, open};
+pub use database::{
+    Database, DatabaseError, Mirrored, Note, NoteChanges, Notes, Postgres, Replication, Sqlite, Tip, back_up, create,
+    open, open_or_replace, restore,
+};
 pub use driver::run;
 pub use entry::Entry;
 pub use kestrel_node::SettlementState as State;
 pub use request::{Request, Response, catch_up};
-pub use settlement::{Settings, Settlement};
+pub use settings::Settings;
+pub use settlement::Settlement;

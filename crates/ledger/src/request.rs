@@ -2,10 +2,14 @@
 
 use kestrel_lattice::{BlockStore, Lattice};
 
-use crate::{Database, DatabaseError, Entry, Tip};
+use crate::{Database, DatabaseError, Entry, NoteChanges, Notes, Tip};
 
 /// Work for the database's thread. It may hold a checkpoint that is not committed, so nothing can be read out of it.
-pub struct Request(pub(crate) Task);
+pub struct Request {
+    /// These are written first, so that a gateway is on record before the next checkpoint can reach it.
+    pub(crate) notes: NoteChanges,
+    pub(crate) task: Task,
+}
 
 pub(crate) enum Task {
     Commit(Box<Entry>),
@@ -13,28 +17,39 @@ pub(crate) enum Task {
     Read {
         after: u64,
         most: usize,
+        with_notes: bool,
     },
 }
 
 /// What came of a request. Every checkpoint in it is safe in the database.
-pub struct Response(pub(crate) Result<Done, DatabaseError>);
+pub struct Response(pub(crate) Result<(NoteChanges, Done), DatabaseError>);
 
 pub(crate) enum Done {
     Committed(Box<Entry>),
-    Read(Tip, Vec<Entry>),
+    Read(Tip, Vec<Entry>, Option<Notes>),
 }
 
 impl Request {
     /// Does the work, and waits until it is durable.
     pub fn run(self, database: &mut dyn Database) -> Response {
-        Response(match self.0 {
-            Task::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Task::Read { after, most } => read(database, after, most),
-        })
+        let written = if self.notes.is_empty() { Ok(()) } else { database.write_notes(&self.notes) };
+        Response(written.and_then(|()| self.task.run(database)).map(|done| (self.notes, done)))
     }
 }
 
-fn read(database: &mut dyn Database, after: u64, most: usize) -> Result<Done, DatabaseError> {
+impl Task {
+    fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
+        match self {
+            Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
+            Self::Read { after, most, with_notes } => {
+                let (tip, entries) = read(database, after, most)?;
+                Ok(Done::Read(tip, entries, with_notes.then(|| database.notes()).transpose()?))
+            }
+        }
+    }
+}
+
+fn read(database: &mut dyn Database, after: u64, most: usize) -> Result<(Tip, Vec<Entry>), DatabaseError> {
     let tip = database.tip()?;
     let (mut entries, mut weight) = (Vec::new(), 0);
     for number in after + 1..=tip.number {
@@ -45,7 +60,7 @@ fn read(database: &mut dyn Database, after: u64, most: usize) -> Result<Done, Da
             break;
         }
     }
-    Ok(Done::Read(tip, entries))
+    Ok((tip, entries))
 }
 
 /// Gives a lattice the next entries that it lacks, up to about `most` blocks. False if there were none to give.
@@ -55,14 +70,12 @@ pub fn catch_up<S: BlockStore>(
     most: usize,
 ) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
-    if let Done::Read(_, entries) = read(database, before, most)? {
-        restore(lattice, &entries);
-    }
+    insert_entries(lattice, &read(database, before, most)?.1);
     Ok(lattice.last_checkpoint().0 > before)
 }
 
 /// Gives a lattice entries that are safe in the database, stopping at any that it contradicts.
-pub(crate) fn restore<S: BlockStore>(lattice: &mut Lattice<S>, entries: &[Entry]) {
+pub(crate) fn insert_entries<S: BlockStore>(lattice: &mut Lattice<S>, entries: &[Entry]) {
     for entry in entries {
         if entry.tip(lattice.network()).is_contradicted_by(lattice) {
             return;

@@ -1,33 +1,21 @@
 //! When the ledger signs, and when it lets a checkpoint out. No IO: lattice and time go in, requests come out.
 
+use kestrel_lattice::{Address, BlockId};
+use kestrel_node::SettlementReport;
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, Ref, SecretKey};
 use kestrel_node::SettlementState as State;
 
+use crate::database::{Note, NoteCache};
+use crate::deadline::Deadline;
 use crate::entry::Content;
 use crate::gather::{gather, is_proved};
-use crate::request::{Done, Task, restore};
-use crate::{DatabaseError, Request, Response, Tip};
-
-/// How often and how much the ledger settles.
-#[derive(Debug, Clone, Copy)]
-pub struct Settings {
-    /// The time between checkpoints, unless there is a backlog.
-    pub interval: Duration,
-    /// The blocks in a checkpoint. A head takes 68 bytes, and the device's thread is held for each block.
-    pub most: usize,
-    /// How long after its start the ledger signs nothing, so that gateways can show it what it may have forgotten.
-    pub listen: Duration,
-}
-
-impl Settings {
-    /// For a database that is in two places, where one old copy is noticed without anybody's help.
-    pub const REDUNDANT: Self = Self { interval: Duration::from_secs(1), most: 20_000, listen: Duration::ZERO };
-    /// For a single copy. A gateway finds a restored link within five seconds.
-    pub const ALONE: Self = Self { listen: Duration::from_secs(6), ..Self::REDUNDANT };
-}
+use crate::listening::Listening;
+use crate::request::{Done, Task, insert_entries};
+use crate::{DatabaseError, Request, Response, Settings, Tip};
 
 /// The ledger's part in a device. Call [`Settlement::prepare`] often, and give the response of each request to
 /// [`Settlement::release`]. After a crash, start a new one.
@@ -35,7 +23,6 @@ pub struct Settlement {
     key: SecretKey,
     settings: Settings,
     state: State,
-    listen_until: Duration,
     due: Duration,
     /// The database's tip as last seen, unless a request has failed since.
     tip: Option<Tip>,
@@ -44,6 +31,12 @@ pub struct Settlement {
     /// The last that was held here then, whether or not it counted.
     shown_at_read: u64,
     away: Option<Away>,
+    notes: NoteCache,
+    has_read_notes: bool,
+    /// The gateways that are linked, and the last checkpoint that each says it has.
+    linked: BTreeMap<Address, u64>,
+    listening: Option<Listening>,
+    deadline: Deadline,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: BTreeSet<Ref>,
     history: PostingHistory,
@@ -63,12 +56,17 @@ impl Settlement {
             key,
             settings,
             state: State::Listening,
-            listen_until: now + settings.listen,
+
             due: now,
             tip: None,
             counted_at_read: 0,
             shown_at_read: 0,
             away: None,
+            notes: NoteCache::default(),
+            has_read_notes: false,
+            linked: BTreeMap::new(),
+            listening: Some(Listening::new(now)),
+            deadline: Deadline::new(settings.deadline, now),
             kept: BTreeSet::new(),
             history: PostingHistory::default(),
         }
@@ -82,6 +80,66 @@ impl Settlement {
     /// When [`Settlement::prepare`] next has something to do.
     pub fn due(&self) -> Duration {
         self.due
+    }
+
+    /// What it was started with.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// What the node's status and metrics say of it.
+    pub fn report(&self) -> SettlementReport {
+        SettlementReport {
+            state: self.state,
+            awaited_gateways: self.awaited_gateways(),
+            waiting_sends: self.waiting_sends().len(),
+            longest_wait: self.waiting_sends().next().map_or(Duration::ZERO, |(_, waited)| waited),
+        }
+    }
+
+    /// The gateways that it has yet to hear before it signs.
+    pub fn awaited_gateways(&self) -> Vec<Address> {
+        let tip = self.tip.unwrap_or_default().number;
+        self.listening.iter().flat_map(|listening| listening.awaited(&self.notes, tip)).collect()
+    }
+
+    /// Whether the database is known to have gone back in time, so that it waits for those without a limit.
+    pub fn is_restored(&self) -> bool {
+        self.notes.has(Note::Restored)
+    }
+
+    /// The sends that wait for their money, oldest first, each with how long it has.
+    pub fn waiting_sends(&self) -> impl ExactSizeIterator<Item = (BlockId, Duration)> {
+        self.deadline.waiting()
+    }
+
+    /// Takes each neighbour's word on its last checkpoint. Call it before [`Settlement::prepare`].
+    pub fn hear(&mut self, neighbours: impl IntoIterator<Item = (Address, u64)>) {
+        let mut claims: Vec<_> = neighbours.into_iter().collect();
+        // Of a gateway's several links, the one with the highest claim comes last and stays.
+        claims.sort_unstable();
+        self.linked = BTreeMap::new();
+        self.linked.extend(claims);
+    }
+
+    /// Stops listening, at the operator's word, and forgets the gateways that were not heard. Returns those.
+    pub fn overrule(&mut self) -> Result<Vec<Address>, State> {
+        if self.state != State::Listening || !self.has_read_notes {
+            return Err(self.state);
+        }
+        let awaited = self.awaited_gateways();
+        awaited.iter().for_each(|gateway| self.notes.remove(Note::Gateway(*gateway)));
+        self.stop_listening();
+        Ok(awaited)
+    }
+
+    /// Ends a send's wait, at the agency's word. False if no such send waits.
+    pub fn force<S: BlockStore>(&mut self, lattice: &Lattice<S>, id: BlockId) -> bool {
+        let is_waiting = lattice.find(&id).is_some_and(|send| lattice.waiting_sends().any(|at| at == send));
+        if is_waiting {
+            self.notes.set(Note::Forced(id), 0);
+        }
+        is_waiting
     }
 
     /// The next request, if one is due and none is away. The lattice must be settled.
@@ -99,7 +157,15 @@ impl Settlement {
         }
         self.due = now + self.settings.interval;
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
+        self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
+        if self.state == State::Signing {
+            self.stop_listening();
+        } else if self.state == State::Behind && !self.is_restored() {
+            // The gateway that has proved this may itself lag behind another.
+            self.notes.set(Note::Restored, 0);
+            self.listening = Some(Listening::new(now));
+        }
         match self.state {
             State::Equivocation(_) => None,
             State::Signing => self.sign(lattice, tip, is_admitting).or_else(|| Some(self.read(lattice))),
@@ -117,7 +183,7 @@ impl Settlement {
     ) -> Result<(), DatabaseError> {
         let away = self.away.take().expect("a response follows a request");
         let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
-        let hurry = match response.0 {
+        let hurry = match response.0.inspect(|(written, _)| self.notes.saved(written)).map(|(_, done)| done) {
             Ok(Done::Committed(entry)) => {
                 let tip = *self.tip.insert(entry.tip(lattice.network()));
                 // If a rival turned up during the commit, ours stays in the database and nobody ever sees two.
@@ -128,12 +194,17 @@ impl Settlement {
                 self.kept.extend(away.keeps);
                 away.has_backlog
             }
-            Ok(Done::Read(tip, entries)) => {
+            Ok(Done::Read(tip, entries, notes)) => {
+                if let Some(notes) = notes {
+                    self.notes.notes.extend(notes);
+                    self.deadline.resume(&self.notes);
+                    self.has_read_notes = true;
+                }
                 if known.is_none_or(|known| tip.number < known.number) {
                     self.kept.clear();
                 }
                 self.tip = Some(tip);
-                restore(lattice, &entries);
+                insert_entries(lattice, &entries);
                 let is_news = known != Some(tip) && self.state != State::Unavailable;
                 is_news || lattice.last_checkpoint().0 > counted || tip.number < self.counted_at_read
             }
@@ -149,6 +220,20 @@ impl Settlement {
         Ok(())
     }
 
+    fn observe<S: BlockStore>(&mut self, lattice: &Lattice<S>, now: Duration, is_admitting: bool) {
+        self.linked.keys().for_each(|gateway| self.notes.set(Note::Gateway(*gateway), 0));
+        self.listening.iter_mut().for_each(|listening| listening.hear(&self.linked));
+        // In the middle of a bundle, sends wait for slices that are about to come.
+        if !is_admitting {
+            self.deadline.look(lattice, &mut self.notes, now, self.settings.interval);
+        }
+    }
+
+    fn stop_listening(&mut self) {
+        self.listening = None;
+        self.notes.remove(Note::Restored);
+    }
+
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
         if let Some(number) = lattice.equivocation().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
@@ -157,7 +242,7 @@ impl Settlement {
             State::Behind
         } else if tip.number != counted || lattice.pending_checkpoints().next().is_some() {
             State::Restoring
-        } else if now < self.listen_until {
+        } else if self.listening.as_ref().is_some_and(|it| !it.is_over(&self.notes, &self.settings, tip.number, now)) {
             State::Listening
         } else {
             State::Signing
@@ -168,12 +253,21 @@ impl Settlement {
         self.counted_at_read = lattice.last_checkpoint().0;
         self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
         self.away = Some(Away::default());
-        Request(Task::Read { after: self.counted_at_read, most: self.settings.most })
+        self.request(Task::Read {
+            after: self.counted_at_read,
+            most: self.settings.most,
+            with_notes: !self.has_read_notes,
+        })
+    }
+
+    fn request(&self, task: Task) -> Request {
+        Request { notes: self.notes.unsaved.clone(), task }
     }
 
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
-        let proposal = lattice.propose(self.settings.most);
+        let is_overdue = |send| !is_admitting && self.deadline.is_overdue(lattice, &self.notes, send);
+        let proposal = lattice.propose_forcing(self.settings.most, is_overdue);
         if proposal.postings.is_empty() {
             return None;
         }
@@ -215,6 +309,6 @@ impl Settlement {
             return None;
         }
         self.away = Some(Away { keeps, has_backlog });
-        Some(Request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
+        Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
 }

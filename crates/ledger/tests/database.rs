@@ -148,3 +148,62 @@ fn a_mirror_takes_nothing_that_the_main_copy_refused() {
     assert_eq!(database.append(&other.entry(1).unwrap()), Err(DatabaseError::Overtaken));
     assert_eq!(database.mirror.tip(), Ok(Tip::default()));
 }
+
+#[test]
+fn a_database_in_another_format_is_refused_and_left_as_it_was() {
+    let network = Fixture::new(1).network;
+    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 3)] {
+        let root = tempfile::tempdir().unwrap();
+        let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
+        create(&mirror, &network).unwrap();
+        fs::create_dir(&dir).unwrap();
+        let sql = format!("CREATE TABLE network (agency, ledger); PRAGMA user_version = {format}");
+        rusqlite::Connection::open(dir.join(file)).unwrap().execute_batch(&sql).unwrap();
+        let before = fs::read(dir.join(file)).unwrap();
+        for mirror in [None, Some(mirror.as_path())] {
+            assert_eq!(
+                open(&dir, mirror, &network).err(),
+                Some(DatabaseError::Format(dir.display().to_string(), format))
+            );
+        }
+        assert!(open_or_replace(&dir, &network).is_err());
+        assert_eq!((fs::read(dir.join(file)).unwrap(), dir.read_dir().unwrap().count()), (before, 1));
+    }
+    let Some(schema) = Schema::new() else { return };
+    sql_on(&schema.url, "CREATE TABLE network AS SELECT ''::bytea AS agency, ''::bytea AS ledger").unwrap();
+    assert!(matches!(Postgres::open(&schema.url, Replication::Waived), Err(DatabaseError::Format(_, 1))));
+}
+
+#[test]
+fn a_backup_is_restored_into_any_kind_of_database() {
+    let mut economy = Economy::new(1);
+    let (network, saved) = (economy.fixture.network.clone(), tempfile::tempdir().unwrap());
+    let gateway = economy.fixture.address(1);
+    let mut source = Place::all(&network).pop().map(|place| (place.connect(), place)).unwrap();
+    let notes = [(Note::Gateway(gateway), Some(0)), (Note::Clock, Some(7))];
+    source.0.write_notes(&notes.into()).unwrap();
+    source.0.write_notes(&[(Note::Clock, None)].into()).unwrap();
+    let process = settle(&mut economy, &mut *source.0);
+    assert_eq!(back_up(&mut *source.0, saved.path()), source.0.tip());
+    for place in Place::all(&network) {
+        let (mut database, mut backup) = (place.connect(), Sqlite::in_folder(saved.path()).unwrap());
+        assert_eq!(restore(&mut *database, Some(&mut backup), &[]), Ok(vec![gateway]));
+        assert!(database.notes().unwrap().contains_key(&Note::Restored));
+        audit(&mut *database, &process.lattice);
+    }
+}
+
+#[test]
+fn postgres_notices_that_its_rows_were_loaded_from_a_dump() {
+    let (Some(schema), fixture) = (Schema::new(), Fixture::new(1)) else { return };
+    Postgres::create(&schema.url, &fixture.network).unwrap();
+    let mut database = Postgres::open(&schema.url, Replication::Waived).unwrap();
+    database.write_notes(&[(Note::Gateway(fixture.address(1)), Some(0))].into()).unwrap();
+    let reload = "WITH dump AS (DELETE FROM written_in RETURNING *) INSERT INTO written_in SELECT * FROM dump";
+    for (sql, is_restored) in [("VACUUM (FULL, FREEZE) written_in", false), (reload, true), ("SELECT", false)] {
+        sql_on(&schema.url, sql).unwrap();
+        database.check_for_copy().unwrap();
+        assert_eq!(database.notes().unwrap().contains_key(&Note::Restored), is_restored, "{sql}");
+        database.write_notes(&[(Note::Restored, None)].into()).unwrap();
+    }
+}

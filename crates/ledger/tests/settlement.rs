@@ -41,6 +41,14 @@ impl Database for Doubtful<'_> {
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.database.postings(skip, most)
     }
+
+    fn notes(&mut self) -> Result<Notes, DatabaseError> {
+        self.database.notes()
+    }
+
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
+        self.database.write_notes(changes)
+    }
 }
 
 fn in_memory(network: &Network) -> Sqlite {

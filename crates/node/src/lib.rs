@@ -7,5 +7,5 @@ pub mod api;
 pub mod files;
 mod shell;
 
-pub use kestrel_device::{Action, Device, Evidence, Lane, Message, SettlementState, Uplink};
+pub use kestrel_device::{Action, Device, Evidence, Lane, Message, SettlementReport, SettlementState, Uplink};
 pub use shell::{Error, Handle, Node, Options, Stopped, fetch_voucher, lane};

@@ -89,7 +89,8 @@ struct Source {
 #[derive(Default)]
 struct Neighbour {
     counted: u64,
-    told: u64,
+    has_spoken: bool,
+    told: Option<u64>,
     /// If it follows us: in which form, and how far it has been sent.
     follows: Option<(Form, u64)>,
     /// Its count when it was last found too far behind to be fed.
@@ -125,7 +126,9 @@ impl Feed {
     pub fn receive(&mut self, now: Duration, lattice: &mut Lattice<impl BlockStore>, peer: Peer, message: Message) {
         let Some(neighbour) = self.peers.get_mut(&peer) else { return };
         match message {
-            Message::Counted(number) => neighbour.counted = neighbour.counted.max(number),
+            Message::Counted(number) => {
+                (neighbour.counted, neighbour.has_spoken) = (neighbour.counted.max(number), true)
+            }
             Message::Follow(form) => neighbour.follows = form.map(|form| (form, neighbour.counted)),
             Message::Settled(delivery) => {
                 let counted = lattice.last_checkpoint().0;
@@ -169,6 +172,11 @@ impl Feed {
         std::mem::take(&mut self.left_behind)
     }
 
+    /// How many checkpoints a neighbour says it has counted, once it has said.
+    pub fn claimed_by(&self, peer: Peer) -> Option<u64> {
+        self.peers.get(&peer).filter(|neighbour| neighbour.has_spoken).map(|neighbour| neighbour.counted)
+    }
+
     /// Whether checkpoints are arriving.
     pub fn is_flowing(&self, now: Duration) -> bool {
         self.fed_at.is_some_and(|at| now < at + PATIENCE)
@@ -181,8 +189,8 @@ impl Feed {
 
     fn tell_count(&mut self, lattice: &Lattice<impl BlockStore>, peer: Peer) {
         let counted = lattice.last_checkpoint().0;
-        if let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| neighbour.told < counted) {
-            neighbour.told = counted;
+        if let Some(neighbour) = self.peers.get_mut(&peer).filter(|neighbour| neighbour.told < Some(counted)) {
+            neighbour.told = Some(counted);
             self.outbox.push((peer, Message::Counted(counted)));
         }
     }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use kestrel_lattice::{Network, Posting};
-use kestrel_ledger::{Database, DatabaseError, Entry, Mirrored, Sqlite, Tip};
+use kestrel_ledger::{Database, DatabaseError, Entry, Mirrored, NoteChanges, Notes, Sqlite, Tip};
 
 /// Every ledger process uses this same database.
 pub enum Vault {
@@ -93,5 +93,13 @@ impl Database for Volume {
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.sqlite.postings(skip, most)
+    }
+
+    fn notes(&mut self) -> Result<Notes, DatabaseError> {
+        self.sqlite.notes()
+    }
+
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
+        self.sqlite.write_notes(changes)
     }
 }

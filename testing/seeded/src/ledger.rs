@@ -86,6 +86,7 @@ impl World {
         let now = self.hosts[host].clock(self.now);
         let life = self.hosts[host].life();
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
+        keeper.settlement.hear(life.device.peer_checkpoints());
         keeper.request = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
         let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
         life.device.set_settlement(state);

@@ -63,7 +63,11 @@ pub(super) fn status(status: &Value) -> String {
         ("blocks", blocks),
         ("checkpoint", status["checkpoint"].to_string()),
     ];
-    lines.map(|(name, value)| format!("{name:<12}{value}")).join("\n")
+    let awaited = list(&status["awaited_gateways"]).map(|gateway| ("waits for", text(gateway).into()));
+    let sends = status["waiting_sends"].as_u64().filter(|sends| *sends > 0);
+    let sends = sends.map(|sends| ("waiting", format!("{sends} sends: `kestrel settlement show` lists them")));
+    let lines = lines.into_iter().chain(awaited).chain(sends);
+    lines.map(|(name, value)| format!("{name:<12}{value}")).collect::<Vec<_>>().join("\n")
 }
 
 fn rejection(verdict: &str, can_flip: bool) -> String {

@@ -3,6 +3,8 @@
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
 #![allow(clippy::unwrap_used)]
 
+mod backup;
+mod deadline;
 mod equivocation;
 #[path = "../rig/mod.rs"]
 mod rig;
@@ -80,6 +82,10 @@ impl Valley {
         fs::read_to_string(self.path("9000.log")).unwrap()
     }
 
+    fn address(&self, account: u16) -> String {
+        self.output(&format!("key address --key net/keys/{account}.key")).unwrap().trim().into()
+    }
+
     fn copy(&self, from: &str, to: &str) {
         rig::copy(&self.path(from), &self.path(to));
     }
@@ -122,7 +128,7 @@ fn with_a_mirror_the_database_alone_makes_up_for_any_one_bad_disk() {
         let before = valley.output("postings --data net/ledger").unwrap();
         fault(&valley);
         // No gateway that knows any checkpoint is running.
-        let ledger = valley.ledger("--mirror mirror");
+        let ledger = valley.ledger("--mirror mirror --wait-for-gateways 1");
         assert_eq!(PATIENCE.wait_for(|| ledger.status())["checkpoint"], released, "it catches up before it answers");
         released = settled(&[&ledger, &valley.gateway(side)]);
         drop(ledger);

@@ -2,7 +2,7 @@
 
 use kestrel_lattice::{Network, Posting};
 
-use super::{Database, DatabaseError, Tip};
+use super::{Database, DatabaseError, NoteChanges, Notes, Tip};
 use crate::Entry;
 
 /// A database whose entries are safe only once both copies have them.
@@ -52,5 +52,19 @@ impl<B: Database> Database for Mirrored<B> {
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         self.main.postings(skip, most)
+    }
+
+    /// What either copy has. Of two times the later is taken, which can only lengthen a wait.
+    fn notes(&mut self) -> Result<Notes, DatabaseError> {
+        let mut notes = self.main.notes()?;
+        for (note, value) in self.mirror.notes()? {
+            notes.entry(note).and_modify(|known| *known = value.max(*known)).or_insert(value);
+        }
+        Ok(notes)
+    }
+
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
+        self.main.write_notes(changes)?;
+        self.mirror.write_notes(changes)
     }
 }

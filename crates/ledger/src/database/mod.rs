@@ -1,20 +1,28 @@
 //! The database: every checkpoint that the ledger has signed, with its postings and its blocks.
 
+mod backup;
 mod folder;
 mod mirrored;
+mod notes;
 mod postgres;
 mod primary;
 mod sqlite;
 
-pub use folder::{create, open};
+pub use backup::{back_up, restore};
+pub use folder::{create, open, open_or_replace};
 use kestrel_lattice::{BlockStore, Hash, Lattice, Network, Posting};
 pub use mirrored::Mirrored;
+pub use notes::{Note, NoteChanges, Notes};
+pub(crate) use notes::{NoteCache, gateways};
 pub use postgres::{Postgres, Replication};
 pub use sqlite::Sqlite;
 
 use crate::Entry;
 
-/// An append-only chain of entries.
+/// The version of the schemas and of the entries' encoding. The first had no number, and followed another rule.
+const FORMAT: u32 = 2;
+
+/// An append-only chain of entries, and a few notes beside it.
 ///
 /// *Safe* below means durable in as many places as this database keep, so that the checkpoint may be released.
 pub trait Database {
@@ -33,6 +41,12 @@ pub trait Database {
 
     /// Up to `most` postings in the order applied, leaving out the first `skip`.
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError>;
+
+    /// All the notes.
+    fn notes(&mut self) -> Result<Notes, DatabaseError>;
+
+    /// Writes and deletes notes, durably.
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError>;
 }
 
 /// The number and hash of the last checkpoint in a database; zeros if it has none.
@@ -63,12 +77,24 @@ pub enum DatabaseError {
     /// It names other keys.
     #[error("the ledger in {0} belongs to another network")]
     Foreign(String),
+    /// Another version of Kestrel wrote it.
+    #[error(
+        "the ledger's database in {0} has format {1}, and this version of Kestrel reads only format {FORMAT}; \
+         it is left as it was, for the version that wrote it"
+    )]
+    Format(String, u32),
+    /// A backup or a restore would lose checkpoints.
+    #[error("the destination already has {0} checkpoints, and the source only {1}")]
+    Newer(u64, u64),
+    /// A restored ledger would have nobody to wait for.
+    #[error("no gateway is known that could say how far the ledger had got; name each with --gateway ADDRESS")]
+    NoGateways,
     /// The entry does not follow the tip, as when a second process wrote first. Nothing was added.
     #[error("the database is not at the checkpoint before this one")]
     Overtaken,
     /// Neither copy continues the other, so neither can mend it.
     #[error(
-        "the database and its mirror hold different checkpoints numbered {0}; keep the copy that gateways agree with"
+        "two copies of the database hold different checkpoints numbered {0}; keep the copy that gateways agree with"
     )]
     Diverged(u64),
     /// What was read is not what the ledger wrote.

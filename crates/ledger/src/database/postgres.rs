@@ -6,8 +6,9 @@ use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, Publ
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
+use super::backup::note_copy;
 use super::primary::{Primary, Servers};
-use super::{Database, DatabaseError, Tip};
+use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip};
 use crate::Entry;
 
 /// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.
@@ -45,7 +46,10 @@ impl Postgres {
         Session::new(url)?.run(ANSWER_WITHIN, async |primary| {
             primary.client.batch_execute(concat!("BEGIN;", include_str!("postgres.sql"))).await?;
             let (agency, ledger) = (&network.agency().0[..], &network.ledger().0[..]);
-            primary.client.execute("INSERT INTO network VALUES ($1, $2)", &[&agency, &ledger]).await?;
+            primary
+                .client
+                .execute("INSERT INTO network VALUES ($1, $2, $3)", &[&(FORMAT as i32), &agency, &ledger])
+                .await?;
             primary.commit(false).await
         })
     }
@@ -54,6 +58,11 @@ impl Postgres {
     pub fn open(url: &str, replication: Replication) -> Result<Self, DatabaseError> {
         let mut session = Session::new(url)?;
         let network = session.run(ANSWER_WITHIN, async |primary| {
+            let select = "SELECT coalesce((to_jsonb(network) -> 'format')::integer, 1) FROM network";
+            let format = primary.client.query_one(select, &[]).await?.try_get::<_, i32>(0)? as u32;
+            if format != FORMAT {
+                return Err(DatabaseError::Format("that database".into(), format));
+            }
             let row = primary.client.query_one("SELECT agency, ledger FROM network", &[]).await?;
             if replication == Replication::Required && !primary.is_replicated().await? {
                 return Err(DatabaseError::Unreplicated);
@@ -61,6 +70,21 @@ impl Postgres {
             Ok(Network::new(PublicKey(bytes(&row, 0)?), PublicKey(bytes(&row, 1)?)))
         })?;
         Ok(Self { session, network, replication, safe: Tip::default() })
+    }
+
+    /// Notices that the database has been loaded from a dump. Call it before running a ledger on it.
+    pub fn check_for_copy(&mut self) -> Result<(), DatabaseError> {
+        let is_copy: bool = self.session.run(ANSWER_WITHIN, async |primary| {
+            Ok(primary.client.query_one("SELECT id <> xmin::text FROM written_in", &[]).await?.try_get(0)?)
+        })?;
+        if !is_copy {
+            return Ok(());
+        }
+        note_copy(self)?;
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            primary.client.batch_execute("BEGIN; UPDATE written_in SET id = pg_current_xact_id()::xid::text").await?;
+            primary.commit(self.replication == Replication::Required).await
+        })
     }
 }
 
@@ -142,6 +166,28 @@ impl Database for Postgres {
             let select = "SELECT checkpoint, account, seq, hash, change, late_payee, late FROM postings
                 WHERE position > $1 ORDER BY position LIMIT $2";
             primary.client.query(select, &[&(skip as i64), &i64::from(most)]).await?.iter().map(posting).collect()
+        })
+    }
+
+    fn notes(&mut self) -> Result<Notes, DatabaseError> {
+        let note = |row: &Row| Ok((Note::decode(row.try_get(0)?, row.try_get(1)?)?, row.try_get::<_, i64>(2)? as u64));
+        self.session.run(ANSWER_WITHIN, async |primary| {
+            primary.client.query("SELECT kind, subject, value FROM notes", &[]).await?.iter().map(note).collect()
+        })
+    }
+
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
+        let (kinds, subjects): (Vec<&str>, Vec<String>) = changes.keys().map(Note::encode).unzip();
+        let values: Vec<Option<i64>> = changes.values().map(|value| value.map(|value| value as i64)).collect();
+        self.session.run(ANSWER_WITHIN + PER_BLOCK * changes.len() as u32, async |primary| {
+            let client = &primary.client;
+            client.batch_execute("BEGIN; SELECT FROM network FOR UPDATE").await?;
+            let delete = "DELETE FROM notes WHERE (kind, subject) IN (SELECT * FROM unnest($1::text[], $2::text[]))";
+            client.execute(delete, &[&kinds, &subjects]).await?;
+            let insert = "INSERT INTO notes SELECT * FROM unnest($1::text[], $2::text[], $3::bigint[])
+                AS note (kind, subject, value) WHERE value IS NOT NULL";
+            client.execute(insert, &[&kinds, &subjects, &values]).await?;
+            primary.commit(self.replication == Replication::Required).await
         })
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, PublicKey};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::{Database, DatabaseError, Tip};
+use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip};
 use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large
@@ -30,28 +30,44 @@ impl Sqlite {
             return Err(DatabaseError::Exists(file.display().to_string()));
         }
         transaction.execute_batch(include_str!("sqlite.sql"))?;
-        transaction.execute("INSERT INTO network VALUES (?, ?)", [network.agency().0, network.ledger().0])?;
+        transaction.pragma_update(None, "user_version", FORMAT)?;
+        let keys = [network.agency().0, network.ledger().0];
+        transaction.execute("INSERT INTO network (agency, ledger) VALUES (?, ?)", keys)?;
         transaction.commit()?;
         Ok(Self { connection, network: network.clone() })
     }
 
     /// Opens a database that exists.
     pub fn open(file: &Path) -> Result<Self, DatabaseError> {
-        let missing = || DatabaseError::Missing(file.parent().unwrap_or(file).display().to_string());
+        let place = || file.parent().unwrap_or(file).display().to_string();
         if !file.try_exists()? {
-            return Err(missing());
+            return Err(DatabaseError::Missing(place()));
         }
+        let reader = Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        if !reader.table_exists(None, "network")? {
+            return Err(DatabaseError::Missing(place()));
+        }
+        let format: u32 = reader.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        if format != FORMAT {
+            return Err(DatabaseError::Format(place(), format.max(1)));
+        }
+        drop(reader);
         let connection = Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
         connection.execute_batch(SETTINGS)?;
-        if !connection.table_exists(None, "network")? {
-            return Err(missing());
-        }
         let network = connection.query_row("SELECT agency, ledger FROM network", [], |row| {
             Ok(Network::new(PublicKey(row.get(0)?), PublicKey(row.get(1)?)))
         })?;
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
         connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;
         Ok(Self { connection, network })
+    }
+
+    pub(super) fn written_in(&self) -> Result<String, DatabaseError> {
+        Ok(self.connection.query_row("SELECT written_in FROM network", [], |row| row.get(0))?)
+    }
+
+    pub(super) fn set_written_in(&mut self, identity: &str) -> Result<(), DatabaseError> {
+        Ok(self.connection.execute("UPDATE network SET written_in = ?", [identity]).map(drop)?)
     }
 }
 
@@ -115,6 +131,32 @@ impl Database for Sqlite {
             Ok(Posting { checkpoint: row.get::<_, i64>(0)? as u64, id, change: row.get(4)?, late })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)
+    }
+
+    fn notes(&mut self) -> Result<Notes, DatabaseError> {
+        let mut select = self.connection.prepare("SELECT kind, subject, value FROM notes")?;
+        let rows = select.query_and_then([], |row| {
+            Ok((Note::decode(&row.get::<_, String>(0)?, &row.get::<_, String>(1)?)?, row.get::<_, i64>(2)? as u64))
+        })?;
+        rows.collect()
+    }
+
+    fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError> {
+        let transaction = self.connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
+        for (note, value) in changes {
+            let (kind, subject) = note.encode();
+            match value {
+                Some(value) => transaction.prepare_cached("REPLACE INTO notes VALUES (?, ?, ?)")?.execute(params![
+                    kind,
+                    subject,
+                    *value as i64
+                ])?,
+                None => transaction
+                    .prepare_cached("DELETE FROM notes WHERE kind = ? AND subject = ?")?
+                    .execute([kind, &subject])?,
+            };
+        }
+        Ok(transaction.commit()?)
     }
 }
 

@@ -1,6 +1,14 @@
 -- The ledger's database. The schema itself refuses a repeat, a gap, an overdraft and any change to the past.
 
-CREATE TABLE network (agency BLOB NOT NULL, ledger BLOB NOT NULL) STRICT;
+-- One row.
+CREATE TABLE network (
+    agency     BLOB NOT NULL,
+    ledger     BLOB NOT NULL,
+    written_in TEXT NOT NULL DEFAULT '' -- the identity of the folder in which a ledger last ran on this file
+) STRICT;
+
+-- The gateways, and how long sends have waited: see notes.rs.
+CREATE TABLE notes (kind TEXT, subject TEXT, value INTEGER NOT NULL, PRIMARY KEY (kind, subject)) STRICT;
 
 CREATE TABLE checkpoints (
     number INTEGER PRIMARY KEY,

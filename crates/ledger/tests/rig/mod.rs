@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub const ACCOUNTS: u64 = 6;
-pub const SETTINGS: Settings = Settings { interval: Duration::from_secs(1), most: 5, listen: Duration::ZERO };
+pub const SETTINGS: Settings = Settings { most: 5, ..Settings::REDUNDANT };
 
 /// Each account's key and address, which are slow to derive.
 static KEYS: LazyLock<Vec<(SecretKey, Address)>> = LazyLock::new(|| {

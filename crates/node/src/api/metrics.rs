@@ -15,7 +15,7 @@ use prometheus_client::registry::{Registry, Unit};
 use utoipa_axum::router::OpenApiRouter;
 
 use super::{Problem, Site};
-use crate::Handle;
+use crate::{Handle, SettlementState};
 
 /// By route and status. A payment that answers 201 was saved, so its time is the time to save.
 type Timings = Family<[(&'static str, String); 2], Histogram, fn() -> Histogram>;
@@ -40,7 +40,7 @@ async fn time(State(timings): State<Timings>, route: MatchedPath, request: Reque
 async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<impl IntoResponse, Problem> {
     let gauges = handle.with(|device| {
         let lattice = device.lattice();
-        [
+        let of_node = [
             ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.len())),
             ("provisional_blocks", "Blocks that are not final", lattice.provisional().into()),
             ("waiting_blocks", "Blocks whose past is not all held", lattice.waiting().len() as i64),
@@ -51,7 +51,16 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
             ("equivocation", "1 if the ledger has signed one number twice", lattice.equivocation().is_some().into()),
-        ]
+        ];
+        let of_ledger = device.settlement().map(|report| {
+            [
+                ("signing", "1 while the ledger signs", (report.state == SettlementState::Signing).into()),
+                ("awaited_gateways", "Gateways to be heard before it signs", report.awaited_gateways.len() as i64),
+                ("waiting_sends", "Sends that wait for their money, or for the deadline", report.waiting_sends as i64),
+                ("longest_wait_seconds", "How long the oldest of those has", report.longest_wait.as_secs() as i64),
+            ]
+        });
+        of_node.into_iter().chain(of_ledger.into_iter().flatten())
     });
     let mut registry = Registry::with_prefix("kestrel");
     for (name, help, value) in gauges.await? {

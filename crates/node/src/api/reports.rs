@@ -45,6 +45,10 @@ pub struct Status {
     merge: Option<Merge>,
     /// On a ledger, `signing` or the reason why not.
     settlement: Option<&'static str>,
+    /// On a ledger, the gateways that it has yet to hear before it signs.
+    awaited_gateways: Option<Vec<String>>,
+    /// On a ledger, how many sends wait for their money, or else for the deadline.
+    waiting_sends: Option<usize>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -91,7 +95,11 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
                 bytes_total: progress.total,
                 seconds_left: progress.left.map(|left| left.as_secs()),
             }),
-            settlement: device.settlement().map(|state| state.name()),
+            settlement: device.settlement().map(|report| report.state.name()),
+            awaited_gateways: device
+                .settlement()
+                .map(|it| it.awaited_gateways.iter().map(ToString::to_string).collect()),
+            waiting_sends: device.settlement().map(|report| report.waiting_sends),
         }
     });
     Ok(Json(status.await?))

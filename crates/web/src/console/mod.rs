@@ -129,7 +129,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),
             equivocation: lattice.equivocation().is_some(),
-            settlement: device.settlement().map(|state| state.name()),
+            settlement: device.settlement().map(|report| report.state.name()),
             gateways,
             now: now(),
         }

@@ -1,4 +1,7 @@
-//! `kestrel ledger`, `kestrel create-ledger` and `kestrel postings`.
+//! `kestrel ledger`, `kestrel create-ledger` and `kestrel postings`. See `docs/ledger.md`.
+
+pub mod backup;
+pub mod settlement;
 
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -29,6 +32,13 @@ pub struct Args {
     /// Use that database even if its commits wait for no standby
     #[arg(long, requires = "database")]
     unreplicated: bool,
+    /// After a start, wait this long at most for the gateways to say which checkpoints they have. A ledger whose
+    /// database has been restored waits without a limit
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.wait_for_gateways.as_secs() as u32)]
+    wait_for_gateways: u32,
+    /// Anchor a send whose money has not come after this long. The default is 14 days
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.deadline.as_secs() as u32)]
+    deadline: u32,
 }
 
 /// Where the database is.
@@ -43,7 +53,7 @@ pub struct Place {
     database: Option<String>,
 }
 
-pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> {
+pub fn run(Args { device, mirror, database, unreplicated, wait_for_gateways, deadline }: Args) -> Result<()> {
     let config = device.config(Vec::new())?;
     let network = &config.network;
     ensure!(config.identity.key.public() == *network.ledger(), "that is not the key of this network's ledger");
@@ -63,6 +73,9 @@ pub fn run(Args { device, mirror, database, unreplicated }: Args) -> Result<()> 
             open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
         }
     };
+    let [wait_for_gateways, deadline] =
+        [wait_for_gateways, deadline].map(|seconds| Duration::from_secs(seconds.into()));
+    let settings = Settings { wait_for_gateways, deadline, ..settings };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))
@@ -76,7 +89,7 @@ fn open_database(
     network: &Network,
 ) -> Result<(Box<dyn Database + Send>, Settings)> {
     let deadline = Instant::now() + FAILOVER_WITHIN;
-    let database = loop {
+    let mut database = loop {
         match Postgres::open(url, replication) {
             Err(error @ DatabaseError::Failed(_)) if Instant::now() < deadline => {
                 tracing::warn!("{error}; trying again")
@@ -86,6 +99,7 @@ fn open_database(
         std::thread::sleep(Duration::from_secs(1));
     };
     ensure!(database.network() == network, DatabaseError::Foreign("that database".into()));
+    database.check_for_copy()?;
     if replication == Replication::Required {
         return Ok((Box::new(database), Settings::REDUNDANT));
     }

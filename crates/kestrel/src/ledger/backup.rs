@@ -1,0 +1,55 @@
+//! `kestrel backup` and `kestrel restore`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use kestrel_lattice::Address;
+use kestrel_ledger::{Database, DatabaseError, Sqlite};
+use kestrel_store::Folder;
+
+use super::{Place, read};
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// The backup's folder. If it holds an earlier backup, only what is new is copied
+    to: PathBuf,
+    #[command(flatten)]
+    place: Place,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The backup's folder. Leave it out if you have put the database back yourself, as from a disk snapshot
+    from: Option<PathBuf>,
+    #[command(flatten)]
+    place: Place,
+    /// Wait for this gateway too, since it first linked after the backup was made; may be repeated
+    #[arg(long, value_name = "ADDRESS")]
+    gateway: Vec<Address>,
+}
+
+pub fn back_up(Backup { to, place }: &Backup) -> Result<()> {
+    let mut database = read(place.data.as_deref(), place.database.as_deref())?;
+    // A folder that a ledger runs in is locked, and so is never taken for a backup's.
+    let _lock = Folder::create(to).with_context(|| to.display().to_string())?;
+    let tip = kestrel_ledger::back_up(&mut *database, to)?;
+    println!("The backup in {} has all checkpoints up to number {}.", to.display(), tip.number);
+    Ok(())
+}
+
+pub fn restore(Restore { from, place, gateway }: &Restore) -> Result<()> {
+    let mut backup = from.as_deref().map(Sqlite::in_folder).transpose()?;
+    let lock = |dir: &PathBuf| Folder::create(dir).with_context(|| dir.display().to_string());
+    let _lock = place.data.as_ref().map(lock).transpose()?;
+    let mut database = match (&backup, &place.data, &place.database) {
+        (Some(backup), Some(dir), None) => Box::new(kestrel_ledger::open_or_replace(dir, backup.network())?),
+        _ => read(place.data.as_deref(), place.database.as_deref())?,
+    };
+    let is_ours = backup.as_ref().is_none_or(|backup| backup.network() == database.network());
+    ensure!(is_ours, DatabaseError::Foreign("that database".into()));
+    let gateways = kestrel_ledger::restore(&mut *database, backup.as_mut(), gateway)?;
+    println!("The database has all checkpoints up to number {}.", database.tip()?.number);
+    println!("Once started, the ledger signs nothing until it has heard these gateways:");
+    gateways.iter().for_each(|gateway| println!("  {gateway}"));
+    Ok(())
+}

@@ -1,0 +1,69 @@
+//! `kestrel settlement`: what a running ledger waits for, and telling it to stop.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::HumanDuration;
+use kestrel_lattice::BlockId;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::client::api::Api;
+use crate::client::words::{list, text};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the gateways and the sends that the ledger waits for
+    Show(Ledger),
+    /// Have it sign without hearing the remaining gateways. If one has a later checkpoint, that is an equivocation
+    Overrule(Ledger),
+    /// Have it anchor a waiting send now. If the payer's settled money does not cover it, it is rejected for good
+    Force {
+        /// The send's id
+        id: BlockId,
+        #[command(flatten)]
+        ledger: Ledger,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Ledger {
+    /// The ledger's data folder
+    #[arg(long, value_name = "DIR", env = "KESTREL_DATA")]
+    data: PathBuf,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Show(ledger) => show(&Api::of(&ledger.data)?.get("settlement")?),
+        Command::Overrule(ledger) => {
+            let answer = ledger.post("settlement/overrule", &json!({}))?;
+            list(&answer["forgotten_gateways"]).for_each(|gateway| println!("Gave up on {}.", text(gateway)));
+            println!("The ledger signs from now on.");
+        }
+        Command::Force { id, ledger } => {
+            ledger.post("settlement/forced-sends", &json!({ "id": id.to_string() }))?;
+            println!("The ledger will anchor that send, and any before it in its account.");
+        }
+    }
+    Ok(())
+}
+
+impl Ledger {
+    fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        let api = Api::of(&self.data)?;
+        api.send(api.request(Method::POST, path).json(body))
+    }
+}
+
+fn show(overview: &Value) {
+    let time = |seconds: &Value| HumanDuration(Duration::from_secs(seconds.as_u64().unwrap_or_default()));
+    let restored = if overview["restored"] == true { ", on a database that has gone back in time" } else { "" };
+    println!("The ledger is {}{restored}.", text(&overview["state"]));
+    list(&overview["awaited_gateways"]).for_each(|gateway| println!("It waits for gateway {}.", text(gateway)));
+    for send in list(&overview["waiting_sends"]) {
+        let (waited, deadline) = (time(&send["waited_seconds"]), time(&overview["deadline_seconds"]));
+        println!("Send {} has waited {waited} of {deadline}.", text(&send["id"]));
+    }
+}

@@ -1,0 +1,37 @@
+# When the ledger's database goes back in time
+
+## The problem
+An audit restored the data folder and the mirror from one checkpoint ago, and let a lagging gateway link first. The two
+copies agreed, so the ledger trusted them and signed that number again. We repeated it on `aa378f8`: checkpoint 2 was
+signed twice within five seconds of the start, and the network could never settle again.
+
+## Which starts may be behind
+All of them. After a disk snapshot is put back, every byte and every inode is as it was after a crash at that moment. And
+a gateway that is silent may have drowned, or may be cut off with a later checkpoint. No rule can be both safe in the one
+case and live in the other. These options were weighed by argument, not built, since each fails a stated need outright.
+
+| Option | Why not, or why |
+|---|---|
+| Every start waits for all gateways | One drowned kiosk, or one enrolled key that links once, stops finality after any crash. |
+| Wait for a majority | The one gateway that knows need not be in it. A cheat with many keys is the majority. |
+| Have a majority record each number before it is released | Safe, but the ledger then stops whenever most gateways are cut off, which is what a flood does. |
+| Wait only after `kestrel restore` | People restore with `cp`, as the audit did. |
+| **Every start waits up to 30 s, and one with evidence of a restore has no limit** | Chosen. |
+
+Evidence is the `restore` command, a signed checkpoint that the database lacks, or a copied folder. A copy is told by the
+database file's time of birth and a marker file's status time, which no copying program can set. Neither will do alone:
+`cp` over an existing file keeps its birth, and `rsync` skips a marker that has not changed. Inode numbers are not used,
+because some file systems change them at a reboot. In PostgreSQL, a row holds the id of the transaction that wrote it.
+The evidence is written to the database, so a second restart does not lose it.
+
+## What it costs
+- While any known gateway is away, each restart delays finality by 30 s. When all are there, it waits only for their
+  redial. A cheat can cause the same 30 s, and no more, since only a signed checkpoint counts as evidence.
+- A cheat or a drowned kiosk does stop a restored ledger. An operator is there at that time, and the status names the key.
+- A snapshot that is put back without the command, while every gateway that knows better stays away for 30 s, still ends
+  in an equivocation.
+
+## The deadline's clock
+A send's wait is counted in the ledger's own running time, which the database keeps. The calendar was the other choice.
+But a ledger that came back from a two-week outage, or with a wrong date, would then reject honest payments in its first
+second, before any gateway could bring their money. A longer wait does no such harm.
