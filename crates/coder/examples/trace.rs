@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use kestrel_coder::{Bodies, Lane, STREAMS, Step, decode, encode, stream_sizes};
+use kestrel_coder::{Bodies, Entry, STREAMS, Segment, decode, encode, stream_sizes};
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
@@ -49,13 +49,13 @@ fn main() -> Result<()> {
         let rows: Vec<&Row> = rows.iter().filter(|row| side.split('+').any(|name| name == row.1)).collect();
         let bodies = bodies_of(&rows, &args);
         let (bytes, encoding) = measure(|| encode(&bodies));
-        let (decoded, decoding) = measure(|| decode(&bytes, bodies.steps.len()));
+        let (decoded, decoding) = measure(|| decode(&bytes, bodies.entries.len()));
         ensure!(decoded? == bodies, "side {side} decodes to other bodies");
         let bits = |bytes: usize| 8.0 * bytes as f64 / rows.len() as f64;
         print!("side {side}: {} payments, {} bytes, {:.2} bits each:", rows.len(), bytes.len(), bits(bytes.len()));
         STREAMS.iter().zip(stream_sizes(&bytes)?).for_each(|(name, size)| print!(" {name} {:.3}", bits(size)));
-        let output = size_of_val(&bodies.steps[..]) as f64 / 1e6;
-        println!("\n  encode {encoding}; decode {decoding}, of which {output:.0} MB are the steps");
+        let output = size_of_val(&bodies.entries[..]) as f64 / 1e6;
+        println!("\n  encode {encoding}; decode {decoding}, of which {output:.0} MB are the entries");
     }
     Ok(())
 }
@@ -67,17 +67,17 @@ fn measure<T>(work: impl FnOnce() -> T) -> (T, String) {
     (result, format!("{:.3} s, {:.0} MB", start.elapsed().as_secs_f64(), (HEAP.peak_usage() - before) as f64 / 1e6))
 }
 
-/// A lane for each account on each side. Accounts are shuffled, as their addresses would be.
+/// A segment for each account on each side. Accounts are shuffled, as their addresses would be.
 fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
     let mut accounts = Vec::from_iter(rows.iter().flat_map(|row| [row.2, row.3]).collect::<BTreeSet<_>>());
     accounts.sort_by_cached_key(|&account| dice(0, account.into()));
     let numbers: BTreeMap<u32, u32> = accounts.iter().copied().zip(0..).collect();
 
-    let mut lanes: BTreeMap<(u32, &str), Vec<(usize, bool)>> = BTreeMap::new();
+    let mut segments: BTreeMap<(u32, &str), Vec<(usize, bool)>> = BTreeMap::new();
     for (index, (_, side, payer, payee, _, received)) in rows.iter().enumerate() {
-        lanes.entry((numbers[payer], side)).or_default().push((index, true));
+        segments.entry((numbers[payer], side)).or_default().push((index, true));
         if *received == 1 {
-            lanes.entry((numbers[payee], side)).or_default().push((index, false));
+            segments.entry((numbers[payee], side)).or_default().push((index, false));
         }
     }
     if args.lag + args.sleep > 0 {
@@ -86,27 +86,30 @@ fn bodies_of(rows: &[&Row], args: &Args) -> Bodies {
             dice(1, index as u64) % (60 * args.lag + 1) + (dice(2, rows[index].3.into()) - time) % sleep
         };
         let time = |&(index, is_send): &(usize, bool)| rows[index].0 + if is_send { 0 } else { delay(index) };
-        lanes.values_mut().for_each(|blocks| blocks.sort_by_cached_key(time));
+        segments.values_mut().for_each(|blocks| blocks.sort_by_cached_key(time));
     }
     let minute = |time: u64, payer: u32| {
         let wrong = dice(3, payer.into()) % 100 < args.wrong_clocks;
         (time / 60 + if wrong { dice(4, payer.into()) % (2 * args.skew + 1) } else { args.skew }) as u32
     };
-    let mut send_steps = vec![0; rows.len()];
+    let mut send_entries = vec![0; rows.len()];
     (0..)
-        .zip(lanes.values().flatten())
+        .zip(segments.values().flatten())
         .filter(|(_, block)| block.1)
-        .for_each(|(step, block)| send_steps[block.0] = step);
-    let step = |&(index, is_send): &(usize, bool)| match rows[index] {
+        .for_each(|(entry, block)| send_entries[block.0] = entry);
+    let entry = |&(index, is_send): &(usize, bool)| match rows[index] {
         &(time, _, payer, to, amount, _) if is_send => {
-            Step::Send { to: numbers[&to], amount, minute: minute(time, payer) }
+            Entry::Send { to: numbers[&to], amount, minute: minute(time, payer) }
         }
-        _ => Step::Receive { source: send_steps[index] },
+        _ => Entry::Receive { source: send_entries[index] },
     };
     Bodies {
         accounts: accounts.len() as u32,
-        lanes: lanes.iter().map(|(&(account, _), blocks)| Lane { account, len: blocks.len() as u32 }).collect(),
-        steps: lanes.values().flatten().map(step).collect(),
+        segments: segments
+            .iter()
+            .map(|(&(account, _), blocks)| Segment { account, len: blocks.len() as u32 })
+            .collect(),
+        entries: segments.values().flatten().map(entry).collect(),
     }
 }
 

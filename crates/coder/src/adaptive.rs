@@ -153,7 +153,7 @@ pub(crate) fn octave(number: usize) -> usize {
     (usize::BITS - number.leading_zeros()) as usize
 }
 
-/// A finer [`octave`]: it steps at 1, 2, 3, 4, 6, 8, 12, 16 and so on.
+/// A finer [`octave`]: it entries at 1, 2, 3, 4, 6, 8, 12, 16 and so on.
 #[inline]
 pub(crate) fn half_octave(number: usize) -> usize {
     if number < 4 { number } else { 2 * octave(number) - 2 + (number >> (octave(number) - 2) & 1) }

@@ -51,18 +51,18 @@ pub(crate) fn code<C: Coder>(coder: &mut C, inboxes: &Inboxes, given: &Amounts) 
     let mut habits = Habits::new(coder, fans.len(), UNITS.len() * POPULARITIES);
     let mut lifts = [[Lift::default(); UNITS.len()]; 16];
     for letters in owners() {
-        let mut last_lane = None;
+        let mut last_segment = None;
         for letter in letters {
-            let (item, lane) = (known(coder, || given.picks[letter]), Some(inboxes.letters[letter].lane));
+            let (item, segment) = (known(coder, || given.picks[letter]), Some(inboxes.letters[letter].segment));
             let lifts = &mut lifts[octave(habits.picks()).min(15)];
-            let item = habits.code(coder, item, lane == last_lane, |coder| {
+            let item = habits.code(coder, item, segment == last_segment, |coder| {
                 let masses = std::array::from_fn(|group| pool.mass(group));
                 let group = choose(coder, lifts, masses, known(coder, || pool.group_of(item)))?;
                 let item = pool.take(coder, group, item)?;
                 Ok((item, group * POPULARITIES + half_octave(fans[item as usize] as usize).min(POPULARITIES) - 1))
             })?;
             read.picks.extend(C::READS.then_some(item));
-            last_lane = lane;
+            last_segment = segment;
         }
         habits.next_owner();
         pool.put_back();

@@ -1,24 +1,24 @@
-//! Finds the lanes whose clocks are fast or slow, and by how much. Only a writer does this.
+//! Finds the segments whose clocks are fast or slow, and by how much. Only a writer does this.
 //!
-//! A receive is cheap only if it comes in the order of its send's minute. A wrong clock shows in the lanes of its payees,
-//! where its sends sit among others that say otherwise. Each lane in turn is set to agree with those neighbours.
+//! A receive is cheap only if it comes in the order of its send's minute. A wrong clock shows in the segments of its payees,
+//! where its sends sit among others that say otherwise. Each segment in turn is set to agree with those neighbours.
 
 use crate::adaptive::octave;
 use crate::shape::{Sends, Shape, Spans};
-use crate::{Bodies, Step};
+use crate::{Bodies, Entry};
 
-/// How many neighbours on each side judge a step, and how far to look for them.
+/// How many neighbours on each side judge an entry, and how far to look for them.
 const JUDGES: usize = 3;
 const REACH: usize = 8;
 const MOST_ROUNDS: usize = 8;
-/// The lane of a step that has no minute, and of the mark between two lanes.
+/// The segment of an entry that has no minute, and of the mark between two segments.
 const UNTIMED: u32 = u32::MAX - 1;
 const BETWEEN: u32 = u32::MAX;
 
 /// A send or its receive: whose clock timed it, and its minute with that clock set.
 #[derive(Clone, Copy)]
 struct Event {
-    lane: u32,
+    segment: u32,
     minute: u32,
 }
 
@@ -30,19 +30,20 @@ struct Verdict {
     spacing: i64,
 }
 
-/// How fast each lane's clock is, or nothing if it does not pay to say.
+/// How fast each segment's clock is, or nothing if it does not pay to say.
 pub(crate) fn find(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<i32> {
     if !is_disordered(bodies) {
         return Vec::new();
     }
     let mut events = events(bodies, shape, sends);
-    let timed = (0u32..).zip(&events).filter(|(_, event)| event.lane < UNTIMED).map(|(at, event)| (event.lane, at));
-    let (spans, places) = Spans::gather(bodies.lanes.len(), timed);
-    let (mut skews, mut verdicts) = (vec![0i32; bodies.lanes.len()], Vec::new());
+    let timed =
+        (0u32..).zip(&events).filter(|(_, event)| event.segment < UNTIMED).map(|(at, event)| (event.segment, at));
+    let (spans, places) = Spans::gather(bodies.segments.len(), timed);
+    let (mut skews, mut verdicts) = (vec![0i32; bodies.segments.len()], Vec::new());
     let mut round = |choose: &dyn Fn(&mut [Verdict], i32) -> i32| {
         let mut saved = 0;
-        for (lane, skew) in skews.iter_mut().enumerate() {
-            let places = &places[spans.of(lane)];
+        for (segment, skew) in skews.iter_mut().enumerate() {
+            let places = &places[spans.of(segment)];
             verdicts.clear();
             verdicts.extend(places.iter().filter_map(|&place| judge(&events, place as usize)));
             let change = choose(&mut verdicts, *skew);
@@ -58,7 +59,7 @@ pub(crate) fn find(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<i32> {
         saved
     };
     for _ in 0..MOST_ROUNDS {
-        if round(&|verdicts, _| best_change(verdicts)) < (bodies.steps.len() / 32) as i64 {
+        if round(&|verdicts, _| best_change(verdicts)) < (bodies.entries.len() / 32) as i64 {
             break;
         }
     }
@@ -72,36 +73,36 @@ pub(crate) fn find(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<i32> {
 
 /// Whether, in a sample, minutes run backwards often enough to look for the cause.
 fn is_disordered(bodies: &Bodies) -> bool {
-    let minute = |index: u32| match bodies.steps[source(bodies, index) as usize] {
-        Step::Send { minute, .. } => Some(minute),
+    let minute = |index: u32| match bodies.entries[source(bodies, index) as usize] {
+        Entry::Send { minute, .. } => Some(minute),
         _ => None,
     };
     let (mut start, mut backwards) = (0u32, 0);
-    for lane in &bodies.lanes {
-        let sample = (start.next_multiple_of(16)..start + lane.len - 1).step_by(16);
+    for segment in &bodies.segments {
+        let sample = (start.next_multiple_of(16)..start + segment.len - 1).step_by(16);
         backwards += sample.filter(|&index| minute(index).zip(minute(index + 1)).is_some_and(|(a, b)| a > b)).count();
-        start += lane.len;
+        start += segment.len;
     }
-    backwards * 16 > bodies.steps.len() / 200
+    backwards * 16 > bodies.entries.len() / 200
 }
 
-/// What a receive claims, or any other step itself.
+/// What a receive claims, or any other entry itself.
 fn source(bodies: &Bodies, index: u32) -> u32 {
-    if let Step::Receive { source } = bodies.steps[index as usize] { source } else { index }
+    if let Entry::Receive { source } = bodies.entries[index as usize] { source } else { index }
 }
 
 fn events(bodies: &Bodies, shape: &Shape, sends: &Sends) -> Vec<Event> {
-    let mut lane_of = vec![UNTIMED; bodies.steps.len()];
-    for lane in 0..bodies.lanes.len() {
-        sends.steps[shape.sends.of(lane)].iter().for_each(|&step| lane_of[step as usize] = lane as u32);
+    let mut segment_of = vec![UNTIMED; bodies.entries.len()];
+    for segment in 0..bodies.segments.len() {
+        sends.entries[shape.sends.of(segment)].iter().for_each(|&entry| segment_of[entry as usize] = segment as u32);
     }
-    let between = Event { lane: BETWEEN, minute: 0 };
-    let mut events = Vec::with_capacity(bodies.steps.len() + bodies.lanes.len());
-    let mut steps = (0..).map(|index| source(bodies, index) as usize);
-    for lane in &bodies.lanes {
-        events.extend(steps.by_ref().take(lane.len as usize).map(|step| match bodies.steps[step] {
-            Step::Send { minute, .. } => Event { lane: lane_of[step], minute },
-            _ => Event { lane: UNTIMED, minute: 0 },
+    let between = Event { segment: BETWEEN, minute: 0 };
+    let mut events = Vec::with_capacity(bodies.entries.len() + bodies.segments.len());
+    let mut entries = (0..).map(|index| source(bodies, index) as usize);
+    for segment in &bodies.segments {
+        events.extend(entries.by_ref().take(segment.len as usize).map(|entry| match bodies.entries[entry] {
+            Entry::Send { minute, .. } => Event { segment: segment_of[entry], minute },
+            _ => Event { segment: UNTIMED, minute: 0 },
         }));
         events.push(between);
     }
@@ -128,18 +129,18 @@ fn judge(events: &[Event], place: usize) -> Option<Verdict> {
     })
 }
 
-/// How far `event` is ahead of the first few others in its lane, and how many those are.
+/// How far `event` is ahead of the first few others in its segment, and how many those are.
 fn leads<'a>(event: Event, others: impl Iterator<Item = &'a Event>) -> ([i64; JUDGES], usize) {
-    let near = others.take(REACH).take_while(|other| other.lane != BETWEEN);
+    let near = others.take(REACH).take_while(|other| other.segment != BETWEEN);
     let (mut leads, mut count) = ([0; JUDGES], 0);
-    for other in near.filter(|other| other.lane != UNTIMED && other.lane != event.lane).take(JUDGES) {
+    for other in near.filter(|other| other.segment != UNTIMED && other.segment != event.segment).take(JUDGES) {
         leads[count] = (event.minute.wrapping_sub(other.minute) as i32).into();
         count += 1;
     }
     (leads, count)
 }
 
-/// The median of the verdicts, in which one from a busy lane weighs more. Zero unless that is better.
+/// The median of the verdicts, in which one from a busy segment weighs more. Zero unless that is better.
 fn best_change(verdicts: &mut [Verdict]) -> i32 {
     let weight = |verdict: &Verdict| (1 << 20) / verdict.spacing + 1;
     verdicts.sort_unstable_by_key(|verdict| verdict.least + verdict.most);

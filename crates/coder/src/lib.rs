@@ -1,8 +1,8 @@
 //! The entropy coder for the bodies of a bundle, and the small adaptive models that the rest of a bundle uses.
 //!
-//! Bodies are coded lane by lane and not in time order, so the order of unrelated payments costs nothing. There are
-//! five streams (`streams`): how many sends each lane has (`shape`), their `minutes`, their `payees`, their `amounts`,
-//! and the `order` in which each lane's sends and receives come. Each first says how often every value occurs, and then
+//! Bodies are coded segment by segment and not in time order, so the order of unrelated payments costs nothing. There are
+//! five streams (`streams`): how many sends each segment has (`shape`), their `minutes`, their `payees`, their `amounts`,
+//! and the `order` in which each segment's sends and receives come. Each first says how often every value occurs, and then
 //! deals the values out without replacement. All odds are learnt from the bodies at hand, in integers.
 //!
 //! ```
@@ -38,29 +38,29 @@ pub use heap::heap;
 pub use range::{CERTAIN, Coder, Reader, Writer};
 pub use streams::{STREAMS, decode, decode_within, encode, stream_sizes};
 
-/// New blocks, grouped into lanes.
+/// New blocks, grouped into segments.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Bodies {
-    /// Accounts are `0..accounts`. Some have no lane.
+    /// Accounts are `0..accounts`. Some have no segment.
     pub accounts: u32,
     /// Sorted by account. A forked account has several.
-    pub lanes: Vec<Lane>,
-    /// Lane after lane.
-    pub steps: Vec<Step>,
+    pub segments: Vec<Segment>,
+    /// Segment after segment.
+    pub entries: Vec<Entry>,
 }
 
 /// Consecutive blocks of one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Lane {
+pub struct Segment {
     /// Whose blocks they are.
     pub account: u32,
-    /// How many steps: at least 1.
+    /// How many entries: at least 1.
     pub len: u32,
 }
 
 /// The body of one block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum Entry {
     /// A payment.
     Send {
         /// The payee.
@@ -75,9 +75,9 @@ pub enum Step {
         /// In `1..=2^63-1`.
         amount: u64,
     },
-    /// A claim on a step of these bodies: usually a send to this account, but it may be any.
+    /// A claim on an entry of these bodies: usually a send to this account, but it may be any.
     Receive {
-        /// An index into the steps.
+        /// An index into the entries.
         source: u32,
     },
     /// A claim on a block that is not among these. The caller codes which.
@@ -90,7 +90,7 @@ pub enum Error {
     /// No encoder makes these bytes.
     #[error("the coded bytes are corrupt or cut short")]
     Corrupt,
-    /// They hold more steps, or take more memory, than the caller allows.
-    #[error("the bodies hold too many steps")]
+    /// They hold more entries, or take more memory, than the caller allows.
+    #[error("the bodies hold too many entries")]
     TooLarge,
 }

@@ -1,6 +1,6 @@
 //! When each send was signed.
 //!
-//! First comes how many sends each minute has. Then each lane takes its share of those, earliest first. A lane with
+//! First comes how many sends each minute has. Then each segment takes its share of those, earliest first. A segment with
 //! few sends left waits long for the next, so its count prices every gap; lifts then learn bursts and rests.
 
 use crate::Error;
@@ -21,7 +21,7 @@ pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Res
     let (mut queue, mut in_order) = (Queue::default(), [Bit::default(); 33]);
     let (mut read, mut sorted, mut places) =
         (Vec::with_capacity(if C::READS { shape.sends.total() } else { 0 }), vec![], vec![]);
-    for sends in (0..shape.lanes.total()).map(|lane| shape.sends.of(lane)) {
+    for sends in (0..shape.segments.total()).map(|segment| shape.sends.of(segment)) {
         let given = known(coder, || &given[sends.clone()]);
         sorted.clear();
         sorted.extend(given.iter().map(|minute| minutes.partition_point(|other| other < minute) as u32));
@@ -70,21 +70,21 @@ fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<
 }
 
 struct Dealer {
-    /// For each minute, the sends that no lane has taken yet.
+    /// For each minute, the sends that no segment has taken yet.
     free: Tally,
     /// By the distance so far, and the odds of the band.
     stops: [[Guess; 4]; 16],
 }
 
 impl Dealer {
-    /// Codes a lane's minutes, as rising indexes into the calendar.
-    fn deal(&mut self, coder: &mut impl Coder, lane: &mut [u32]) -> Result<(), Error> {
+    /// Codes a segment's minutes, as rising indexes into the calendar.
+    fn deal(&mut self, coder: &mut impl Coder, segment: &mut [u32]) -> Result<(), Error> {
         let mut last = 0;
-        for sent in 0..lane.len() {
-            let left = (lane.len() - sent) as u64;
-            let index = self.code_next(coder, last, left, lane[sent] as usize)?;
+        for sent in 0..segment.len() {
+            let left = (segment.len() - sent) as u64;
+            let index = self.code_next(coder, last, left, segment[sent] as usize)?;
             self.free.set(index, self.free.weight(index) - 1);
-            (lane[sent], last) = (index as u32, index);
+            (segment[sent], last) = (index as u32, index);
         }
         coder.check()
     }

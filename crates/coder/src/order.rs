@@ -1,7 +1,7 @@
-//! Which sends each lane receives, and how those fall among its own sends.
+//! Which sends each segment receives, and how those fall among its own sends.
 //!
-//! A lane mostly claims all that was sent to it, in the order of the minutes, and then this stream is nearly empty.
-//! Any other step is an *extra*: a mint, a claim on something outside, a second claim, or a claim on what is not its own.
+//! A segment mostly claims all that was sent to it, in the order of the minutes, and then this stream is nearly empty.
+//! Any other entry is an *extra*: a mint, a claim on something outside, a second claim, or a claim on what is not its own.
 
 use crate::adaptive::{Bit, Number, Numbers, octave};
 use crate::amounts::MOST_AMOUNT;
@@ -9,9 +9,9 @@ use crate::lift::Guess;
 use crate::queue::Queue;
 use crate::range::{Coder, known};
 use crate::shape::{Inboxes, Letter, Sends, Shape};
-use crate::{Bodies, Error, Lane, Step};
+use crate::{Bodies, Entry, Error, Segment};
 
-/// A reader gets the bodies with every amount sent still blank, and the step of each send.
+/// A reader gets the bodies with every amount sent still blank, and the entry of each send.
 pub(crate) fn code<C: Coder>(
     coder: &mut C,
     shape: &Shape,
@@ -21,25 +21,25 @@ pub(crate) fn code<C: Coder>(
 ) -> Result<(Bodies, Vec<u32>), Error> {
     let mut weaver = Weaver { shape, sends, given, next: 0, read: Default::default(), models: Default::default() };
     if C::READS {
-        weaver.read.bodies.steps.reserve_exact(shape.steps);
-        weaver.read.send_steps.reserve_exact(shape.sends.total());
+        weaver.read.bodies.entries.reserve_exact(shape.entries);
+        weaver.read.send_entries.reserve_exact(shape.sends.total());
     }
     let mut inbox = Inbox::default();
-    for member in (0..shape.members.len()).filter(|&member| !shape.lanes.of(member).is_empty()) {
+    for member in (0..shape.members.len()).filter(|&member| !shape.segments.of(member).is_empty()) {
         inbox.open(inboxes.of(member), &sends.minutes);
         if !C::READS {
-            inbox.find_claims(&given.lanes[shape.lanes.of(member)], weaver.next, given, sends);
+            inbox.find_claims(&given.segments[shape.segments.of(member)], weaver.next, given, sends);
         }
-        weaver.code_claims(coder, &mut inbox, shape.lanes.of(member).len());
+        weaver.code_claims(coder, &mut inbox, shape.segments.of(member).len());
         let mut claims = &inbox.claims[..];
-        for (nth, lane) in shape.lanes.of(member).enumerate() {
+        for (nth, segment) in shape.segments.of(member).enumerate() {
             let own;
-            (own, claims) = claims.split_at(claims.partition_point(|claim| claim.lane == nth as u32));
-            let len = weaver.code_lane(coder, lane, &inbox, own)?;
-            weaver.read.bodies.lanes.extend(C::READS.then_some(Lane { account: shape.members[member], len }));
+            (own, claims) = claims.split_at(claims.partition_point(|claim| claim.segment == nth as u32));
+            let len = weaver.code_segment(coder, segment, &inbox, own)?;
+            weaver.read.bodies.segments.extend(C::READS.then_some(Segment { account: shape.members[member], len }));
         }
     }
-    if weaver.next != shape.steps {
+    if weaver.next != shape.entries {
         return Err(Error::Corrupt);
     }
     Ok(weaver.read.finish(shape.accounts))
@@ -51,9 +51,9 @@ const UNCLAIMED: u32 = u32::MAX;
 #[derive(Default)]
 struct Inbox<'a> {
     letters: &'a [Letter],
-    /// One for each letter at first. Once coded, only those claimed, by lane and then by minute.
+    /// One for each letter at first. Once coded, only those claimed, by segment and then by minute.
     claims: Vec<Claim>,
-    /// For a writer: the step of each letter's send.
+    /// For a writer: the entry of each letter's send.
     sources: Vec<u32>,
 }
 
@@ -61,10 +61,10 @@ struct Inbox<'a> {
 struct Claim {
     letter: u32,
     minute: u32,
-    /// Which of the member's lanes.
-    lane: u32,
-    /// For a writer: the step that claims it.
-    step: u32,
+    /// Which of the member's segments.
+    segment: u32,
+    /// For a writer: the entry that claims it.
+    entry: u32,
 }
 
 impl<'a> Inbox<'a> {
@@ -74,46 +74,46 @@ impl<'a> Inbox<'a> {
         self.claims.extend((0..).zip(letters).map(|(letter, &Letter { send, .. })| Claim {
             letter,
             minute: minutes[send as usize],
-            lane: UNCLAIMED,
-            step: 0,
+            segment: UNCLAIMED,
+            entry: 0,
         }));
     }
 
-    fn find_claims(&mut self, lanes: &[Lane], first_step: usize, given: &Bodies, sends: &Sends) {
+    fn find_claims(&mut self, segments: &[Segment], first_entry: usize, given: &Bodies, sends: &Sends) {
         self.sources.clear();
-        self.sources.extend(self.letters.iter().map(|letter| sends.steps[letter.send as usize]));
-        let lanes = (0..).zip(lanes).flat_map(|(nth, lane)| std::iter::repeat_n(nth, lane.len as usize));
-        for (step, lane) in (first_step..).zip(lanes) {
-            if let Step::Receive { source } = given.steps[step]
+        self.sources.extend(self.letters.iter().map(|letter| sends.entries[letter.send as usize]));
+        let segments = (0..).zip(segments).flat_map(|(nth, segment)| std::iter::repeat_n(nth, segment.len as usize));
+        for (entry, segment) in (first_entry..).zip(segments) {
+            if let Entry::Receive { source } = given.entries[entry]
                 && let Ok(letter) = self.sources.binary_search(&source)
-                && self.claims[letter].lane == UNCLAIMED
+                && self.claims[letter].segment == UNCLAIMED
             {
-                (self.claims[letter].lane, self.claims[letter].step) = (lane, step as u32);
+                (self.claims[letter].segment, self.claims[letter].entry) = (segment, entry as u32);
             }
         }
     }
 }
 
-/// What a reader has made so far. Until the end, a receive's source is the number of a send, not of a step.
+/// What a reader has made so far. Until the end, a receive's source is the number of a send, not of an entry.
 #[derive(Default)]
 struct Read {
     bodies: Bodies,
-    send_steps: Vec<u32>,
-    /// The receives whose source is already the number of a step.
+    send_entries: Vec<u32>,
+    /// The receives whose source is already the number of an entry.
     strays: Vec<u32>,
 }
 
 impl Read {
     fn finish(mut self, accounts: u32) -> (Bodies, Vec<u32>) {
         let mut strays = self.strays.into_iter().peekable();
-        for (index, step) in (0..).zip(&mut self.bodies.steps) {
-            if let Step::Receive { source } = step
+        for (index, entry) in (0..).zip(&mut self.bodies.entries) {
+            if let Entry::Receive { source } = entry
                 && strays.next_if_eq(&index).is_none()
             {
-                *source = self.send_steps[*source as usize];
+                *source = self.send_entries[*source as usize];
             }
         }
-        (Bodies { accounts, ..self.bodies }, self.send_steps)
+        (Bodies { accounts, ..self.bodies }, self.send_entries)
     }
 }
 
@@ -121,7 +121,7 @@ struct Weaver<'a> {
     shape: &'a Shape,
     sends: &'a Sends,
     given: &'a Bodies,
-    /// The step to code next.
+    /// The entry to code next.
     next: usize,
     read: Read,
     models: Models,
@@ -130,13 +130,13 @@ struct Weaver<'a> {
 #[derive(Default)]
 struct Models {
     claimed: [[Bit; 8]; 4],
-    same_lane: Bit,
+    same_segment: Bit,
     extras: Numbers,
     is_extra: [[Guess; 2]; 4],
-    /// By how often the minutes have misled in this lane, the last step, and how far apart the two minutes are.
+    /// By how often the minutes have misled in this segment, the last entry, and how far apart the two minutes are.
     receives: [[[Guess; 2 * FAR + 1]; 4]; 4],
     queue: Queue,
-    /// For a writer: the lane's claims in the order of their steps, each with its place in the queue.
+    /// For a writer: the segment's claims in the order of their entries, each with its place in the queue.
     turns: Vec<(u32, u32)>,
     outside: Bit,
     mint: Bit,
@@ -149,7 +149,7 @@ struct Models {
 /// Octaves of minutes, beyond which all distances are alike.
 const FAR: usize = 12;
 
-/// The step before, as a context.
+/// The entry before, as a context.
 #[derive(Clone, Copy)]
 enum Last {
     None,
@@ -159,55 +159,55 @@ enum Last {
 }
 
 impl Weaver<'_> {
-    fn code_claims(&mut self, coder: &mut impl Coder, inbox: &mut Inbox, lanes: usize) {
+    fn code_claims(&mut self, coder: &mut impl Coder, inbox: &mut Inbox, segments: usize) {
         inbox.claims.sort_unstable_by_key(|claim| u64::from(claim.minute) << 32 | u64::from(claim.letter));
-        let (mut history, mut last_lane, count) = (0, 0, inbox.claims.len());
+        let (mut history, mut last_segment, count) = (0, 0, inbox.claims.len());
         for (nth, claim) in inbox.claims.iter_mut().enumerate() {
             let place = usize::from(nth == 0) * 2 + usize::from(nth + 1 == count);
-            let claimed = self.models.claimed[place][history].code(coder, claim.lane != UNCLAIMED);
+            let claimed = self.models.claimed[place][history].code(coder, claim.segment != UNCLAIMED);
             history = (history << 1 | usize::from(!claimed)) & 7;
-            if claimed && lanes > 1 && !self.models.same_lane.code(coder, claim.lane == last_lane) {
-                let other = claim.lane.wrapping_sub(u32::from(claim.lane > last_lane));
-                let other = coder.below(lanes as u64 - 1, other.into()) as u32;
-                last_lane = other + u32::from(other >= last_lane);
+            if claimed && segments > 1 && !self.models.same_segment.code(coder, claim.segment == last_segment) {
+                let other = claim.segment.wrapping_sub(u32::from(claim.segment > last_segment));
+                let other = coder.below(segments as u64 - 1, other.into()) as u32;
+                last_segment = other + u32::from(other >= last_segment);
             }
-            claim.lane = if claimed { last_lane } else { UNCLAIMED };
+            claim.segment = if claimed { last_segment } else { UNCLAIMED };
         }
-        inbox.claims.retain(|claim| claim.lane != UNCLAIMED);
-        if lanes > 1 {
-            inbox.claims.sort_by_key(|claim| claim.lane);
+        inbox.claims.retain(|claim| claim.segment != UNCLAIMED);
+        if segments > 1 {
+            inbox.claims.sort_by_key(|claim| claim.segment);
         }
     }
 
-    /// Codes a lane's steps, and returns how many there are.
-    fn code_lane<C: Coder>(
+    /// Codes a segment's entries, and returns how many there are.
+    fn code_segment<C: Coder>(
         &mut self,
         coder: &mut C,
-        lane: usize,
+        segment: usize,
         inbox: &Inbox,
         claims: &[Claim],
     ) -> Result<u32, Error> {
-        let (mut sends, mut receives) = (self.shape.sends.of(lane), claims.len());
+        let (mut sends, mut receives) = (self.shape.sends.of(segment), claims.len());
         let usual = sends.len() + receives;
-        let room = (self.shape.steps - self.next).checked_sub(usual).ok_or(Error::Corrupt)?;
-        let extras = known(coder, || self.given.lanes[lane].len as usize - usual);
+        let room = (self.shape.entries - self.next).checked_sub(usual).ok_or(Error::Corrupt)?;
+        let extras = known(coder, || self.given.segments[segment].len as usize - usual);
         let mut extras = self.models.extras.code(coder, octave(usual), extras, room)?;
         let len = Some(usual + extras).filter(|&len| len > 0).ok_or(Error::Corrupt)?;
 
         let models = &mut self.models;
-        models.queue.refill(claims.iter().map(|claim| (claim.minute, inbox.letters[claim.letter as usize].lane)));
+        models.queue.refill(claims.iter().map(|claim| (claim.minute, inbox.letters[claim.letter as usize].segment)));
         models.turns.clear();
-        models.turns.extend((0..).zip(claims).filter(|_| !C::READS).map(|(place, claim)| (claim.step, place)));
+        models.turns.extend((0..).zip(claims).filter(|_| !C::READS).map(|(place, claim)| (claim.entry, place)));
         models.turns.sort_unstable();
         let (mut last, mut race) = (Last::None, Race::default());
         for left in (1..=len).rev() {
-            let given = if C::READS { Step::ReceiveOutside } else { self.given.steps[self.next] };
+            let given = if C::READS { Entry::ReceiveOutside } else { self.given.entries[self.next] };
             let turn = self.models.turns.get(claims.len() - receives).filter(|turn| turn.0 as usize == self.next);
             let place = turn.map(|turn| turn.1 as usize);
-            let is_extra = place.is_none() && !matches!(given, Step::Send { .. });
+            let is_extra = place.is_none() && !matches!(given, Entry::Send { .. });
             let model = &mut self.models.is_extra[last as usize][usize::from(extras * 4 > left)];
-            let step;
-            (last, step) = if extras == left || extras > 0 && model.code(coder, extras as u64, left as u64, is_extra) {
+            let entry;
+            (last, entry) = if extras == left || extras > 0 && model.code(coder, extras as u64, left as u64, is_extra) {
                 extras -= 1;
                 (Last::Extra, self.code_extra(coder, inbox, given)?)
             } else if sends.is_empty()
@@ -223,29 +223,29 @@ impl Weaver<'_> {
             {
                 receives -= 1;
                 let claim = claims[self.models.queue.take(coder, place.unwrap_or(0))?];
-                (Last::Receive, Step::Receive { source: inbox.letters[claim.letter as usize].send })
+                (Last::Receive, Entry::Receive { source: inbox.letters[claim.letter as usize].send })
             } else {
                 let to = self.shape.members[self.sends.payees[sends.start] as usize];
-                let skew = self.shape.skews.get(lane).copied().unwrap_or(0);
+                let skew = self.shape.skews.get(segment).copied().unwrap_or(0);
                 let minute = self.sends.minutes[sends.start].wrapping_add_signed(skew);
                 (sends.start, race.tied_sends) = (sends.start + 1, race.tied_sends.saturating_sub(1));
-                self.read.send_steps.extend(C::READS.then_some(self.next as u32));
-                (Last::Send, Step::Send { to, amount: 0, minute })
+                self.read.send_entries.extend(C::READS.then_some(self.next as u32));
+                (Last::Send, Entry::Send { to, amount: 0, minute })
             };
-            self.read.bodies.steps.extend(C::READS.then_some(step));
+            self.read.bodies.entries.extend(C::READS.then_some(entry));
             self.next += 1;
         }
         coder.check().map(|()| len as u32)
     }
 
-    fn code_extra(&mut self, coder: &mut impl Coder, inbox: &Inbox, given: Step) -> Result<Step, Error> {
+    fn code_extra(&mut self, coder: &mut impl Coder, inbox: &Inbox, given: Entry) -> Result<Entry, Error> {
         let models = &mut self.models;
-        if models.outside.code(coder, given == Step::ReceiveOutside) {
-            return Ok(Step::ReceiveOutside);
+        if models.outside.code(coder, given == Entry::ReceiveOutside) {
+            return Ok(Entry::ReceiveOutside);
         }
         let (amount, source) = match given {
-            Step::Mint { amount } => (Some(amount), 0),
-            Step::Receive { source } => (None, source),
+            Entry::Mint { amount } => (Some(amount), 0),
+            Entry::Receive { source } => (None, source),
             _ => (None, 0),
         };
         if models.mint.code(coder, amount.is_some()) {
@@ -253,19 +253,19 @@ impl Weaver<'_> {
                 models.last_mint = models.mints.code(coder, amount.unwrap_or(0));
             }
             let amount = Some(models.last_mint).filter(|amount| (1..=MOST_AMOUNT).contains(amount));
-            return Ok(Step::Mint { amount: amount.ok_or(Error::Corrupt)? });
+            return Ok(Entry::Mint { amount: amount.ok_or(Error::Corrupt)? });
         }
         let letter = inbox.sources.binary_search(&source).ok();
         if !inbox.letters.is_empty() && models.own_letter.code(coder, letter.is_some()) {
             let letter = coder.below(inbox.letters.len() as u64, letter.unwrap_or(0) as u64);
-            return Ok(Step::Receive { source: inbox.letters[letter as usize].send });
+            return Ok(Entry::Receive { source: inbox.letters[letter as usize].send });
         }
         self.read.strays.push(self.next as u32);
-        Ok(Step::Receive { source: coder.below(self.shape.steps as u64, source.into()) as u32 })
+        Ok(Entry::Receive { source: coder.below(self.shape.entries as u64, source.into()) as u32 })
     }
 }
 
-/// Compares a lane's next send with the letter whose turn it is.
+/// Compares a segment's next send with the letter whose turn it is.
 #[derive(Default)]
 struct Race {
     /// How many sends from the next on share its minute, or zero if not counted yet.

@@ -55,7 +55,8 @@ fn code_fans(coder: &mut impl Coder, shape: &Shape, mut fans: Vec<u32>) -> Resul
     let (mut counts, mut left) = (Numbers::default(), shape.sends.total());
     fans.resize(shape.members.len(), 0);
     for (member, fans) in fans.iter_mut().enumerate() {
-        let context = if shape.lanes.of(member).is_empty() { 0 } else { 1 + half_octave(shape.sends_of(member).len()) };
+        let context =
+            if shape.segments.of(member).is_empty() { 0 } else { 1 + half_octave(shape.sends_of(member).len()) };
         *fans = counts.code(coder, context, *fans as usize, left)? as u32;
         left -= *fans as usize;
     }

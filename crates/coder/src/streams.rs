@@ -1,23 +1,23 @@
 //! The five streams, their frame, and which may be coded side by side.
 //!
 //! The bytes are the lengths of all streams but the last (seven bits a byte, least first), the streams, and zeros if
-//! the whole would otherwise be too short for its steps.
+//! the whole would otherwise be too short for its entries.
 
 use crate::amounts::{self, Amounts};
 use crate::heap::Size;
 use crate::range::{Reader, Writer};
 use crate::shape::{self, Inboxes, Sends, Shape};
-use crate::{Bodies, Error, Step, minutes, order, payees};
+use crate::{Bodies, Entry, Error, minutes, order, payees};
 
 /// The names of the streams, in the order of [`stream_sizes`].
 pub const STREAMS: [&str; 5] = ["shape", "minutes", "payees", "amounts", "order"];
 /// They follow the lengths of all but the last, as varints.
 type Lens = [u32; STREAMS.len() - 1];
 
-/// Every step costs at least a quarter of a bit, so a few bytes cannot ask for much work.
-const MOST_STEPS_A_BYTE: usize = 32;
-/// Fewer steps than this take less time than waiting for another thread might.
-const STEPS_WORTH_THREADS: usize = 20_000;
+/// Every entry costs at least a quarter of a bit, so a few bytes cannot ask for much work.
+const MOST_ENTRIES_A_BYTE: usize = 32;
+/// Fewer entries than this take less time than waiting for another thread might.
+const ENTRIES_WORTH_THREADS: usize = 20_000;
 
 /// Codes `bodies`, to the same bytes on every processor.
 ///
@@ -25,8 +25,8 @@ const STEPS_WORTH_THREADS: usize = 20_000;
 /// If the bodies break what their fields promise.
 pub fn encode(bodies: &Bodies) -> Vec<u8> {
     let (shape, sends) = Shape::of(bodies);
-    let amount_of = |send: u32| match bodies.steps[sends.steps[send as usize] as usize] {
-        Step::Send { amount, .. } => amount,
+    let amount_of = |send: u32| match bodies.entries[sends.entries[send as usize] as usize] {
+        Entry::Send { amount, .. } => amount,
         _ => unreachable!("only sends are listed"),
     };
     let ((minutes, payees), (amounts, order)) = both(
@@ -52,33 +52,33 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
     let lens: Lens = std::array::from_fn(|index| u32::try_from(streams[index].len()).expect("a stream is under 4 GiB"));
     let mut bytes = postcard::to_stdvec(&lens).expect("numbers always serialise");
     streams.iter().for_each(|stream| bytes.extend(stream));
-    bytes.resize(bytes.len().max(shape.steps.div_ceil(MOST_STEPS_A_BYTE)), 0);
+    bytes.resize(bytes.len().max(shape.entries.div_ceil(MOST_ENTRIES_A_BYTE)), 0);
     bytes
 }
 
-/// The inverse of [`encode`]. Whatever the bytes, time and memory are bounded by `most_steps` and by their length.
+/// The inverse of [`encode`]. Whatever the bytes, time and memory are bounded by `most_entries` and by their length.
 ///
 /// What it returns keeps the promises of its fields, but its receives may form a cycle. Corrupt bytes may also decode
 /// to other bodies: hashes and signatures find that.
-pub fn decode(bytes: &[u8], most_steps: usize) -> Result<Bodies, Error> {
-    decode_within(bytes, most_steps, usize::MAX)
+pub fn decode(bytes: &[u8], most_entries: usize) -> Result<Bodies, Error> {
+    decode_within(bytes, most_entries, usize::MAX)
 }
 
 /// [`decode`], which gives up before it would take more memory than `most_heap`.
-pub fn decode_within(bytes: &[u8], most_steps: usize, most_heap: usize) -> Result<Bodies, Error> {
+pub fn decode_within(bytes: &[u8], most_entries: usize, most_heap: usize) -> Result<Bodies, Error> {
     let [mut shape, mut minutes, mut payees, mut amounts, mut order] = split(bytes)?.map(Reader::new);
-    let most_steps = most_steps.min(bytes.len().saturating_mul(MOST_STEPS_A_BYTE));
-    let shape = shape::code(&mut shape, &Shape::default(), most_steps)?;
+    let most_entries = most_entries.min(bytes.len().saturating_mul(MOST_ENTRIES_A_BYTE));
+    let shape = shape::code(&mut shape, &Shape::default(), most_entries)?;
     let most_sent = (0..shape.members.len()).map(|member| shape.sends_of(member).len()).max().unwrap_or(0);
     let fits = |most_paid| {
-        let (sends, lanes, accounts) = (shape.sends.total(), shape.lanes.total(), shape.accounts as usize);
-        let size = Size { steps: shape.steps, sends, accounts, lanes, most_sent, most_paid };
+        let (sends, segments, accounts) = (shape.sends.total(), shape.segments.total(), shape.accounts as usize);
+        let size = Size { entries: shape.entries, sends, accounts, segments, most_sent, most_paid };
         if size.heap() <= most_heap { Ok(()) } else { Err(Error::TooLarge) }
     };
     fits(0)?;
     let (minutes, payees) =
         both(&shape, || minutes::code(&mut minutes, &shape, &[]), || payees::code(&mut payees, &shape, &[]));
-    let sends = Sends { steps: Vec::new(), payees: payees?, minutes: minutes? };
+    let sends = Sends { entries: Vec::new(), payees: payees?, minutes: minutes? };
     let inboxes = Inboxes::new(&shape, &sends.payees);
     fits((0..inboxes.spans.len()).map(|payee| inboxes.of(payee).len()).max().unwrap_or(0))?;
     let (amounts, order) = both(
@@ -86,9 +86,9 @@ pub fn decode_within(bytes: &[u8], most_steps: usize, most_heap: usize) -> Resul
         || amounts::code(&mut amounts, &inboxes, &Amounts::default()),
         || order::code(&mut order, &shape, &sends, &inboxes, &Bodies::default()),
     );
-    let (amounts, (mut bodies, send_steps)) = (amounts?, order?);
+    let (amounts, (mut bodies, send_entries)) = (amounts?, order?);
     for (letter, &pick) in inboxes.letters.iter().zip(&amounts.picks) {
-        if let Step::Send { amount, .. } = &mut bodies.steps[send_steps[letter.send as usize] as usize] {
+        if let Entry::Send { amount, .. } = &mut bodies.entries[send_entries[letter.send as usize] as usize] {
             *amount = amounts.values[pick as usize];
         }
     }
@@ -116,7 +116,7 @@ fn write<T>(code: impl FnOnce(&mut Writer) -> Result<T, Error>) -> Vec<u8> {
 }
 
 fn both<A: Send, B: Send>(shape: &Shape, a: impl FnOnce() -> A + Send, b: impl FnOnce() -> B + Send) -> (A, B) {
-    if shape.steps >= STEPS_WORTH_THREADS {
+    if shape.entries >= ENTRIES_WORTH_THREADS {
         #[cfg(feature = "parallel")]
         return rayon::join(a, b);
     }

@@ -1,6 +1,6 @@
 //! Any bodies come back as they were, likely ones are small, and hostile bytes do no harm.
 
-use kestrel_coder::{Bodies, Error, Lane, Number, Step, Writer, decode, encode, stream_sizes};
+use kestrel_coder::{Bodies, Entry, Error, Number, Segment, Writer, decode, encode, stream_sizes};
 use proptest::prelude::*;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
@@ -8,14 +8,14 @@ use rand_chacha::ChaCha8Rng;
 
 const MOST_AMOUNT: u64 = i64::MAX as u64;
 
-/// Steps as they happen, each in some lane. A receive's source is an index into these.
+/// Entries as they happen, each in some segment. A receive's source is an index into these.
 #[derive(Default)]
-struct History(Vec<((u32, u32), Step)>);
+struct History(Vec<((u32, u32), Entry)>);
 
 impl History {
     fn pay(&mut self, from: u32, to: u32, amount: u64, minute: u32) {
         let source = self.0.len() as u32;
-        self.0.extend([((from, 0), Step::Send { to, amount, minute }), ((to, 0), Step::Receive { source })]);
+        self.0.extend([((from, 0), Entry::Send { to, amount, minute }), ((to, 0), Entry::Receive { source })]);
     }
 
     fn bodies(&self, accounts: u32) -> Bodies {
@@ -23,15 +23,17 @@ impl History {
         order.sort_by_key(|&event| self.0[event].0);
         let mut places = vec![0; order.len()];
         (0..).zip(&order).for_each(|(place, &event)| places[event] = place);
-        let lanes = order.chunk_by(|&a, &b| self.0[a].0 == self.0[b].0);
-        let step = |&event: &usize| match self.0[event].1 {
-            Step::Receive { source } => Step::Receive { source: places[source as usize] },
-            step => step,
+        let segments = order.chunk_by(|&a, &b| self.0[a].0 == self.0[b].0);
+        let entry = |&event: &usize| match self.0[event].1 {
+            Entry::Receive { source } => Entry::Receive { source: places[source as usize] },
+            entry => entry,
         };
         Bodies {
             accounts,
-            lanes: lanes.map(|lane| Lane { account: self.0[lane[0]].0.0, len: lane.len() as u32 }).collect(),
-            steps: order.iter().map(step).collect(),
+            segments: segments
+                .map(|segment| Segment { account: self.0[segment[0]].0.0, len: segment.len() as u32 })
+                .collect(),
+            entries: order.iter().map(entry).collect(),
         }
     }
 }
@@ -55,9 +57,9 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
             false => rng.random_range(1..30) * [1, 5, 100][rng.random_range(0..3)],
         };
         let (amount, past) = (amount.max(1), history.0.len() as u32);
-        let step = if rng.random_bool(extras / 2.0) {
+        let entry = if rng.random_bool(extras / 2.0) {
             let source = rng.random_range(0..past.max(1));
-            [Step::Mint { amount }, Step::ReceiveOutside, Step::Receive { source }]
+            [Entry::Mint { amount }, Entry::ReceiveOutside, Entry::Receive { source }]
                 [rng.random_range(0..2 + usize::from(past > 0))]
         } else {
             now = now.wrapping_add(rng.random_bool(ticks).into());
@@ -66,14 +68,14 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
             let to = if rng.random_bool(travel) { rng.random_range(0..accounts) } else { near };
             pending.extend((!rng.random_bool(unclaimed)).then_some((to, past)));
             let clock = now.wrapping_add(account.wrapping_mul(skew));
-            Step::Send { to, amount, minute: if rng.random_bool(wrong_clocks) { wrong } else { clock } }
+            Entry::Send { to, amount, minute: if rng.random_bool(wrong_clocks) { wrong } else { clock } }
         };
-        history.0.push(((account, fork), step));
+        history.0.push(((account, fork), entry));
         if rng.random_bool(late / 20.0) {
             pending.shuffle(&mut rng);
         }
         if !rng.random_bool(late * 0.98) {
-            history.0.extend(pending.drain(..).map(|(to, source)| ((to, other_fork), Step::Receive { source })));
+            history.0.extend(pending.drain(..).map(|(to, source)| ((to, other_fork), Entry::Receive { source })));
         }
     }
     history.bodies(accounts + rng.random_range(0..3) * rng.random_range(0..1000))
@@ -82,25 +84,25 @@ fn odd_economy(seed: u64, most_events: u32) -> Bodies {
 /// How many bytes the bodies take, once they are seen to come back.
 fn round_trip(bodies: &Bodies) -> usize {
     let bytes = encode(bodies);
-    assert!(decode(&bytes, bodies.steps.len()).as_ref() == Ok(bodies), "other bodies came back");
+    assert!(decode(&bytes, bodies.entries.len()).as_ref() == Ok(bodies), "other bodies came back");
     let heap = kestrel_coder::heap(bodies);
     let within = |most_heap| kestrel_coder::decode_within(&bytes, usize::MAX, most_heap).is_ok();
-    assert!(within(heap) && (heap == 0 || !within(heap - 1)), "a reader reckons otherwise");
+    assert!(within(heap) && (heap == 0 || !within(heap - 1)), "a reader estimates otherwise");
     bytes.len()
 }
 
 /// Whatever decodes must be fit to use.
-fn decode_hostile(bytes: &[u8], most_steps: usize) {
-    let Ok(bodies) = decode(bytes, most_steps) else { return };
-    assert!(bodies.steps.len() <= most_steps.min(32 * bytes.len()));
-    assert!(bodies.lanes.is_sorted_by_key(|lane| lane.account));
-    assert!(bodies.lanes.iter().all(|lane| lane.len > 0 && lane.account < bodies.accounts));
-    assert_eq!(bodies.lanes.iter().map(|lane| lane.len as usize).sum::<usize>(), bodies.steps.len());
-    assert!(bodies.steps.iter().all(|step| match *step {
-        Step::Send { to, amount, .. } => to < bodies.accounts && (1..=MOST_AMOUNT).contains(&amount),
-        Step::Mint { amount } => (1..=MOST_AMOUNT).contains(&amount),
-        Step::Receive { source } => (source as usize) < bodies.steps.len(),
-        Step::ReceiveOutside => true,
+fn decode_hostile(bytes: &[u8], most_entries: usize) {
+    let Ok(bodies) = decode(bytes, most_entries) else { return };
+    assert!(bodies.entries.len() <= most_entries.min(32 * bytes.len()));
+    assert!(bodies.segments.is_sorted_by_key(|segment| segment.account));
+    assert!(bodies.segments.iter().all(|segment| segment.len > 0 && segment.account < bodies.accounts));
+    assert_eq!(bodies.segments.iter().map(|segment| segment.len as usize).sum::<usize>(), bodies.entries.len());
+    assert!(bodies.entries.iter().all(|entry| match *entry {
+        Entry::Send { to, amount, .. } => to < bodies.accounts && (1..=MOST_AMOUNT).contains(&amount),
+        Entry::Mint { amount } => (1..=MOST_AMOUNT).contains(&amount),
+        Entry::Receive { source } => (source as usize) < bodies.entries.len(),
+        Entry::ReceiveOutside => true,
     }));
 }
 
@@ -147,7 +149,7 @@ proptest! {
 }
 
 #[test]
-fn a_few_bytes_cannot_claim_many_steps() {
+fn a_few_bytes_cannot_claim_many_entries() {
     let mut writer = Writer::new();
     Number::default().code(&mut writer, 1_000_000);
     let shape = writer.finish();
@@ -158,7 +160,7 @@ fn a_few_bytes_cannot_claim_many_steps() {
 }
 
 #[test]
-fn steps_that_say_nothing_still_cost_a_quarter_of_a_bit() {
+fn entries_that_say_nothing_still_cost_a_quarter_of_a_bit() {
     let mut history = History::default();
     (0..160_000).for_each(|_| history.pay(0, 1, 5, 7));
     let bodies = history.bodies(2);

@@ -10,6 +10,7 @@ mod paying;
 mod recall;
 mod settlement;
 mod uplink;
+mod versions;
 mod witness;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
 pub use settlement::{SettlementReport, SettlementState};
 pub use uplink::Uplink;
+pub use versions::{Incompatible, PROTOCOL};
 
 /// What the world is to do for a device.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -46,6 +48,7 @@ pub struct Device<D: Disk> {
     owner: Option<Owner<D>>,
     neighbours: BTreeMap<Peer, Neighbour>,
     knocks: Meter,
+    refused: versions::Refused,
     gossip: Gossip,
     feed: Feed,
     merge: Merge<D::Depot>,
@@ -123,6 +126,7 @@ impl<D: Disk> Device<D> {
             neighbours: BTreeMap::new(),
             feed: Feed::new(role),
             knocks: door::knocks(),
+            refused: BTreeMap::new(),
             jobs: Vec::new(),
             clock: Clock::default(),
             actions: Vec::new(),
@@ -140,6 +144,7 @@ impl<D: Disk> Device<D> {
 
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        self.refused.remove(&key.address());
         if !self.lets_in(&key) {
             return self.actions.push(Action::Close(peer));
         }
@@ -267,6 +272,7 @@ impl<D: Disk> Device<D> {
             | Message::Feed(feed::Message::Settled(_))
             | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
                 if self.storage_full => {}
+            Message::Optional { .. } => {}
             Message::Keep(run) => self.keep(peer, &run)?,
             Message::KeepFrom(seq) => self.resend_from(peer, seq),
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,

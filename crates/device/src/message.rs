@@ -9,6 +9,14 @@ use serde::{Deserialize, Serialize};
 /// One message on a link, in postcard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
+    /// An addition that a peer can do without. One of an unknown kind is skipped, and this version knows of none.
+    /// It stays first, so that it has the same bytes in every version.
+    Optional {
+        /// What it is. A number is never used for two things.
+        kind: u32,
+        /// What it says.
+        body: Vec<u8>,
+    },
     /// Be the witness of these blocks of mine.
     Keep(Run),
     /// I cannot yet: start from this sequence number.
@@ -69,7 +77,7 @@ impl Message {
         postcard::to_stdvec(self).expect("plain data always serialises")
     }
 
-    /// Reads a peer's bytes.
+    /// Reads a peer's bytes. Any that follow the message are ignored, so that a later build can append optional fields.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
     }
@@ -79,6 +87,7 @@ impl Message {
         match self {
             Self::Gossip(gossip::Message::Have(_) | gossip::Message::Want(_)) => "news",
             Self::Gossip(_) => "runs",
+            Self::Optional { .. } => "skipped",
             Self::Feed(_) => "feed",
             Self::Session(session::Message::Swarm(_)) => "swarm",
             Self::Session(_) => "rounds",
@@ -111,6 +120,7 @@ impl Message {
                 Lane::Urgent
             }
             Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
+            Self::Optional { .. } => Lane::Bulk,
             Self::Feed(feed::Message::Settled(_)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
             Self::Session(session::Message::Swarm(transfer::Message::Ask(..))) => Lane::Urgent,

@@ -63,6 +63,10 @@ impl Gate for Anybody {
     fn check(&self, _: &[u8; 32], _: &[u8]) -> Option<()> {
         Some(())
     }
+
+    fn versions(&self) -> kestrel_link::Versions {
+        kestrel_link::Versions::only(1)
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -104,7 +108,7 @@ async fn main() -> Result<()> {
                 continue;
             }
             Event::Message { link, bytes } => (link, postcard::from_bytes(&bytes)?),
-            Event::Down { .. } => continue,
+            Event::Down { .. } | Event::Incompatible { .. } => continue,
         };
         let mut room = 0;
         match message {

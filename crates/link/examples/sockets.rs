@@ -53,7 +53,7 @@ fn run(name: &str, profile: Option<Profile>, seconds: f64) {
 
 /// Keeps `waiting` bytes of bulk queued, sends urgent messages, and measures what the other end's do.
 async fn exchange(epoch: Instant, seconds: f64, waiting: usize, meet: &dyn Fn(&Links)) -> (Outcome, f64) {
-    let (links, mut events) = Links::start(ANY_PORT.parse().expect("an address"), Badge(0)).expect("a socket");
+    let (links, mut events) = Links::start(ANY_PORT.parse().expect("an address"), Badge(0, FIRST)).expect("a socket");
     meet(&links);
     let Some(Event::Up { link, .. }) = events.recv().await else { panic!("no link") };
     let now = || epoch.elapsed().as_secs_f64();

@@ -1,15 +1,15 @@
-//! Knocking until somebody answers.
+//! Probing until somebody answers.
 //!
 //! QUIC's first packet is a full datagram, too dear to repeat ten times a second at a peer that may be gone for days.
-//! A knock is nine bytes, which the peer sends back. Only then does the handshake start, knowing the round trip.
+//! A probe is nine bytes, which the peer sends back. Only then does the handshake start, knowing the round trip.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-/// A link that has just gone is likely to return soon, so at first we knock often.
-const EAGER_FOR: Duration = Duration::from_secs(60);
-const EAGER_GAP: Duration = Duration::from_millis(100);
-const PATIENT_GAP: Duration = Duration::from_millis(500);
+/// A link that has just gone is likely to return soon, so at first we probe often.
+const FAST_FOR: Duration = Duration::from_secs(60);
+const FAST_INTERVAL: Duration = Duration::from_millis(100);
+const SLOW_INTERVAL: Duration = Duration::from_millis(500);
 
 /// An answer that took longer belongs to an earlier time.
 const STALE: Duration = Duration::from_secs(10);
@@ -18,17 +18,17 @@ const STALE: Duration = Duration::from_secs(10);
 const ASK: u8 = 0x01;
 const ANSWER: u8 = 0x02;
 
-/// A knock or its answer. They have the same size, so nobody can use us to amplify a flood.
+/// A probe or its answer. They have the same size, so nobody can use us to amplify a flood.
 #[derive(Clone, Copy)]
-pub(crate) struct Knock {
+pub(crate) struct Probe {
     pub(crate) is_answer: bool,
-    /// Names the dial, and keeps out answers from those who did not see the knock.
+    /// Names the dial, and keeps out answers from those who did not see the probe.
     nonce: u32,
     /// When it was sent, in the dialler's milliseconds.
     stamp: u32,
 }
 
-impl Knock {
+impl Probe {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let &[kind @ (ASK | ANSWER), a, b, c, d, e, f, g, h] = bytes else { return None };
         let (nonce, stamp) = (u32::from_le_bytes([a, b, c, d]), u32::from_le_bytes([e, f, g, h]));
@@ -50,19 +50,19 @@ pub(crate) struct Dial {
     /// All that its name resolves to. They take turns.
     pub(crate) addresses: Vec<SocketAddr>,
     nonce: u32,
-    knocks: usize,
-    /// When this spell of knocking began, or will begin.
+    probes: usize,
+    /// When this period of probing began, or will begin.
     since: Instant,
-    /// When to knock next; `None` while there is a connection.
+    /// When to probe next; `None` while there is a connection.
     next: Option<Instant>,
 }
 
 impl Dial {
     pub(crate) fn new(now: Instant, nonce: u32) -> Self {
-        Self { addresses: Vec::new(), nonce, knocks: 0, since: now, next: Some(now) }
+        Self { addresses: Vec::new(), nonce, probes: 0, since: now, next: Some(now) }
     }
 
-    pub(crate) fn is_knocking(&self) -> bool {
+    pub(crate) fn is_probing(&self) -> bool {
         self.next.is_some()
     }
 
@@ -70,18 +70,18 @@ impl Dial {
         self.next.filter(|_| !self.addresses.is_empty())
     }
 
-    /// The knock that is due, if any.
-    pub(crate) fn knock(&mut self, now: Instant) -> Option<(SocketAddr, Knock)> {
+    /// The probe that is due, if any.
+    pub(crate) fn probe(&mut self, now: Instant) -> Option<(SocketAddr, Probe)> {
         self.deadline().filter(|&due| due <= now)?;
-        self.next = Some(now + if now - self.since < EAGER_FOR { EAGER_GAP } else { PATIENT_GAP });
-        self.knocks = (self.knocks + 1) % self.addresses.len();
-        Some((self.addresses[self.knocks], Knock { is_answer: false, nonce: self.nonce, stamp: self.stamp(now) }))
+        self.next = Some(now + if now - self.since < FAST_FOR { FAST_INTERVAL } else { SLOW_INTERVAL });
+        self.probes = (self.probes + 1) % self.addresses.len();
+        Some((self.addresses[self.probes], Probe { is_answer: false, nonce: self.nonce, stamp: self.stamp(now) }))
     }
 
     /// The round trip, if this is an answer that we were waiting for.
-    pub(crate) fn round_trip(&self, now: Instant, from: SocketAddr, answer: Knock) -> Option<Duration> {
+    pub(crate) fn round_trip(&self, now: Instant, from: SocketAddr, answer: Probe) -> Option<Duration> {
         let took = Duration::from_millis(self.stamp(now).wrapping_sub(answer.stamp).into());
-        let awaited = self.is_knocking() && self.since <= now && answer.nonce == self.nonce;
+        let awaited = self.is_probing() && self.since <= now && answer.nonce == self.nonce;
         (awaited && self.addresses.contains(&from) && took < STALE).then_some(took)
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::Connection;
 
-/// A knock's round trip leaves out the time that full datagrams and signatures take.
+/// A probe's round trip leaves out the time that full datagrams and signatures take.
 const WORK: Duration = Duration::from_millis(250);
 
 /// QUIC pads a dialler's flights to at least this size.
@@ -20,13 +20,13 @@ pub(crate) struct Flight {
     datagram: Vec<u8>,
     frames_sent: u64,
     /// How long a dialler waits for an answer. A listener has no timer.
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
     repeat_at: Option<Instant>,
 }
 
 impl Flight {
     pub(crate) fn of_dialler(round_trip: Duration) -> Self {
-        Self { patience: Some(round_trip + WORK), ..Self::default() }
+        Self { timeout: Some(round_trip + WORK), ..Self::default() }
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
@@ -37,7 +37,7 @@ impl Flight {
         let frames = connection.stats().frame_tx.crypto;
         if std::mem::replace(&mut self.frames_sent, frames) != frames {
             self.datagram = datagram.to_vec();
-            self.repeat_at = self.patience.map(|patience| now + patience);
+            self.repeat_at = self.timeout.map(|timeout| now + timeout);
         }
     }
 
@@ -56,8 +56,8 @@ impl Flight {
     pub(crate) fn repeat(&mut self, now: Instant) -> Option<&[u8]> {
         self.repeat_at.filter(|&at| at <= now)?;
         // The link may be slow and not lossy, and then repeats only clog it.
-        self.patience = self.patience.map(|patience| patience.mul_f32(1.2));
-        self.repeat_at = self.patience.map(|patience| now + patience);
+        self.timeout = self.timeout.map(|timeout| timeout.mul_f32(1.2));
+        self.repeat_at = self.timeout.map(|timeout| now + timeout);
         Some(&self.datagram)
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Incoming, Transmit};
 
-use crate::dial::{Dial, Knock};
+use crate::dial::{Dial, Probe};
 use crate::handshake::Flight;
 use crate::link::{End, Link};
 use crate::{Error, Event, Gate, Lane, LinkId, Stats, quic};
@@ -80,8 +80,8 @@ impl Hub {
     }
 
     /// Whether a dial is still looking for its peer.
-    pub fn is_knocking(&self, dial: usize) -> bool {
-        self.dials[dial].is_knocking()
+    pub fn is_probing(&self, dial: usize) -> bool {
+        self.dials[dial].is_probing()
     }
 
     /// Whether a dial's peer has answered and proved itself.
@@ -110,7 +110,7 @@ impl Hub {
         }
     }
 
-    /// Ends every link, in a way that has the peers start knocking at once.
+    /// Ends every link, in a way that has the peers start probing at once.
     pub fn shutdown(&mut self, now: Instant) {
         self.links.values_mut().for_each(|link| link.close(now, End::Gone));
     }
@@ -122,9 +122,9 @@ impl Hub {
 
     /// Takes a datagram from anybody.
     pub fn receive(&mut self, now: Instant, route: Route, datagram: &[u8]) {
-        match Knock::decode(datagram) {
+        match Probe::decode(datagram) {
             Some(answer) if answer.is_answer => return self.answered(now, route.remote, answer),
-            Some(knock) => return self.reply(route, knock.answer().encode()),
+            Some(probe) => return self.reply(route, probe.answer().encode()),
             None => {}
         }
         let mut buffer = Vec::new();
@@ -147,7 +147,7 @@ impl Hub {
 
     /// Does what is due.
     pub fn tick(&mut self, now: Instant) {
-        for (&handle, link) in self.links.iter_mut().filter(|(_, link)| !link.is_resting(now)) {
+        for (&handle, link) in self.links.iter_mut().filter(|(_, link)| !link.is_idle(now)) {
             link.tick(now);
             while let Some(event) = link.connection.poll_endpoint_events() {
                 // `sweep` says this, once, when it drops the link.
@@ -174,7 +174,7 @@ impl Hub {
         }
         let event = in_turn(&mut self.links, &mut self.event_turn, |link| link.event(now, gate))?;
         if let Event::Up { link, dial: None, .. } = event {
-            self.doubt_older(link);
+            self.ping_older(link);
         }
         Some(event)
     }
@@ -185,14 +185,14 @@ impl Hub {
             *buffer = reply;
             return Some(route);
         }
-        if let Some((remote, knock)) = self.dials.iter_mut().find_map(|dial| dial.knock(now)) {
-            *buffer = knock.encode();
+        if let Some((remote, probe)) = self.dials.iter_mut().find_map(|dial| dial.probe(now)) {
+            *buffer = probe.encode();
             return Some(Route { remote, local: None });
         }
         in_turn(&mut self.links, &mut self.transmit_turn, |link| link.transmit(now, buffer))
     }
 
-    fn answered(&mut self, now: Instant, from: SocketAddr, answer: Knock) {
+    fn answered(&mut self, now: Instant, from: SocketAddr, answer: Probe) {
         let mut dials = self.dials.iter().enumerate();
         if let Some((dial, took)) = dials.find_map(|(at, dial)| Some((at, dial.round_trip(now, from, answer)?))) {
             self.connect(now, dial, from, took);
@@ -225,7 +225,7 @@ impl Hub {
     }
 
     /// A peer that dials again from the same address has probably restarted. A ping on its old link will tell.
-    fn doubt_older(&mut self, new: LinkId) {
+    fn ping_older(&mut self, new: LinkId) {
         let Some(address) = self.find(new).map(|link| link.connection.remote_address()) else { return };
         let others = self.links.values_mut().filter(|link| link.id != new && link.is_up());
         others.filter(|link| link.connection.remote_address() == address).for_each(Link::ping);
@@ -242,7 +242,7 @@ impl Hub {
             self.endpoint.handle_event(handle, EndpointEvent::drained());
             if let Some((dial, end)) = link.dial.zip(link.end) {
                 self.dials[dial].resume(now + end.pause());
-                // A reset is as good as an answer to a knock, and comes a round trip sooner.
+                // A reset is as good as an answer to a probe, and comes a round trip sooner.
                 if end == End::Forgotten && link.is_up() {
                     self.connect(now, dial, link.connection.remote_address(), link.connection.min_rtt());
                 }

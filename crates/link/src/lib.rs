@@ -7,28 +7,32 @@
 //! |---|---|
 //! | `shell` | the socket, the timer and name resolution |
 //! | `hub` | all of a node's links, and who is let in |
-//! | `dial`, `handshake` | knocking until somebody answers, and getting through loss |
+//! | `dial`, `handshake` | probing until somebody answers, and getting through loss |
 //! | `link` | one connection, and whether it is still alive |
 //! | `lanes` | messages on three streams |
-//! | `report`, `pacer` | finding the link's rate from when datagrams arrive |
+//! | `report`, `pacer` | delay-based congestion control: finding the link's rate from when datagrams arrive |
+//! | `delayed_ack` | acknowledging seldom during a long download over a satellite |
+//! | `version` | agreeing on a version of the owner's protocol |
 //! | `tls`, `quic` | proofs inside the handshake, and QUIC's settings |
 
+mod delayed_ack;
 mod dial;
 mod handshake;
 mod hub;
 mod lanes;
 mod link;
-mod lull;
 mod pacer;
 mod quic;
 mod report;
 mod shell;
 mod tls;
+mod version;
 
 use std::time::Duration;
 
 pub use hub::{Hub, Route};
 pub use shell::{Events, Links};
+pub use version::Versions;
 
 /// The largest message, in bytes. Memory for an incoming message grows only as its bytes arrive.
 pub const MAX_MESSAGE: usize = 4 << 20;
@@ -69,6 +73,9 @@ pub trait Gate: Send + Sync + 'static {
     /// Judges the proof of a peer that has shown that it holds `link_key`. Must not call into [`Links`].
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<Self::Peer>;
 
+    /// The versions of the owner's protocol that it speaks. A link comes up only if both ends have one in common.
+    fn versions(&self) -> Versions;
+
     /// Whether the other ends pay for each byte. They are then asked to acknowledge less often.
     fn is_metered(&self) -> bool {
         false
@@ -86,6 +93,15 @@ pub enum Event<P> {
         peer: P,
         /// The number that [`Links::dial`] gave, if it was we who dialled.
         dial: Option<usize>,
+        /// The newest version that both ends speak.
+        version: u16,
+    },
+    /// A peer has proved itself, but speaks no version that we do. There is no link. The peer gets this event too.
+    Incompatible {
+        /// What the gate made of the peer's proof.
+        peer: P,
+        /// The versions that it speaks.
+        versions: Versions,
     },
     /// A whole message has arrived.
     Message {

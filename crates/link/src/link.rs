@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::{Connection, ConnectionError, ConnectionEvent, TransportErrorCode};
 
+use crate::delayed_ack::{self, DelayedAck};
 use crate::handshake::Flight;
 use crate::lanes::{Inbox, Outbox};
-use crate::lull::{self, Lull};
 use crate::pacer::Pacer;
 use crate::report::{Report, Reporter};
 use crate::{Event, Gate, Lane, LinkId, Route, Stats, quic, report, tls};
@@ -32,6 +32,8 @@ pub(crate) enum End {
     Refused = 2,
     /// The peer is there, but knows nothing of the link. It has probably restarted.
     Forgotten = 3,
+    /// The two ends speak no version in common.
+    Incompatible = 4,
 }
 
 impl End {
@@ -41,6 +43,8 @@ impl End {
             Self::Gone | Self::Forgotten => 0,
             Self::Closed => 1,
             Self::Refused => 4,
+            // It takes longer than this to update either end.
+            Self::Incompatible => 30,
         })
     }
 
@@ -69,9 +73,11 @@ pub(crate) struct Link {
     pub(crate) is_unread: bool,
     /// Set once it has nothing to send, and nothing to do until then. Any input clears it. Most wake-ups concern one
     /// link, and asking QUIC about all the others would cost more than the datagram itself.
-    rests_until: Option<Instant>,
+    idle_until: Option<Instant>,
     /// Whether all that has arrived has been given out.
-    is_read_dry: bool,
+    has_no_input: bool,
+    /// The peer is proven, and speaks no version that we do.
+    is_incompatible: bool,
     /// Present once the peer is proven.
     up: Option<Up>,
     flight: Option<Flight>,
@@ -88,14 +94,14 @@ struct Up {
     inbox: Inbox,
     pacer: Pacer,
     reporter: Reporter,
-    lull: Lull,
-    /// Whether it was the pacer or a lull, and not a lack of things to send, that last stopped us.
+    acks: DelayedAck,
+    /// Whether it was the pacer or a delayed acknowledgement, and not a lack of things to send, that last stopped us.
     held: bool,
 }
 
 impl Up {
     fn ready_at(&self) -> Instant {
-        self.lull.until().into_iter().fold(self.pacer.ready_at(), Ord::max)
+        self.acks.until().into_iter().fold(self.pacer.ready_at(), Ord::max)
     }
 }
 
@@ -107,8 +113,9 @@ impl Link {
             connection,
             end: None,
             is_unread: false,
-            rests_until: None,
-            is_read_dry: false,
+            idle_until: None,
+            has_no_input: false,
+            is_incompatible: false,
             up: None,
             flight: Some(flight),
             began: now,
@@ -125,7 +132,7 @@ impl Link {
     }
 
     pub(crate) fn send(&mut self, now: Instant, lane: Lane, message: &[u8]) {
-        self.rests_until = None;
+        self.idle_until = None;
         if self.up.as_mut().is_some_and(|up| up.outbox.push(lane, message).is_err()) {
             tracing::warn!(link = self.id.0, bytes = message.len(), "closing a link that cannot take a message");
             self.close(now, End::Closed);
@@ -133,22 +140,22 @@ impl Link {
     }
 
     pub(crate) fn close(&mut self, now: Instant, end: End) {
-        self.rests_until = None;
+        self.idle_until = None;
         self.connection.close(now, (*self.end.get_or_insert(end) as u32).into(), Default::default());
     }
 
     pub(crate) fn ping(&mut self) {
-        self.rests_until = None;
+        self.idle_until = None;
         self.connection.ping();
     }
 
     pub(crate) fn receive(&mut self, now: Instant, event: ConnectionEvent, datagram: &[u8]) {
-        (self.rests_until, self.is_read_dry) = (None, false);
+        (self.idle_until, self.has_no_input) = (None, false);
         self.connection.handle_event(event);
         while let Some(event) = self.connection.poll() {
             if let quinn_proto::Event::ConnectionLost { reason } = event {
                 tracing::debug!(link = self.id.0, %reason, "link lost");
-                self.end.get_or_insert(End::of(&reason));
+                self.end.get_or_insert(if self.is_incompatible { End::Incompatible } else { End::of(&reason) });
             }
         }
         self.flight.take_if(|flight| !flight.received(now, &self.connection, datagram));
@@ -173,25 +180,36 @@ impl Link {
 
     /// `Up` once the peer is proven, and after that its messages.
     pub(crate) fn event<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
-        if self.is_read_dry || self.end.is_some() || self.is_unread || self.connection.is_handshaking() {
+        let is_over = self.end.is_some() || self.is_incompatible;
+        if is_over || self.has_no_input || self.is_unread || self.connection.is_handshaking() {
             return None;
         }
         // Reading makes room, of which the peer must hear.
-        self.rests_until = None;
+        self.idle_until = None;
         let Some(up) = &mut self.up else { return self.admit(now, gate) };
         let message = up.inbox.next(&mut self.connection).unwrap_or_else(|_| {
             self.close(now, End::Refused);
             None
         });
-        self.is_read_dry = message.is_none();
+        self.has_no_input = message.is_none();
         message.map(|bytes| Event::Message { link: self.id, bytes })
     }
 
     fn admit<G: Gate>(&mut self, now: Instant, gate: &G) -> Option<Event<G::Peer>> {
-        let Some((peer, outbox)) = tls::check(&self.connection, gate).zip(Outbox::open(&mut self.connection)) else {
+        let Some(((peer, versions), outbox)) =
+            tls::check(&self.connection, gate).zip(Outbox::open(&mut self.connection))
+        else {
             tracing::debug!(from = %self.connection.remote_address(), "refused a peer's proof");
             self.close(now, End::Refused);
             return None;
+        };
+        let Some(version) = gate.versions().agree(versions) else {
+            // The dialler learns it first. If it hung up now, its own certificate would never reach the listener.
+            self.is_incompatible = true;
+            if self.dial.is_none() {
+                self.close(now, End::Incompatible);
+            }
+            return Some(Event::Incompatible { peer, versions });
         };
         let pacer = Pacer::new(now, self.connection.rtt());
         self.up = Some(Up {
@@ -199,20 +217,20 @@ impl Link {
             inbox: Inbox::default(),
             pacer,
             reporter: Reporter::new(now),
-            lull: Lull::new(now),
+            acks: DelayedAck::new(now),
             held: false,
         });
-        Some(Event::Up { link: self.id, peer, dial: self.dial })
+        Some(Event::Up { link: self.id, peer, dial: self.dial, version })
     }
 
     /// Writes the next datagram to `buffer`, if there is one and the pacer allows it.
     pub(crate) fn transmit(&mut self, now: Instant, buffer: &mut Vec<u8>) -> Option<Route> {
-        if self.rests_until.is_some() {
+        if self.idle_until.is_some() {
             return None;
         }
         let route = self.next_datagram(now, buffer);
         if route.is_none() && self.end.is_none() {
-            self.rests_until = Some(self.deadline());
+            self.idle_until = Some(self.deadline());
         }
         route
     }
@@ -227,8 +245,8 @@ impl Link {
             return Some(route);
         }
         if let Some(up) = self.up.as_mut().filter(|_| self.end.is_none()) {
-            if self.dial.is_some() && self.connection.min_rtt() >= lull::SATELLITE {
-                up.lull.observe(now, self.received, self.sent, self.connection.stats().frame_rx.ping);
+            if self.dial.is_some() && self.connection.min_rtt() >= delayed_ack::SATELLITE {
+                up.acks.observe(now, self.received, self.sent, self.connection.stats().frame_rx.ping);
             }
             up.held = up.ready_at() > now;
             if up.held {
@@ -243,7 +261,7 @@ impl Link {
             }
         }
         let Some(transmit) = self.connection.poll_transmit(now, 1, buffer) else {
-            self.up.iter_mut().for_each(|up| up.lull.fall_silent());
+            self.up.iter_mut().for_each(|up| up.acks.flushed());
             return None;
         };
         self.count(now, buffer);
@@ -260,15 +278,15 @@ impl Link {
         }
     }
 
-    pub(crate) fn is_resting(&self, now: Instant) -> bool {
-        self.rests_until.is_some_and(|until| now < until)
+    pub(crate) fn is_idle(&self, now: Instant) -> bool {
+        self.idle_until.is_some_and(|until| now < until)
     }
 
     pub(crate) fn tick(&mut self, now: Instant) {
-        self.rests_until = None;
+        self.idle_until = None;
         self.connection.handle_timeout(now);
         if now >= self.give_up_at() {
-            self.close(now, End::Gone);
+            self.close(now, if self.is_incompatible { End::Incompatible } else { End::Gone });
         } else if self.ping_at().is_some_and(|at| at <= now) {
             self.pinged_at = now;
             self.connection.ping();
@@ -276,7 +294,7 @@ impl Link {
     }
 
     pub(crate) fn deadline(&mut self) -> Instant {
-        if let Some(until) = self.rests_until {
+        if let Some(until) = self.idle_until {
             return until;
         }
         let paced = self.up.as_ref().filter(|up| up.held).map(Up::ready_at);

@@ -10,7 +10,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::lull;
+use crate::delayed_ack;
 use crate::report::{self, Report};
 
 const FULL: f64 = 1500.0;
@@ -108,9 +108,13 @@ impl Pacer {
     /// The most bytes that can be on their way while all is well.
     pub(crate) fn flight(&self) -> u64 {
         // A report waits for more datagrams and for its turn in the other queue, and a few in a row may be lost.
-        let unripe = self.rate.clamp(4.0 * FULL, 48.0 * FULL);
-        let lull = if self.round_trip >= lull::SATELLITE.as_secs_f64() { lull::SPELL.as_secs_f64() } else { 0.0 };
-        (self.rate * (2.5 * self.round_trip + lull + self.target()) + unripe) as u64
+        let not_due = self.rate.clamp(4.0 * FULL, 48.0 * FULL);
+        let ack_delay = if self.round_trip >= delayed_ack::SATELLITE.as_secs_f64() {
+            delayed_ack::PERIOD.as_secs_f64()
+        } else {
+            0.0
+        };
+        (self.rate * (2.5 * self.round_trip + ack_delay + self.target()) + not_due) as u64
     }
 
     /// When the next datagram may go.

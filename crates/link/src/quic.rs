@@ -1,4 +1,4 @@
-//! QUIC's settings. It encrypts, orders and retransmits for us; when to send and when to give up are our business.
+//! QUIC's settings. It encrypts, orders and retransmits for us; when to send and when to give up are decided here.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use ring::{digest, hmac};
 
 use crate::{DATAGRAM, Error, Gate, tls};
 
-/// The longest that an acknowledgement waits for company.
+/// The longest that an acknowledgement is delayed.
 pub(crate) const ACK_DELAY: Duration = Duration::from_millis(150);
 /// At 10 KB/s the usual delay acknowledges every datagram. QUIC cuts this one to the round trip.
 const METERED_ACK_DELAY: Duration = Duration::from_millis(700);
@@ -38,7 +38,7 @@ pub(crate) fn endpoint(gate: &impl Gate) -> Result<(Endpoint, ClientConfig), Err
     let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref())));
     // Every datagram carries an id. With a shorter one, a stranger could collect the resets for all of them.
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
-    // The bit tells QUIC from knocks.
+    // The bit tells QUIC from probes.
     config.grease_quic_bit(false);
 
     let endpoint = Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None);

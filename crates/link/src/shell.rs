@@ -76,12 +76,12 @@ impl Links {
         dial
     }
 
-    /// A dial that knocks nowhere until [`aim`](Self::aim) says where.
+    /// A dial that probes nowhere until [`aim`](Self::aim) says where.
     pub fn spare_dial(&self) -> usize {
         self.hub().dial(Instant::now())
     }
 
-    /// Says where a spare dial knocks from now on, if anywhere. A link that it has is left alone.
+    /// Says where a spare dial probes from now on, if anywhere. A link that it has is left alone.
     pub fn aim(&self, dial: usize, addresses: &[SocketAddr]) {
         let found = addresses.iter().filter_map(|&address| self.reachable(address)).take(MOST_ADDRESSES).collect();
         self.hub().resolved(dial, found);
@@ -201,7 +201,7 @@ impl Links {
     async fn resolve(self, dial: usize, name: String) {
         let mut warned = false;
         while !self.0.running.is_closed() {
-            if self.hub().is_knocking(dial) {
+            if self.hub().is_probing(dial) {
                 let found = tokio::net::lookup_host(&name).await.into_iter().flatten();
                 let found: Vec<_> = found.filter_map(|address| self.reachable(address)).take(MOST_ADDRESSES).collect();
                 // When the name service is out of reach, the peer may well be where it was.

@@ -1,4 +1,5 @@
-//! TLS 1.3 in which each end's "certificate" is a fresh Ed25519 key followed by the gate's proof for that key.
+//! TLS 1.3 in which each end's "certificate" is a fresh Ed25519 key, the versions that it speaks, and the gate's proof
+//! for that key. This layout and the ALPN name never change, so that any two versions can tell each other apart.
 //!
 //! So the proofs cost no round trip of their own. TLS shows only that the peer holds the key; the hub then asks the
 //! gate about the proof before it reads a byte from the connection.
@@ -14,9 +15,9 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
-use crate::Gate;
+use crate::{Gate, Versions};
 
-const PROTOCOL: &[u8] = b"kestrel/1";
+const PROTOCOL: &[u8] = b"kestrel";
 
 /// Makes a key for this run, and the settings with which to dial and to listen under it.
 pub(crate) fn configure(gate: &impl Gate) -> Result<(QuicClientConfig, QuicServerConfig), Error> {
@@ -49,20 +50,25 @@ fn settings(identity: CertifiedKey) -> Result<(rustls::ClientConfig, rustls::Ser
     Ok((client, server))
 }
 
-/// What the gate makes of the peer of a connection whose handshake is done.
-pub(crate) fn check<G: Gate>(connection: &Connection, gate: &G) -> Option<G::Peer> {
+/// What the gate makes of the peer of a connection whose handshake is done, and the versions that the peer speaks.
+pub(crate) fn check<G: Gate>(connection: &Connection, gate: &G) -> Option<(G::Peer, Versions)> {
     let chain = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    let (key, proof) = chain.first()?.split_first_chunk()?;
-    gate.check(key, proof)
+    let (key, rest) = chain.first()?.split_first_chunk()?;
+    let (versions, proof) = rest.split_first_chunk()?;
+    Some((gate.check(key, proof)?, Versions::decode(*versions)?))
 }
 
 fn identity(gate: &impl Gate) -> Result<CertifiedKey, Error> {
     let secret = Ed25519KeyPair::generate_pkcs8(&ring::rand::SystemRandom::new()).map_err(general)?;
     let pair = Ed25519KeyPair::from_pkcs8(secret.as_ref()).map_err(general)?;
     let key: [u8; 32] = pair.public_key().as_ref().try_into().map_err(general)?;
-    let certificate = [&key[..], &gate.prove(&key)].concat();
+    let certificate = certificate(gate, &key);
     let signer = rustls::crypto::ring::sign::any_eddsa_type(&secret.as_ref().into())?;
     Ok(CertifiedKey::new(vec![certificate.into()], signer))
+}
+
+fn certificate(gate: &impl Gate, key: &[u8; 32]) -> Vec<u8> {
+    [&key[..], &gate.versions().encode(), &gate.prove(key)].concat()
 }
 
 fn general(error: impl ToString) -> Error {
@@ -153,6 +159,10 @@ mod tests {
         fn check(&self, _: &[u8; 32], _: &[u8]) -> Option<()> {
             Some(())
         }
+
+        fn versions(&self) -> Versions {
+            Versions { oldest: 2, newest: 259 }
+        }
     }
 
     fn shake(client: CertifiedKey, server: CertifiedKey) -> Result<(), Error> {
@@ -167,6 +177,11 @@ mod tests {
         }
         assert!(ends.iter().all(|end| !end.is_handshaking()));
         Ok(())
+    }
+
+    #[test]
+    fn the_layout_of_a_certificate_never_changes() {
+        assert_eq!(certificate(&Anybody, &[9; 32]), [&[9; 32][..], &[2, 0, 3, 1], b"proof"].concat());
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 mod rig;
 
-use kestrel_link::{Lane, MAX_MESSAGE};
+use kestrel_link::{Lane, MAX_MESSAGE, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::*;
@@ -68,6 +68,40 @@ fn a_stranger_gets_no_link_whichever_end_it_is() {
 }
 
 #[test]
+fn a_link_has_the_newest_version_that_both_ends_speak() {
+    let mut rig = Rig::new(CLEAN, 0);
+    rig.restart(0, Badge(0, Versions { oldest: 1, newest: 3 }));
+    rig.restart(1, Badge(1, Versions { oldest: 2, newest: 5 }));
+    assert!(time_to_talk(&mut rig) < 2.0);
+    assert_eq!(rig.sides.each_ref().map(|side| side.version), [Some(3); 2]);
+}
+
+#[test]
+fn ends_with_no_version_in_common_are_both_told_and_link_up_after_an_update() {
+    for seed in 0..20 {
+        let (newer, second) = (seed as usize % 2, Versions::only(2));
+        let mut rig = Rig::new(Profile { loss: 0.2, ..STANDARD }, seed);
+        rig.restart(newer, Badge(newer as u8, second));
+        rig.run(300.0);
+        for (side, theirs) in [(newer, FIRST), (1 - newer, second)] {
+            let Side { ups, downs, incompatible, .. } = &rig.sides[side];
+            assert!((1..=10).contains(&incompatible.len()) && incompatible.iter().all(|told| *told == theirs));
+            assert_eq!((*ups, *downs), (0, 0));
+        }
+        rig.restart(1 - newer, Badge(7, Versions { oldest: 1, newest: 2 }));
+        assert!(rig.until(60.0, Rig::is_up).is_some());
+    }
+}
+
+#[test]
+fn a_stranger_cannot_say_that_we_are_out_of_date() {
+    let mut rig = Rig::new(CLEAN, 0);
+    rig.restart(0, Badge(STRANGER.0, Versions::only(9)));
+    rig.run(60.0);
+    assert_eq!(rig.sides[1].incompatible, []);
+}
+
+#[test]
 fn handshakes_and_idling_are_cheap() {
     let mut rig = Rig::connected(CLEAN, 0);
     assert!(rig.now < 1.1);
@@ -99,7 +133,7 @@ fn a_restarted_peer_is_found_again_even_by_an_idle_link() {
     for side in 0..2 {
         let mut rig = Rig::connected(CLEAN, 0);
         rig.run(20.0);
-        rig.restart(side, Badge(side as u8));
+        rig.restart(side, Badge(side as u8, FIRST));
         let found = |rig: &Rig| rig.is_up() && rig.sides[1 - side].ups == 2 && rig.sides[1 - side].downs == 1;
         assert!(rig.until(4.5, found).is_some());
         assert!(time_to_talk(&mut rig) < 1.0);
@@ -161,7 +195,7 @@ fn handshakes_from_forged_addresses_do_not_keep_a_peer_out() {
         forger.resolved(dial, vec![route_to(1).remote]);
         while forger.transmit(now, &mut datagram).is_some() {
             listener.receive(now, route_to(victim), &datagram);
-            // The forger hears the answers to its knocks, but nothing that is sent to its victims.
+            // The forger hears the answers to its probes, but nothing that is sent to its victims.
             while listener.transmit(now, &mut datagram).is_some() {
                 flights += usize::from(datagram.len() > 1000);
                 if datagram.len() < 10 {

@@ -6,13 +6,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kestrel_link::{Error, Event, Lane, LinkId, Links};
-use rig::Badge;
+use rig::{Badge, FIRST};
 use tokio::sync::mpsc::Receiver;
 
 type Events = Receiver<Event<u8>>;
 
 fn start(name: u8) -> (Links, Events) {
-    Links::start(SocketAddr::from(([127, 0, 0, 1], 0)), Badge(name)).expect("a free port")
+    Links::start(SocketAddr::from(([127, 0, 0, 1], 0)), Badge(name, FIRST)).expect("a free port")
 }
 
 async fn next(events: &mut Events) -> Event<u8> {
@@ -21,7 +21,7 @@ async fn next(events: &mut Events) -> Event<u8> {
 
 async fn up(events: &mut Events, expected: (u8, Option<usize>)) -> LinkId {
     match next(events).await {
-        Event::Up { link, peer, dial } if (peer, dial) == expected => link,
+        Event::Up { link, peer, dial, .. } if (peer, dial) == expected => link,
         other => panic!("{other:?}"),
     }
 }
@@ -56,9 +56,9 @@ async fn a_closed_link_and_a_peer_that_shut_down_are_dialled_again() {
     assert_eq!(a.stats(first), None);
 
     let second = up(&mut at_a, (2, Some(0))).await;
-    assert!(matches!(Links::start(b.address(), Badge(3)), Err(Error::Listen(..))));
+    assert!(matches!(Links::start(b.address(), Badge(3, FIRST)), Err(Error::Listen(..))));
     b.shutdown().await;
-    let _successor = Links::start(b.address(), Badge(3)).unwrap();
+    let _successor = Links::start(b.address(), Badge(3, FIRST)).unwrap();
     assert_eq!(next(&mut at_a).await, Event::Down { link: second });
     assert!(up(&mut at_a, (3, Some(0))).await > second);
 }

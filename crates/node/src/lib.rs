@@ -8,4 +8,4 @@ pub mod files;
 mod shell;
 
 pub use kestrel_device::{Action, Device, Evidence, Lane, Message, SettlementReport, SettlementState, Uplink};
-pub use shell::{Error, Handle, Node, Options, Stopped, fetch_voucher, lane};
+pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

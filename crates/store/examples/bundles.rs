@@ -11,7 +11,7 @@ use std::time::Instant;
 use kestrel_lattice::fixture::{Fixture, mint};
 use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, Ref, SecretKey, StoredProof};
 use kestrel_store::{Folder, Log, MappedFile};
-use kestrel_sync::Lack;
+use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Checked, Decoded, Draft};
 use rayon::prelude::*;
 
@@ -72,9 +72,10 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
         .filter(|record| packer.at_seq(record.account, record.seq).next().is_some())
         .map(|record| (record.account, record.seq));
     let (blocks, checkpoint) = (lacks(packer, peer), peer.last_checkpoint().0);
-    let lack = Lack { mark: packer.len(), blocks, forked: forked.collect(), checkpoint, ..Lack::default() };
+    let missing =
+        MissingSet { mark: packer.len(), blocks, forked: forked.collect(), checkpoint, ..MissingSet::default() };
 
-    let draft = timed("extract", || Draft::extract(packer, &lack));
+    let draft = timed("extract", || Draft::extract(packer, &missing));
     let bytes = timed("encode", || draft.encode());
     let decoded = timed("decode", || Decoded::decode(&bytes))?;
     let resolved = timed("resolve", || decoded.resolve(peer))?;
@@ -83,12 +84,12 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
         loop {
             let mut doubted = match checked {
                 Checked::Verified(verified) => return Ok::<_, Box<dyn Error>>(verified),
-                Checked::Doubted(doubted) => doubted,
+                Checked::Unrepaired(doubted) => doubted,
             };
-            let mend = doubted.plea().inquire(packer).ok_or("no answer")?.conclude();
-            pleas.push(postcard::to_stdvec(&doubted.plea())?.len());
+            let mend = doubted.request().prepare(packer).ok_or("no answer")?.run();
+            pleas.push(postcard::to_stdvec(&doubted.request())?.len());
             mends.push(postcard::to_stdvec(&mend)?.len());
-            doubted.mend(mend)?;
+            doubted.repair(mend)?;
             checked = doubted.review();
         }
     })?;

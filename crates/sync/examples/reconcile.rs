@@ -1,6 +1,6 @@
 //! What a round costs on a trace, with the cut that it chooses and with each extreme.
 //!
-//!     cargo run --release -p kestrel-sync --example difference -- TRACE.csv a b [--jitter N] [--strangers N]
+//!     cargo run --release -p kestrel-sync --example reconcile -- TRACE.csv a b [--jitter N] [--strangers N]
 //!
 //! Each end holds the side `all`, and then the sides named, in that order: `a,b:1000` is all of `a` and the first
 //! thousand blocks of `b`. Every answer is checked.
@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Ref};
-use kestrel_sync::reconcile::{Message, Round};
+use kestrel_sync::reconcile::{Asker, Message, Reconciliation};
 use rand::Rng;
 
 const BYTES_A_SECOND: f64 = 20_000.0;
@@ -82,8 +82,11 @@ fn main() -> Result<()> {
 /// Runs a round over a modelled link without loss or headers. Work takes the time that it takes here.
 fn round(ends: &[Device; 2], cut: Option<u32>, lacks: &[Vec<Ref>; 2]) -> Result<Cost> {
     let (mut began, key) = (Instant::now(), rand::random());
-    let (leader, mut said) = cut.map_or_else(|| Round::lead(&ends[0], key), |cut| Round::lead_at(&ends[0], key, cut));
-    let mut rounds = [leader, Round::follow(&ends[1])];
+    let (leader, mut said) = cut.map_or_else(
+        || Reconciliation::lead(&ends[0], ends[0].len(), key, Asker::Both),
+        |cut| Reconciliation::lead_at(&ends[0], key, cut),
+    );
+    let mut rounds = [leader, Reconciliation::follow(ends[1].len())];
     let mut queues: [VecDeque<(f64, u32, Message)>; 2] = Default::default();
     let (mut cost, mut link_free_s, mut end, mut trips) = (Cost::default(), [0f64; 2], 0, 0);
     loop {
@@ -103,8 +106,8 @@ fn round(ends: &[Device; 2], cut: Option<u32>, lacks: &[Vec<Ref>; 2]) -> Result<
         began = Instant::now();
         said = rounds[end].receive(&ends[end], message)?;
     }
-    for (round, lack) in rounds.iter_mut().zip(lacks) {
-        ensure!(round.take_outcome().context("the round stalled")?.lack.blocks == *lack, "a wrong answer");
+    for (round, missing) in rounds.iter_mut().zip(lacks) {
+        ensure!(round.take_outcome().context("the round stalled")?.missing.blocks == *missing, "a wrong answer");
     }
     Ok(cost)
 }

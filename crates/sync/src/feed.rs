@@ -11,7 +11,7 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{self, Draft};
-use crate::{Lack, Peer, Role};
+use crate::{MissingSet, Peer, Role};
 
 /// How long the neighbour that we follow may bring nothing while somebody is known to be ahead.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -215,8 +215,8 @@ impl Feed {
             let heard_below = if form == Form::Lean && self.relays_blocks { self.marks.earlier } else { 0 };
             let mut blocks = unheard(lattice, anchored.collect(), |at| at.0 < heard_below && !withholds(at));
             blocks.sort_unstable();
-            let lack = Lack { mark: lattice.len(), blocks, checkpoint: after, ..Lack::default() };
-            let delivery = Delivery { after, form, bundle: Draft::extract(lattice, &lack).encode() };
+            let missing = MissingSet { mark: lattice.len(), blocks, checkpoint: after, ..MissingSet::default() };
+            let delivery = Delivery { after, form, bundle: Draft::extract(lattice, &missing).encode() };
             self.packed.truncate(WINDOW as usize);
             self.packed.push((ours, delivery.clone()));
             delivery

@@ -31,6 +31,8 @@ timers! {
 
     /// After any activity the device is flushed once more, for work that one part has left for another.
     FollowUp = 100,
+    /// A peer with no version in common is reported for this long. It dials again every 30 s while it is near.
+    IncompatiblePeer = 120_000,
 
     // Witnesses and recall.
 

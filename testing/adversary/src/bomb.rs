@@ -11,7 +11,7 @@ use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::bundle::Draft;
 use kestrel_sync::transfer::{PIECE, Parcel, Sample, Swarm};
-use kestrel_sync::{Lack, Peer, Role, session};
+use kestrel_sync::{MissingSet, Peer, Role, session};
 
 use crate::cluster::Member;
 
@@ -96,7 +96,7 @@ impl Bomb {
 
     /// As much of it as an honest packer would put in one bundle.
     pub fn draft(&self) -> Draft {
-        Draft::extract(&self.0, &Lack { mark: self.0.len(), blocks: self.forgeries(), ..Lack::default() })
+        Draft::extract(&self.0, &MissingSet { mark: self.0.len(), blocks: self.forgeries(), ..MissingSet::default() })
     }
 
     /// Offers `bundle` to a node, and serves it for as long as `goes_on`. False if it is too large to offer.
@@ -120,6 +120,7 @@ impl Bomb {
                                 swarm.receive(began.elapsed(), lattice, Peer(link.0), message);
                             }
                         }
+                        Event::Incompatible { .. } => unreachable!("every node is of this build"),
                         Event::Down { link } => swarm.link_down(began.elapsed(), Peer(link.0)),
                     }
                 }

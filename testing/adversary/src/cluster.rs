@@ -58,6 +58,10 @@ impl Gate for Member {
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
         postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
     }
+
+    fn versions(&self) -> kestrel_link::Versions {
+        kestrel_node::VERSIONS
+    }
 }
 
 impl Cluster {

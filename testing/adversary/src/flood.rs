@@ -131,6 +131,7 @@ pub fn run(
                     // It has no use for the answers to its flood.
                     Event::Message { .. } if flood == Flood::Requests && cheat.head.is_some() => {}
                     Event::Message { link, bytes } => cheat.device.receive(Peer(link.0), &bytes, began.elapsed()),
+                    Event::Incompatible { .. } => unreachable!("every node is of this build"),
                     Event::Down { link } => {
                         cheat.device.link_down(Peer(link.0));
                         up.remove(&link);

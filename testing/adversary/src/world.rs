@@ -7,7 +7,7 @@ use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Ref, StoredProof};
 use kestrel_node::Device;
 use kestrel_store::MemoryDisk;
-use kestrel_sync::{Config, Lack};
+use kestrel_sync::{Config, MissingSet};
 use kestrel_wallet::Identity;
 
 pub const PEOPLE: usize = 12;
@@ -98,9 +98,9 @@ impl World {
     }
 
     /// What a device with only the shared history lacks of the first so many blocks.
-    pub fn lack(&self, blocks: usize) -> Lack {
+    pub fn missing(&self, blocks: usize) -> MissingSet {
         let blocks = (self.shared as u32..blocks as u32).map(Ref).collect::<Vec<_>>();
-        Lack { mark: (self.shared + blocks.len()) as u32, blocks, checkpoint: 1, ..Lack::default() }
+        MissingSet { mark: (self.shared + blocks.len()) as u32, blocks, checkpoint: 1, ..MissingSet::default() }
     }
 
     /// Panics if the lattice holds what nobody signed, or misjudges what it holds. `signers` may have signed anything.

@@ -207,8 +207,8 @@ fn path_of(message: &Message) -> Option<Seen> {
         session::Message::Swarm(transfer::Message::Piece(..)) => Some(Seen::Piece),
         session::Message::Again(..) => Some(Seen::Again),
         session::Message::Forks(_) => Some(Seen::ForksFirst),
-        session::Message::Plea(..) => Some(Seen::Plea),
-        session::Message::Mend(_, Some(_)) => Some(Seen::Mend),
+        session::Message::RepairRequest(..) => Some(Seen::RepairRequest),
+        session::Message::Repair(_, Some(_)) => Some(Seen::Repair),
         _ => None,
     }
 }

@@ -310,7 +310,9 @@ fn garbled_shares_are_mended_along_a_chain_of_relays_and_no_bodies_cross_twice()
             let mut mesh = Mesh::new(&[Some(&valley), Some(&SHARED), Some(&SHARED)]);
             let mut has_lost_one = false;
             mesh.meddler = Box::new(move |_, message| match message {
-                Message::Session(session::Message::Mend(_, Some(_))) if !std::mem::replace(&mut has_lost_one, true) => {
+                Message::Session(session::Message::Repair(_, Some(_)))
+                    if !std::mem::replace(&mut has_lost_one, true) =>
+                {
                     vec![]
                 }
                 message => vec![message],
@@ -335,7 +337,7 @@ fn a_neighbour_that_answers_a_plea_falsely_does_not_spoil_the_bundle() {
     let liar = Rc::new(Cell::new(None));
     let first_to_answer = liar.clone();
     mesh.meddler = Box::new(move |from, message| match message {
-        Message::Session(session::Message::Mend(_, Some(_)))
+        Message::Session(session::Message::Repair(_, Some(_)))
             if first_to_answer.get().is_none_or(|liar| liar == from) =>
         {
             first_to_answer.set(Some(from));

@@ -5,15 +5,17 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use kestrel_link::{Event, Gate, Hub, Lane, LinkId, Route};
+use kestrel_link::{Event, Gate, Hub, Lane, LinkId, Route, Versions};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 /// A gate whose proofs have a real one's size. It knows a peer by one byte, and takes all but the `STRANGER`.
 #[derive(Clone, Copy)]
-pub struct Badge(pub u8);
+pub struct Badge(pub u8, pub Versions);
 
-pub const STRANGER: Badge = Badge(0xff);
+pub const FIRST: Versions = Versions::only(1);
+
+pub const STRANGER: Badge = Badge(0xff, FIRST);
 
 impl Gate for Badge {
     type Peer = u8;
@@ -24,6 +26,10 @@ impl Gate for Badge {
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<u8> {
         proof.strip_prefix(link_key)?.first().copied().filter(|&name| name != STRANGER.0)
+    }
+
+    fn versions(&self) -> Versions {
+        self.1
     }
 }
 
@@ -86,6 +92,9 @@ pub struct Side {
     pub hub: Hub,
     pub badge: Badge,
     pub link: Option<LinkId>,
+    pub version: Option<u16>,
+    /// The versions of each peer that had none in common.
+    pub incompatible: Vec<Versions>,
     pub ups: usize,
     pub downs: usize,
     pub inbox: VecDeque<Vec<u8>>,
@@ -97,13 +106,27 @@ pub struct Side {
 impl Side {
     pub fn new(badge: Badge) -> Self {
         let hub = Hub::new(&badge).expect("a hub");
-        Self { hub, badge, link: None, ups: 0, downs: 0, inbox: VecDeque::new(), reading: true, drift: 0.0 }
+        Self {
+            hub,
+            badge,
+            link: None,
+            version: None,
+            incompatible: Vec::new(),
+            ups: 0,
+            downs: 0,
+            inbox: VecDeque::new(),
+            reading: true,
+            drift: 0.0,
+        }
     }
 
     fn read(&mut self, now: Instant) {
         while let Some(event) = self.reading.then(|| self.hub.event(now, &self.badge)).flatten() {
             match event {
-                Event::Up { link, .. } => (self.link, self.ups) = (Some(link), self.ups + 1),
+                Event::Up { link, version, .. } => {
+                    (self.link, self.version, self.ups) = (Some(link), Some(version), self.ups + 1)
+                }
+                Event::Incompatible { versions, .. } => self.incompatible.push(versions),
                 Event::Message { bytes, .. } => self.inbox.push_back(bytes),
                 Event::Down { link } => (self.link, self.downs) = (self.link.filter(|&l| l != link), self.downs + 1),
             }
@@ -126,8 +149,8 @@ pub fn route_to(side: usize) -> Route {
 impl Rig {
     pub fn new(profile: Profile, seed: u64) -> Self {
         let ways = [0, 1].map(|way| Shaper::new(profile, 2 * seed + way));
-        let mut rig = Self { now: 0.0, sides: [0, 1].map(|n| Side::new(Badge(n))), ways, epoch: Instant::now() };
-        rig.restart(0, Badge(0));
+        let mut rig = Self { now: 0.0, sides: [0, 1].map(|n| Side::new(Badge(n, FIRST))), ways, epoch: Instant::now() };
+        rig.restart(0, Badge(0, FIRST));
         rig
     }
 
@@ -204,7 +227,7 @@ impl Rig {
 pub const BULK: usize = 16_000;
 const URGENT: usize = 100;
 
-/// What a spell of load achieved, over both directions.
+/// What a period of load achieved, over both directions.
 pub struct Outcome {
     /// Message bytes a second, in the worse direction that carried bulk.
     pub goodput: f64,

@@ -46,6 +46,8 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("waiting_blocks", "Blocks whose past is not all held", lattice.waiting().len() as i64),
             ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),
             ("peers", "Links that are up", device.peers().len() as i64),
+            ("older_peers", "Peers too old to link to", device.incompatible_peers().older as i64),
+            ("newer_peers", "Peers that this node is too old to link to", device.incompatible_peers().newer as i64),
             ("unsaved_payments", "Own payments that no witness has yet", device.unsaved() as i64),
             ("caught_up", "1 once it has had all that a peer had", device.is_caught_up().into()),
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),

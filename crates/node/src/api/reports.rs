@@ -10,7 +10,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Problem;
-use crate::Handle;
+use crate::{Handle, VERSIONS};
 
 #[derive(Serialize, ToSchema)]
 pub struct Status {
@@ -29,6 +29,7 @@ pub struct Status {
     log_bytes: u64,
     /// Links that are up.
     peers: usize,
+    protocol: Protocol,
     /// Whether it has once had all that a peer had.
     caught_up: bool,
     may_sign: bool,
@@ -49,6 +50,17 @@ pub struct Status {
     awaited_gateways: Option<Vec<String>>,
     /// On a ledger, how many sends wait for their money, or else for the deadline.
     waiting_sends: Option<usize>,
+}
+
+/// The versions that this node speaks, and the enrolled peers of the last two minutes that spoke none of them.
+#[derive(Serialize, ToSchema)]
+struct Protocol {
+    oldest: u16,
+    newest: u16,
+    /// They need an update.
+    older_peers: usize,
+    /// This node needs an update to link to them.
+    newer_peers: usize,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -83,6 +95,12 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             checkpoint: lattice.last_checkpoint().0,
             log_bytes: lattice.store().size(),
             peers: device.peers().len(),
+            protocol: Protocol {
+                oldest: VERSIONS.oldest,
+                newest: VERSIONS.newest,
+                older_peers: device.incompatible_peers().older,
+                newer_peers: device.incompatible_peers().newer,
+            },
             caught_up: device.is_caught_up(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),

@@ -152,9 +152,13 @@ impl Driver {
 
     fn hear(&mut self, event: Event<PublicKey>) {
         match event {
-            Event::Up { link, peer, .. } => {
+            Event::Up { link, peer, version, .. } => {
+                tracing::debug!(link = link.0, peer = %peer.address(), version, "a link is up");
                 self.turns.link_up(link, peer.address());
                 self.device.link_up(Peer(link.0), peer);
+            }
+            Event::Incompatible { peer, versions } => {
+                self.device.link_refused(&peer, versions.oldest..=versions.newest)
             }
             Event::Message { link, bytes } => self.turns.push((link, Some(bytes))),
             Event::Down { link } => self.turns.push((link, None)),

@@ -27,4 +27,8 @@ impl kestrel_link::Gate for Enrolled {
     fn is_metered(&self) -> bool {
         self.identity.key.public() == *self.network.ledger()
     }
+
+    fn versions(&self) -> kestrel_link::Versions {
+        super::VERSIONS
+    }
 }

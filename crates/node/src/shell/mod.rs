@@ -25,6 +25,10 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use crate::files::{self, BadFile};
 use crate::{Device, api};
 
+/// The versions of the protocol that this build speaks.
+pub const VERSIONS: kestrel_link::Versions =
+    kestrel_link::Versions { oldest: *kestrel_device::PROTOCOL.start(), newest: *kestrel_device::PROTOCOL.end() };
+
 /// How to run a node.
 #[derive(Clone)]
 pub struct Options {

@@ -87,6 +87,9 @@ pub fn fetch_voucher(
                         }
                         _ => {}
                     },
+                    Event::Incompatible { versions, .. } => {
+                        tracing::warn!("a peer speaks protocol version {versions}, and this build {}", super::VERSIONS)
+                    }
                     Event::Down { .. } => {}
                 }
             }
@@ -112,5 +115,9 @@ impl kestrel_link::Gate for WithoutVoucher {
 
     fn check(&self, link_key: &[u8; 32], proof: &[u8]) -> Option<PublicKey> {
         postcard::from_bytes::<Credential>(proof).ok()?.check(&self.network, link_key)
+    }
+
+    fn versions(&self) -> kestrel_link::Versions {
+        super::VERSIONS
     }
 }

@@ -1,6 +1,6 @@
 //! From a verified bundle into the lattice.
 
-use kestrel_coder::Step;
+use kestrel_coder::Entry;
 use kestrel_lattice::{Amount, Block, BlockStore, Hash, Lattice, LocalBody, Ref, StoredProof};
 
 use super::contents::NONE;
@@ -27,39 +27,39 @@ pub struct Admission {
     starts: Vec<(u64, Hash)>,
     proofs: Vec<u32>,
     refs: Vec<Ref>,
-    /// How many opens, steps and checkpoints have gone in.
+    /// How many opens, entries and checkpoints have gone in.
     done: [usize; 3],
     admitted: Admitted,
 }
 
 impl Verified {
     /// Inserts it all and settles. `lattice` is the one that resolved it. Commit the result as one.
-    pub fn admit<S: BlockStore>(self, lattice: &mut Lattice<S>) -> Admitted {
+    pub fn admit(self, lattice: &mut Lattice<impl BlockStore>) -> Admitted {
         self.begin(lattice).complete(lattice)
     }
 
     /// [`Verified::admit`], in slices.
-    pub fn begin<S: BlockStore>(mut self, lattice: &mut Lattice<S>) -> Admission {
+    pub fn begin(mut self, lattice: &mut Lattice<impl BlockStore>) -> Admission {
         let proofs = self.keep_proofs(lattice);
         Admission::new(self.hashed, self.starts, proofs)
     }
 
-    /// Stores the aggregates that are news, and makes the proofs name them there. Returns each lane's proof, or [`NONE`].
-    fn keep_proofs<S: BlockStore>(&mut self, lattice: &mut Lattice<S>) -> Vec<u32> {
+    /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or [`NONE`].
+    fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Vec<u32> {
         for (index, uses) in self.uses.iter().enumerate() {
-            let is_new = |proof: &usize| lattice.find(&self.hashed.id(Target::Step(self.heads[*proof]))).is_none();
+            let is_new = |proof: &usize| lattice.find(&self.hashed.id(Target::Entry(self.heads[*proof]))).is_none();
             if uses.iter().any(is_new) {
                 let aggregated = lattice.insert_aggregate(&self.aggregate(index));
                 uses.iter().for_each(|proof| self.hashed.graph.proofs[*proof] = aggregated);
             }
         }
         // Neighbours mostly share an aggregate, so few proofs are left.
-        let (mut proofs, mut kept) = (vec![NONE; self.hashed.lanes.len()], Vec::new());
-        for (step, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
+        let (mut proofs, mut kept) = (vec![NONE; self.hashed.segments.len()], Vec::new());
+        for (entry, proof) in self.heads.iter().zip(&self.hashed.graph.proofs) {
             if kept.last() != Some(proof) {
                 kept.push(*proof);
             }
-            proofs[self.hashed.lanes.partition_point(|lane| lane.end <= *step)] = kept.len() as u32 - 1;
+            proofs[self.hashed.segments.partition_point(|segment| segment.end <= *entry)] = kept.len() as u32 - 1;
         }
         self.hashed.graph.proofs = kept;
         proofs
@@ -84,7 +84,7 @@ impl Admission {
     }
 
     /// Inserts all that a crash left out. `rest` must be this device's own, since its proofs are not checked again.
-    pub fn resume<S: BlockStore>(lattice: &mut Lattice<S>, rest: &[u8]) -> Result<Admitted, Error> {
+    pub fn resume(lattice: &mut Lattice<impl BlockStore>, rest: &[u8]) -> Result<Admitted, Error> {
         let ((proofs, kept), bundle): ((_, Vec<StoredProof>), _) =
             postcard::take_from_bytes(rest).map_err(|_| Error::Corrupt)?;
         let mut hashed = Hashed::new(Decoded::decode(bundle)?.resolve(lattice)?.0)?;
@@ -94,21 +94,21 @@ impl Admission {
     }
 
     /// Inserts all that is left, and settles.
-    pub fn complete<S: BlockStore>(&mut self, lattice: &mut Lattice<S>) -> Admitted {
+    pub fn complete(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Admitted {
         self.advance(lattice, usize::MAX).expect("that slice has room for everything")
     }
 
     /// Inserts about so many more blocks, and settles. Returns what the bundle added, once it is all in.
-    pub fn advance<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, mut slice: usize) -> Option<Admitted> {
+    pub fn advance(&mut self, lattice: &mut Lattice<impl BlockStore>, mut slice: usize) -> Option<Admitted> {
         let before = lattice.len();
         while slice > 0 {
-            let [opens, steps, checkpoints] = &mut self.done;
+            let [opens, entries, checkpoints] = &mut self.done;
             if let Some(open) = self.hashed.graph.opens.get(*opens).cloned().map(Block::open) {
                 lattice.insert(&lattice.network().id(&open), &open, None);
                 (*opens, slice) = (*opens + 1, slice.saturating_sub(4));
-            } else if let Some(&lane) = self.hashed.order.get(*steps) {
-                (*steps, slice) = (*steps + 1, slice - 1);
-                self.insert_step(lattice, lane as usize);
+            } else if let Some(&segment) = self.hashed.order.get(*entries) {
+                (*entries, slice) = (*entries + 1, slice - 1);
+                self.insert_entry(lattice, segment as usize);
             } else if let Some(&start) = self.starts.get(*checkpoints) {
                 let checkpoint = self.hashed.checkpoint(*checkpoints, start);
                 self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
@@ -122,37 +122,38 @@ impl Admission {
         (slice > 0).then_some(self.admitted)
     }
 
-    fn insert_step<S: BlockStore>(&mut self, lattice: &mut Lattice<S>, lane: usize) {
+    fn insert_entry(&mut self, lattice: &mut Lattice<impl BlockStore>, segment: usize) {
         let Self { hashed, proofs, refs, .. } = self;
         let amount = |cents: u64| Amount::try_from(cents).expect("amounts were checked with the hashes");
-        let cursor = &hashed.lanes[lane];
-        let step = cursor.next as usize;
+        let cursor = &hashed.segments[segment];
+        let entry = cursor.next as usize;
         let locate = |target| match target {
-            Target::Step(step) => Some(refs[step as usize]).filter(|at| at.0 != NONE),
+            Target::Entry(entry) => Some(refs[entry as usize]).filter(|at| at.0 != NONE),
             Target::Outside(index) => {
                 hashed.graph.outside[index as usize].here.or_else(|| lattice.find(&hashed.id(target)))
             }
         };
-        let prev = locate(cursor.prev(hashed.graph.bases[lane]));
-        let body = match hashed.graph.bodies.steps[step] {
-            Step::Mint { amount: cents } => LocalBody::Mint { amount: amount(cents) },
-            Step::Send { to, amount: cents, minute } => {
+        let prev = locate(cursor.prev(hashed.graph.bases[segment]));
+        let body = match hashed.graph.bodies.entries[entry] {
+            Entry::Mint { amount: cents } => LocalBody::Mint { amount: amount(cents) },
+            Entry::Send { to, amount: cents, minute } => {
                 let payee = &mut hashed.graph.accounts[to as usize];
                 let to = *payee.here.get_or_insert_with(|| lattice.intern(&payee.address));
                 LocalBody::Send { to, amount: amount(cents), minute }
             }
-            Step::Receive { .. } | Step::ReceiveOutside => {
+            Entry::Receive { .. } | Entry::ReceiveOutside => {
                 LocalBody::Receive { source: cursor.source(&hashed.graph).and_then(locate), offered: 0 }
             }
         };
-        let proof = (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[lane] as usize)).flatten();
-        refs[step] = match prev.filter(|_| !matches!(body, LocalBody::Receive { source: None, .. })) {
-            Some(prev) => lattice.insert_after(prev, hashed.hashes[step], body, proof),
+        let proof =
+            (cursor.next + 1 == cursor.end).then(|| hashed.graph.proofs.get(proofs[segment] as usize)).flatten();
+        refs[entry] = match prev.filter(|_| !matches!(body, LocalBody::Receive { source: None, .. })) {
+            Some(prev) => lattice.insert_after(prev, hashed.hashes[entry], body, proof),
             None => {
-                let block = hashed.next_block(lane).expect("it was built before");
-                lattice.insert(&hashed.id(Target::Step(step as u32)), &block, proof)
+                let block = hashed.next_block(segment).expect("it was built before");
+                lattice.insert(&hashed.id(Target::Entry(entry as u32)), &block, proof)
             }
         };
-        hashed.lanes[lane].advance(&hashed.graph);
+        hashed.segments[segment].advance(&hashed.graph);
     }
 }

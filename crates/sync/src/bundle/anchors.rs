@@ -1,11 +1,11 @@
-//! Which checkpoint anchors each step.
+//! Which checkpoint anchors each entry.
 //!
 //! A list of a checkpoint's heads would name each account afresh, at two bytes a head. But the bodies already say in
 //! which minute a payment was made, which leaves only the second. A receive is then anchored with its send, or soon after.
 
 use std::collections::BTreeMap;
 
-use kestrel_coder::{Bit, Bodies, Coder, Number, Step};
+use kestrel_coder::{Bit, Bodies, Coder, Entry, Number};
 
 use super::Error;
 use super::contents::{NONE, spans};
@@ -16,8 +16,8 @@ pub(super) fn code<C: Coder>(
     checkpoints: u32,
     anchors: &mut Vec<u32>,
 ) -> Result<(), Error> {
-    // "Not anchored" is coded as one more checkpoint, so that anchors rise along a lane.
-    anchors.resize(bodies.steps.len(), 0);
+    // "Not anchored" is coded as one more checkpoint, so that anchors rise along a segment.
+    anchors.resize(bodies.entries.len(), 0);
     anchors.iter_mut().for_each(|anchor| *anchor = checkpoints.min(*anchor));
     let near = |coder: &mut C, model: &mut Number, guess: u32, given: u32| {
         let miss = model.code_signed(coder, i64::from(given) - i64::from(guess));
@@ -36,30 +36,30 @@ pub(super) fn code<C: Coder>(
     let (mut model, mut repeats) = (Number::default(), [Bit::default(); 3]);
     for span in spans(bodies) {
         let mut last = None;
-        for step in span {
-            let Step::Send { minute, .. } = bodies.steps[step] else { continue };
+        for entry in span {
+            let Entry::Send { minute, .. } = bodies.entries[entry] else { continue };
             let guess = usual[&minute];
             let repeated = last.filter(|last| {
                 let context = if *last == checkpoints { 2 } else { usize::from(*last >= guess) };
-                repeats[context].code(coder, anchors[step] == *last)
+                repeats[context].code(coder, anchors[entry] == *last)
             });
-            anchors[step] = repeated.map_or_else(|| near(coder, &mut model, guess, anchors[step]), Ok)?;
-            last = Some(anchors[step]);
+            anchors[entry] = repeated.map_or_else(|| near(coder, &mut model, guess, anchors[entry]), Ok)?;
+            last = Some(anchors[entry]);
         }
     }
 
     let [mut after_source, mut after_prev] = <[Number; 2]>::default();
     for span in spans(bodies) {
         let mut last = 0;
-        for step in span {
-            anchors[step] = match bodies.steps[step] {
-                Step::Send { .. } => anchors[step],
-                Step::Receive { source } if matches!(bodies.steps[source as usize], Step::Send { .. }) => {
-                    near(coder, &mut after_source, last.max(anchors[source as usize]), anchors[step])?
+        for entry in span {
+            anchors[entry] = match bodies.entries[entry] {
+                Entry::Send { .. } => anchors[entry],
+                Entry::Receive { source } if matches!(bodies.entries[source as usize], Entry::Send { .. }) => {
+                    near(coder, &mut after_source, last.max(anchors[source as usize]), anchors[entry])?
                 }
-                _ => near(coder, &mut after_prev, last, anchors[step])?,
+                _ => near(coder, &mut after_prev, last, anchors[entry])?,
             };
-            last = anchors[step];
+            last = anchors[entry];
         }
     }
     anchors.iter_mut().filter(|anchor| **anchor == checkpoints).for_each(|anchor| *anchor = NONE);
@@ -68,10 +68,10 @@ pub(super) fn code<C: Coder>(
 
 /// The median anchor of the sends of each minute. For a reader, only the minutes mean anything.
 fn usual_by_minute(bodies: &Bodies, anchors: &[u32]) -> BTreeMap<u32, u32> {
-    let dated = |(step, anchor): (&Step, &u32)| {
-        if let Step::Send { minute, .. } = step { Some((*minute, *anchor)) } else { None }
+    let dated = |(entry, anchor): (&Entry, &u32)| {
+        if let Entry::Send { minute, .. } = entry { Some((*minute, *anchor)) } else { None }
     };
-    let mut sends: Vec<(u32, u32)> = bodies.steps.iter().zip(anchors).filter_map(dated).collect();
+    let mut sends: Vec<(u32, u32)> = bodies.entries.iter().zip(anchors).filter_map(dated).collect();
     sends.sort_unstable();
     sends.chunk_by(|a, b| a.0 == b.0).map(|minute| minute[minute.len() / 2]).collect()
 }

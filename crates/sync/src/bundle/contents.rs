@@ -1,13 +1,13 @@
-//! What a bundle says, in its own numbers: accounts by their place in its roster, blocks by their place in its bodies.
+//! What a bundle says, in its own numbers: accounts by their place in its account table, blocks by their place in its bodies.
 
 use kestrel_coder::Bodies;
 use kestrel_lattice::{BlsSignature, Hash, Signature, StoredProof};
 
-use super::roster::Roster;
+use super::accounts::AccountTable;
 
 /// In a table of indices: none.
 pub(super) const NONE: u32 = u32::MAX;
-/// The work of unpacking a bundle is counted in *items*. A step is one. These are for an account, a pointer or a
+/// The work of unpacking a bundle is counted in *items*. An entry is one. These are for an account, a pointer or a
 /// checkpoint.
 pub(super) const ITEMS_A_NAME: usize = 2;
 /// An aggregated head takes little memory, but much time to check.
@@ -15,17 +15,17 @@ pub(super) const ITEMS_A_PAIRING: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Contents {
-    pub roster: Roster,
+    pub table: AccountTable,
     pub bodies: Bodies,
-    /// For each lane, the block that it follows.
+    /// For each segment, the block that it follows.
     pub bases: Vec<Pointer>,
     /// For each `ReceiveOutside`, in order, the block that it claims.
     pub sources: Vec<Pointer>,
     pub checkpoints: Vec<CheckpointStub>,
-    /// For each step, the checkpoint that names it or else the next step of its lane that is named, or [`NONE`].
+    /// For each entry, the checkpoint that names it or else the next entry of its segment that is named, or [`NONE`].
     /// This gives checkpoints most of their heads. Empty if there are no checkpoints.
     pub anchors: Vec<u32>,
-    /// One for each lane whose last step is not anchored.
+    /// One for each segment whose last entry is not anchored.
     pub proofs: Vec<StoredProof>,
     /// In the order in which `proofs` first names them.
     pub aggregates: Vec<AggregateStub>,
@@ -53,8 +53,8 @@ pub(super) struct CheckpointStub<P = Pointer> {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub(super) enum Pointer {
     /// One of the bundle's own.
-    Step(u32),
-    /// The first that arrived at that place. Only one `open` is possible, so it may be in the roster.
+    Entry(u32),
+    /// The first that arrived at that place. Only one `open` is possible, so it may be in the account table.
     First(Place),
     /// The one at that place whose hash starts so.
     Tagged(Place, Box<Tag>),
@@ -73,29 +73,29 @@ pub(super) struct Place {
 
 impl Default for Pointer {
     fn default() -> Self {
-        Self::Step(0)
+        Self::Entry(0)
     }
 }
 
 impl Pointer {
     pub fn place(&self) -> Option<Place> {
         match self {
-            Self::Step(_) => None,
+            Self::Entry(_) => None,
             Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(*place),
         }
     }
 
-    /// Whose block it is, given the [`first_steps`].
-    pub fn account(&self, first_steps: &[u32]) -> u32 {
+    /// Whose block it is, given the [`first_entries`].
+    pub fn account(&self, first_entries: &[u32]) -> u32 {
         match self {
-            Self::Step(step) => first_steps.partition_point(|first| first <= step) as u32 - 1,
+            Self::Entry(entry) => first_entries.partition_point(|first| first <= entry) as u32 - 1,
             Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => place.account,
         }
     }
 
     pub fn place_mut(&mut self) -> Option<&mut Place> {
         match self {
-            Self::Step(_) => None,
+            Self::Entry(_) => None,
             Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(place),
         }
     }
@@ -109,19 +109,19 @@ impl Contents {
         let aggregated =
             other_aggregated + self.proofs.iter().filter(|proof| matches!(proof, StoredProof::Aggregated(_))).count();
         let pointers = self.bases.len() + self.sources.len() + heads + other_aggregated;
-        self.bodies.steps.len() + (self.roster.len() + pointers) * ITEMS_A_NAME + aggregated * ITEMS_A_PAIRING
+        self.bodies.entries.len() + (self.table.len() + pointers) * ITEMS_A_NAME + aggregated * ITEMS_A_PAIRING
     }
 }
 
-/// Each lane's steps.
+/// Each segment's entries.
 pub(super) fn spans(bodies: &Bodies) -> impl Iterator<Item = std::ops::Range<usize>> {
-    bodies.lanes.iter().scan(0, |end, lane| {
-        *end += lane.len as usize;
-        Some(*end - lane.len as usize..*end)
+    bodies.segments.iter().scan(0, |end, segment| {
+        *end += segment.len as usize;
+        Some(*end - segment.len as usize..*end)
     })
 }
 
-/// The last step of each lane that no checkpoint vouches for.
+/// The last entry of each segment that no checkpoint vouches for.
 pub(super) fn unanchored_heads(bodies: &Bodies, anchors: &[u32]) -> impl Iterator<Item = u32> {
     spans(bodies)
         .map(|span| span.end - 1)
@@ -129,10 +129,10 @@ pub(super) fn unanchored_heads(bodies: &Bodies, anchors: &[u32]) -> impl Iterato
         .map(|last| last as u32)
 }
 
-/// The first step of each account, and then the end of the last.
-pub(super) fn first_steps(bodies: &Bodies) -> Vec<u32> {
+/// The first entry of each account, and then the end of the last.
+pub(super) fn first_entries(bodies: &Bodies) -> Vec<u32> {
     let mut firsts = vec![0; bodies.accounts as usize + 1];
-    bodies.lanes.iter().for_each(|lane| firsts[lane.account as usize + 1] += lane.len);
+    bodies.segments.iter().for_each(|segment| firsts[segment.account as usize + 1] += segment.len);
     for account in 1..firsts.len() {
         firsts[account] += firsts[account - 1];
     }

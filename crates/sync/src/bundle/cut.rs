@@ -1,22 +1,22 @@
-//! How much of a lack goes into one bundle.
+//! How much of a missing set goes into one bundle.
 
 use std::collections::BTreeSet;
 
 use kestrel_lattice::{Acct, BlockStore, Checkpoint, Hash, Lattice, Ref};
 
-use crate::Lack;
+use crate::MissingSet;
 
 /// A bundle may grow by one part in so many, to be of use to every device.
 const TRIFLE: usize = 32;
 /// An `open` takes about as many bytes as this many other blocks.
 const BLOCKS_AN_OPEN: usize = 24;
 
-impl Lack {
+impl MissingSet {
     /// All that was held at the mark, if the peer holds only a trifle of it.
     ///
     /// A wiped phone has its own chain back, and some live news, before its first round ends. A bundle that built on
     /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
-    pub fn widen<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<Self> {
+    pub fn widen(&self, lattice: &Lattice<impl BlockStore>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
         if held > self.blocks.len() / TRIFLE {
             return None;
@@ -27,11 +27,11 @@ impl Lack {
         (all - lacked <= lacked / TRIFLE).then(|| Self { checkpoint: 0, ..self.with(blocks) })
     }
 
-    /// The older part of this lack, of at most `most` blocks. A sequel, or a later round, brings the rest.
+    /// The older part of this missing set, of at most `most` blocks. A sequel, or a later round, brings the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
     /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
-    pub fn cut<S: BlockStore>(&self, lattice: &Lattice<S>, most: usize) -> Self {
+    pub fn cut(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most {
             let store = lattice.store();
@@ -78,8 +78,8 @@ impl Lack {
         // So may an account that starts like another.
         if mark < self.mark {
             let is_later = |(_, account): &(u64, Acct)| lattice.winner(*account, 0).is_some_and(is_shared);
-            cut.strangers.extend(lattice.accounts_in(0..=u64::MAX).filter(is_later).map(|(prefix, _)| prefix));
-            cut.strangers.sort_unstable();
+            cut.peer_only.extend(lattice.accounts_in(0..=u64::MAX).filter(is_later).map(|(prefix, _)| prefix));
+            cut.peer_only.sort_unstable();
         }
         cut
     }
@@ -90,7 +90,7 @@ impl Lack {
             mark: self.mark,
             blocks,
             forked: self.forked.clone(),
-            strangers: self.strangers.clone(),
+            peer_only: self.peer_only.clone(),
             checkpoint: self.checkpoint,
             deferred: self.deferred.clone(),
         }

@@ -6,7 +6,7 @@ use super::contents::Contents;
 use super::extract::{Copied, Packer, Pass};
 use super::names::Mentioned;
 use super::{MOST_BLOCKS, MOST_HEAP, aggregation, format, heap, thinning};
-use crate::Lack;
+use crate::MissingSet;
 
 /// A bundle that is not coded yet.
 #[derive(Debug)]
@@ -19,7 +19,7 @@ pub struct Draft {
 ///
 /// The lattice may grow meanwhile.
 pub struct Extraction {
-    lack: Lack,
+    missing: MissingSet,
     /// Fewer blocks are tried until they take no more memory than this, or cannot be cut any shorter.
     aim: usize,
     most_blocks: usize,
@@ -32,26 +32,26 @@ pub struct Extraction {
 
 impl Extraction {
     /// Starts on what the peer lacks, or the older part of that if it is more than one bundle holds.
-    pub fn new<S: BlockStore>(lattice: &Lattice<S>, lack: Lack) -> Self {
-        Self::within(lattice, lack, heap::AIM, MOST_BLOCKS)
+    pub fn new(lattice: &Lattice<impl BlockStore>, missing: MissingSet) -> Self {
+        Self::within(lattice, missing, heap::AIM, MOST_BLOCKS)
     }
 
-    fn within<S: BlockStore>(lattice: &Lattice<S>, lack: Lack, aim: usize, most_blocks: usize) -> Self {
-        let mut lack = if lack.blocks.len() > most_blocks { lack.cut(lattice, most_blocks) } else { lack };
-        lack.strangers.sort_unstable();
+    fn within(lattice: &Lattice<impl BlockStore>, missing: MissingSet, aim: usize, most_blocks: usize) -> Self {
+        let mut missing = if missing.blocks.len() > most_blocks { missing.cut(lattice, most_blocks) } else { missing };
+        missing.peer_only.sort_unstable();
         let (mentioned, copied) = Default::default();
-        Self { lack, aim, most_blocks, mentioned, copied, pass: 0, done: 0 }
+        Self { missing, aim, most_blocks, mentioned, copied, pass: 0, done: 0 }
     }
 
     /// The blocks that it is trying to fit in.
     pub fn blocks(&self) -> &[Ref] {
-        &self.lack.blocks
+        &self.missing.blocks
     }
 
     /// Does about as much work as reading so many blocks. Returns the draft when that is all.
-    pub fn advance<S: BlockStore>(&mut self, lattice: &Lattice<S>, mut slice: usize) -> Option<Draft> {
+    pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, mut slice: usize) -> Option<Draft> {
         while slice > 0 {
-            let mut packer = Packer::new(lattice, &self.lack, &mut self.mentioned, &mut self.copied);
+            let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
             if let Some(&pass) = Pass::ALL.get(self.pass) {
                 let (len, cost) = packer.size(pass);
                 let end = len.min(self.done.saturating_add(slice.div_ceil(cost)));
@@ -60,14 +60,14 @@ impl Extraction {
                 (self.pass, self.done) = if end == len { (self.pass + 1, 0) } else { (self.pass, end) };
                 continue;
             }
-            let draft = Draft { contents: packer.finish(), mark: self.lack.mark };
-            let (heap, blocks) = (draft.heap(), self.lack.blocks.len());
+            let draft = Draft { contents: packer.finish(), mark: self.missing.mark };
+            let (heap, blocks) = (draft.heap(), self.missing.blocks.len());
             if heap <= self.aim || blocks > self.most_blocks {
                 return Some(if heap <= MOST_HEAP { draft } else { Draft { contents: Contents::default(), mark: 0 } });
             }
             let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
             let fewer = self.most_blocks.min(blocks.max(heads)) as u64 * self.aim as u64 / heap as u64;
-            *self = Self::within(lattice, std::mem::take(&mut self.lack), self.aim, fewer as usize * 9 / 10);
+            *self = Self::within(lattice, std::mem::take(&mut self.missing), self.aim, fewer as usize * 9 / 10);
         }
         None
     }
@@ -77,13 +77,15 @@ impl Draft {
     /// An [`Extraction`] in one slice.
     ///
     /// The result depends on the sets of blocks and proofs below the mark, and not on the order in which they came.
-    pub fn extract<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack) -> Self {
-        Extraction::new(lattice, lack.clone()).advance(lattice, usize::MAX).expect("that slice has room for everything")
+    pub fn extract(lattice: &Lattice<impl BlockStore>, missing: &MissingSet) -> Self {
+        Extraction::new(lattice, missing.clone())
+            .advance(lattice, usize::MAX)
+            .expect("that slice has room for everything")
     }
 
     /// How many blocks it holds.
     pub fn blocks(&self) -> usize {
-        self.contents.bodies.steps.len() + self.contents.roster.opens.len()
+        self.contents.bodies.entries.len() + self.contents.table.opens.len()
     }
 
     /// How many checkpoints it holds.
@@ -91,7 +93,7 @@ impl Draft {
         self.contents.checkpoints.len()
     }
 
-    /// How much memory it is reckoned to take to unpack.
+    /// How much memory it is estimated to take to unpack.
     pub fn heap(&self) -> usize {
         self.contents.heap()
     }
@@ -136,9 +138,9 @@ mod tests {
             lattice.insert(&id, &block, Some(&StoredProof::default()));
             block = Block::after(&id, Body::Receive { source: BlockId { hash: Hash::MAX, ..id } });
         }
-        let lack = Lack { mark: 10_000, blocks: (0..10_000).map(Ref).collect(), ..Lack::default() };
+        let missing = MissingSet { mark: 10_000, blocks: (0..10_000).map(Ref).collect(), ..MissingSet::default() };
         let [whole, cut] = [2_500_000, 1_000_000].map(|aim| {
-            Extraction::within(&lattice, lack.clone(), aim, MOST_BLOCKS).advance(&lattice, usize::MAX).unwrap()
+            Extraction::within(&lattice, missing.clone(), aim, MOST_BLOCKS).advance(&lattice, usize::MAX).unwrap()
         });
         assert_eq!(whole.blocks(), 10_000);
         assert!((4000..5200).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());

@@ -1,6 +1,6 @@
 //! The bytes of a bundle. Each part is described once, by a function that writes what it is given or fills it in.
 
-use kestrel_coder::{Bit, Coder, Number, Reader, Step, Writer};
+use kestrel_coder::{Bit, Coder, Entry, Number, Reader, Writer};
 use kestrel_lattice::{Signature, Signed, StoredProof};
 
 use super::contents::{
@@ -35,8 +35,8 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
     let room = most_heap.saturating_sub(bytes.len());
     let bodies = kestrel_coder::decode_within(bodies, budget.items.min(most_blocks), room)?;
-    let steps = bodies.steps.len();
-    budget.spend(steps, steps * heap::STEP + (steps * heap::HASHING).max(bytes.len()))?;
+    let entries = bodies.entries.len();
+    budget.spend(entries, entries * heap::ENTRY + (entries * heap::HASHING).max(bytes.len()))?;
     let mut contents = Contents { bodies, ..Contents::default() };
     code(&mut Reader::new(rest), &mut contents, budget)?;
     Ok(contents)
@@ -44,21 +44,21 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
 
 /// Everything but the bodies, which both ends know by now.
 fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> Result<(), Error> {
-    let Contents { roster, bodies, bases, sources, checkpoints, anchors, proofs, aggregates } = contents;
-    roster.code(coder, &mut budget)?;
-    if roster.len() != bodies.accounts as usize {
+    let Contents { table, bodies, bases, sources, checkpoints, anchors, proofs, aggregates } = contents;
+    table.code(coder, &mut budget)?;
+    if table.len() != bodies.accounts as usize {
         return Err(Error::Corrupt);
     }
     let mut pointers = Pointers::new(bodies);
 
-    let mut lanes = bodies.lanes.iter().zip(spans(bodies));
-    budget.names(bodies.lanes.len(), heap::LANE)?;
-    each(coder, bases, bodies.lanes.len(), |coder, base| {
-        let (lane, span) = lanes.next().expect("a base for each lane");
-        pointers.base(coder, lane.account, span.start as u32, base)
+    let mut segments = bodies.segments.iter().zip(spans(bodies));
+    budget.names(bodies.segments.len(), heap::SEGMENT)?;
+    each(coder, bases, bodies.segments.len(), |coder, base| {
+        let (segment, span) = segments.next().expect("a base for each segment");
+        pointers.base(coder, segment.account, span.start as u32, base)
     })?;
 
-    let outside = bodies.steps.iter().filter(|step| **step == Step::ReceiveOutside).count();
+    let outside = bodies.entries.iter().filter(|entry| **entry == Entry::ReceiveOutside).count();
     pointers.change_purpose();
     budget.names(outside, heap::POINTER)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
@@ -82,7 +82,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
         },
     )?;
     if !checkpoints.is_empty() {
-        budget.spend(0, bodies.steps.len() * heap::ANCHOR)?;
+        budget.spend(0, bodies.entries.len() * heap::ANCHOR)?;
         anchors::code(coder, bodies, checkpoints.len() as u32, anchors)?;
     }
 

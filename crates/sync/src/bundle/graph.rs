@@ -1,6 +1,6 @@
 //! A bundle's blocks as a graph that needs no lattice, and the walk that gives each block its hash.
 
-use kestrel_coder::{Bodies, Step};
+use kestrel_coder::{Bodies, Entry};
 use kestrel_lattice::{
     Acct, Address, Amount, Block, BlockId, Body, Checkpoint, Enrolment, Hash, Network, PublicKey, Ref, StoredProof,
 };
@@ -33,7 +33,7 @@ pub(super) struct Account {
     pub key: Option<Box<PublicKey>>,
 }
 
-/// A block that is named, and is not a step.
+/// A block that is named, and is not an entry.
 #[derive(Debug)]
 pub(super) struct Outside {
     pub place: Place,
@@ -43,7 +43,7 @@ pub(super) struct Outside {
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Target {
-    Step(u32),
+    Entry(u32),
     Outside(u32),
 }
 
@@ -51,17 +51,17 @@ pub(super) enum Target {
 #[derive(Debug)]
 pub(super) struct Hashed {
     pub graph: Graph,
-    pub lanes: Vec<Cursor>,
-    /// The lanes in turn: each time that one is listed, its next step has all that it needs.
+    pub segments: Vec<Cursor>,
+    /// The segments in turn: each time that one is listed, its next entry has all that it needs.
     pub order: Vec<u32>,
-    /// Each step's lane. It only spares a search, and is empty once the hashing and checking are done.
-    lane_of: Vec<u32>,
+    /// Each entry's segment. It only spares a search, and is empty once the hashing and checking are done.
+    segment_of: Vec<u32>,
     pub hashes: Vec<Hash>,
-    /// The steps that checkpoints name through their anchors, by checkpoint.
+    /// The entries that checkpoints name through their anchors, by checkpoint.
     named: Vec<(u32, u32)>,
 }
 
-/// A lane, and how far a walk has come along it.
+/// A segment, and how far a walk has come along it.
 #[derive(Debug, Clone)]
 pub(super) struct Cursor {
     pub account: u32,
@@ -76,69 +76,72 @@ pub(super) struct Cursor {
 impl Graph {
     /// What one account's owner has added unprompted: not what is anchored, and not the claims of what others sent it.
     pub fn load(&self, owner: &Address) -> Load {
-        // A hostile roster may name an account more than once.
+        // A hostile account table may name an account more than once.
         let is_own: Vec<bool> = self.accounts.iter().map(|account| account.address == *owner).collect();
-        let (mut blocks, mut lanes, mut prompted) = (0u64, 0u64, 0);
-        for (lane, span) in self.bodies.lanes.iter().zip(spans(&self.bodies)) {
-            if is_own[lane.account as usize] {
-                let own = span.filter(|step| self.anchors.get(*step).is_none_or(|by| *by == NONE)).count() as u64;
-                (blocks, lanes) = (blocks + own, lanes + u64::from(own > 0));
+        let (mut blocks, mut segments, mut prompted) = (0u64, 0u64, 0);
+        for (segment, span) in self.bodies.segments.iter().zip(spans(&self.bodies)) {
+            if is_own[segment.account as usize] {
+                let own = span.filter(|entry| self.anchors.get(*entry).is_none_or(|by| *by == NONE)).count() as u64;
+                (blocks, segments) = (blocks + own, segments + u64::from(own > 0));
             } else {
-                let is_to_owner = |step: &&Step| matches!(step, Step::Send { to, .. } if is_own[*to as usize]);
-                prompted += self.bodies.steps[span].iter().filter(is_to_owner).count() as u64;
+                let is_to_owner = |entry: &&Entry| matches!(entry, Entry::Send { to, .. } if is_own[*to as usize]);
+                prompted += self.bodies.entries[span].iter().filter(is_to_owner).count() as u64;
             }
         }
-        Load { blocks: blocks.saturating_sub(prompted), branches: lanes.saturating_sub(1) }
+        Load { blocks: blocks.saturating_sub(prompted), branches: segments.saturating_sub(1) }
     }
 }
 
 impl Cursor {
-    /// What the next step follows.
+    /// What the next entry follows.
     pub fn prev(&self, base: Target) -> Target {
-        if self.next == self.start { base } else { Target::Step(self.next - 1) }
+        if self.next == self.start { base } else { Target::Entry(self.next - 1) }
     }
 
-    /// What the next step claims.
+    /// What the next entry claims.
     pub fn source(&self, graph: &Graph) -> Option<Target> {
-        match graph.bodies.steps[self.next as usize] {
-            Step::Receive { source } => Some(Target::Step(source)),
-            Step::ReceiveOutside => Some(graph.sources[self.next_source as usize]),
-            Step::Send { .. } | Step::Mint { .. } => None,
+        match graph.bodies.entries[self.next as usize] {
+            Entry::Receive { source } => Some(Target::Entry(source)),
+            Entry::ReceiveOutside => Some(graph.sources[self.next_source as usize]),
+            Entry::Send { .. } | Entry::Mint { .. } => None,
         }
     }
 
     pub fn advance(&mut self, graph: &Graph) {
-        self.next_source += u32::from(graph.bodies.steps[self.next as usize] == Step::ReceiveOutside);
+        self.next_source += u32::from(graph.bodies.entries[self.next as usize] == Entry::ReceiveOutside);
         self.next += 1;
     }
 }
 
 impl Hashed {
-    /// Hashes every step after those that it names, and leaves each cursor at the start of its lane.
+    /// Hashes every entry after those that it names, and leaves each cursor at the start of its segment.
     pub fn new(graph: Graph) -> Result<Self, Error> {
-        let steps = graph.bodies.steps.len();
-        let (order, lane_of) = (Vec::with_capacity(steps), Vec::with_capacity(steps));
-        let hashes = vec![Hash::default(); steps];
-        let mut this = Self { graph, lanes: Vec::new(), order, lane_of, hashes, named: Vec::new() };
-        this.lay_lanes()?;
+        let entries = graph.bodies.entries.len();
+        let (order, segment_of) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
+        let hashes = vec![Hash::default(); entries];
+        let mut this = Self { graph, segments: Vec::new(), order, segment_of, hashes, named: Vec::new() };
+        this.lay_segments()?;
         this.walk()?;
-        this.lanes.iter_mut().for_each(|lane| (lane.next, lane.next_source) = (lane.start, lane.first_source));
+        this.segments
+            .iter_mut()
+            .for_each(|segment| (segment.next, segment.next_source) = (segment.start, segment.first_source));
         Ok(this)
     }
 
     /// Frees what only checking needs, since the lattice is about to grow.
     pub fn shed(&mut self) {
-        self.lane_of = Vec::new();
+        self.segment_of = Vec::new();
         self.graph.accounts.iter_mut().for_each(|account| account.key = None);
     }
 
     pub fn place(&self, target: Target) -> Place {
         match target {
             Target::Outside(index) => self.graph.outside[index as usize].place,
-            Target::Step(step) => {
-                let search = || self.lanes.partition_point(|lane| lane.end <= step);
-                let lane = &self.lanes[self.lane_of.get(step as usize).map_or_else(search, |lane| *lane as usize)];
-                Place { account: lane.account, seq: lane.first_seq + (step - lane.start) }
+            Target::Entry(entry) => {
+                let search = || self.segments.partition_point(|segment| segment.end <= entry);
+                let segment = &self.segments
+                    [self.segment_of.get(entry as usize).map_or_else(search, |segment| *segment as usize)];
+                Place { account: segment.account, seq: segment.first_seq + (entry - segment.start) }
             }
         }
     }
@@ -146,7 +149,7 @@ impl Hashed {
     pub fn id(&self, target: Target) -> BlockId {
         let hash = match target {
             Target::Outside(index) => self.graph.outside[index as usize].hash,
-            Target::Step(step) => self.hashes[step as usize],
+            Target::Entry(entry) => self.hashes[entry as usize],
         };
         let Place { account, seq } = self.place(target);
         BlockId { account: self.graph.accounts[account as usize].address, seq, hash }
@@ -157,20 +160,20 @@ impl Hashed {
         self.graph.accounts[self.place(head).account as usize].key.as_deref()
     }
 
-    /// The next block of a lane, once those that it names have their hashes.
-    pub fn next_block(&self, lane: usize) -> Result<Block, Error> {
-        let cursor = &self.lanes[lane];
+    /// The next block of a segment, once those that it names have their hashes.
+    pub fn next_block(&self, segment: usize) -> Result<Block, Error> {
+        let cursor = &self.segments[segment];
         let amount = |cents: u64| Amount::try_from(cents).map_err(|_| Error::Corrupt);
-        let body = match self.graph.bodies.steps[cursor.next as usize] {
-            Step::Mint { amount: cents } => Body::Mint { amount: amount(cents)? },
-            Step::Send { to, amount: cents, minute } => {
+        let body = match self.graph.bodies.entries[cursor.next as usize] {
+            Entry::Mint { amount: cents } => Body::Mint { amount: amount(cents)? },
+            Entry::Send { to, amount: cents, minute } => {
                 Body::Send { to: self.graph.accounts[to as usize].address, amount: amount(cents)?, minute }
             }
-            Step::Receive { .. } | Step::ReceiveOutside => {
+            Entry::Receive { .. } | Entry::ReceiveOutside => {
                 Body::Receive { source: self.id(cursor.source(&self.graph).expect("a receive has a source")) }
             }
         };
-        Ok(Block::after(&self.id(cursor.prev(self.graph.bases[lane])), body))
+        Ok(Block::after(&self.id(cursor.prev(self.graph.bases[segment])), body))
     }
 
     /// One of the bundle's checkpoints, given its number and the hash before it.
@@ -178,22 +181,22 @@ impl Hashed {
         let stub = &self.graph.checkpoints[index];
         let first = self.named.partition_point(|(by, _)| (*by as usize) < index);
         let named = self.named[first..].iter().take_while(|(by, _)| *by as usize == index);
-        let targets = named.map(|(_, step)| Target::Step(*step)).chain(stub.other_heads.iter().copied());
+        let targets = named.map(|(_, entry)| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
         let mut heads: Vec<BlockId> = targets.map(|target| self.id(target)).collect();
         heads.sort_unstable();
         Checkpoint { number, prev, heads, signature: stub.signature }
     }
 
-    fn lay_lanes(&mut self) -> Result<(), Error> {
+    fn lay_segments(&mut self) -> Result<(), Error> {
         let Graph { bodies, bases, anchors, .. } = &self.graph;
         let mut sources = 0;
-        for ((lane, span), base) in bodies.lanes.iter().zip(spans(bodies)).zip(bases) {
+        for ((segment, span), base) in bodies.segments.iter().zip(spans(bodies)).zip(bases) {
             let base_seq = self.place(*base).seq;
-            base_seq.checked_add(lane.len).ok_or(Error::Corrupt)?;
+            base_seq.checked_add(segment.len).ok_or(Error::Corrupt)?;
             let (start, end) = (span.start as u32, span.end as u32);
-            self.lane_of.resize(span.end, self.lanes.len() as u32);
-            self.lanes.push(Cursor {
-                account: lane.account,
+            self.segment_of.resize(span.end, self.segments.len() as u32);
+            self.segments.push(Cursor {
+                account: segment.account,
                 first_seq: base_seq + 1,
                 start,
                 end,
@@ -201,7 +204,8 @@ impl Hashed {
                 first_source: sources,
                 next_source: sources,
             });
-            sources += bodies.steps[span.clone()].iter().filter(|step| **step == Step::ReceiveOutside).count() as u32;
+            sources +=
+                bodies.entries[span.clone()].iter().filter(|entry| **entry == Entry::ReceiveOutside).count() as u32;
             let mut past = start;
             for stretch in anchors.get(span).unwrap_or_default().chunk_by(|a, b| a == b) {
                 past += stretch.len() as u32;
@@ -212,38 +216,38 @@ impl Hashed {
         Ok(())
     }
 
-    /// Follows a lane until it needs a step of another, then follows that one as far as is needed, and so on.
-    /// A lane also goes further while it needs nothing, since each change of lane misses the processor's caches.
+    /// Follows a segment until it needs an entry of another, then follows that one as far as is needed, and so on.
+    /// A segment also goes further while it needs nothing, since each change of segment misses the processor's caches.
     fn walk(&mut self) -> Result<(), Error> {
-        let (mut stack, mut stacked) = (Vec::new(), vec![false; self.lanes.len()]);
-        for first in 0..self.lanes.len() {
-            stack.push((first, self.lanes[first].end));
-            while let Some(&(lane, until)) = stack.last() {
-                let cursor = &self.lanes[lane];
-                stacked[lane] = cursor.next < cursor.end;
-                if !stacked[lane] {
+        let (mut stack, mut stacked) = (Vec::new(), vec![false; self.segments.len()]);
+        for first in 0..self.segments.len() {
+            stack.push((first, self.segments[first].end));
+            while let Some(&(segment, until)) = stack.last() {
+                let cursor = &self.segments[segment];
+                stacked[segment] = cursor.next < cursor.end;
+                if !stacked[segment] {
                     stack.pop();
                     continue;
                 }
-                let base = (cursor.next == cursor.start).then(|| self.graph.bases[lane]);
+                let base = (cursor.next == cursor.start).then(|| self.graph.bases[segment]);
                 let unhashed = |target| {
-                    let Target::Step(step) = target else { return None };
-                    let lane = self.lane_of[step as usize] as usize;
-                    (self.lanes[lane].next <= step).then_some((lane, step + 1))
+                    let Target::Entry(entry) = target else { return None };
+                    let segment = self.segment_of[entry as usize] as usize;
+                    (self.segments[segment].next <= entry).then_some((segment, entry + 1))
                 };
                 match base.and_then(unhashed).or_else(|| unhashed(cursor.source(&self.graph)?)) {
                     Some(_) if cursor.next >= until => {
-                        stacked[lane] = false;
+                        stacked[segment] = false;
                         stack.pop();
                     }
                     Some((other, _)) if stacked[other] => return Err(Error::Corrupt),
                     Some(need) => stack.push(need),
                     None => {
-                        let block = self.next_block(lane)?;
+                        let block = self.next_block(segment)?;
                         self.graph.network.admits(&block).map_err(|_| Error::Unproved)?;
                         self.hashes[cursor.next as usize] = self.graph.network.id(&block).hash;
-                        self.lanes[lane].advance(&self.graph);
-                        self.order.push(lane as u32);
+                        self.segments[segment].advance(&self.graph);
+                        self.order.push(segment as u32);
                     }
                 }
             }

@@ -1,8 +1,8 @@
 //! The most memory that a bundle takes before it is known to be true or false. See `journal/false-bundles.md`.
 //!
-//! A reader reckons it as it reads, and stops at the limit. A packer reckons the same, and packs no more.
+//! A reader estimates it as it reads, and stops at the limit. A packer estimates the same, and packs no more.
 
-use kestrel_coder::Step;
+use kestrel_coder::Entry;
 use kestrel_lattice::StoredProof;
 
 use super::contents::Contents;
@@ -14,15 +14,15 @@ pub(super) const AIM: usize = MOST_HEAP - MOST_HEAP / 32;
 
 /// The coder's models, and threads.
 pub(super) const FIXED: usize = 1 << 16;
-pub(super) const STEP: usize = 24;
-/// A step's hash and its place in the order. The bundle's bytes are gone by then, so only the larger counts.
+pub(super) const ENTRY: usize = 24;
+/// An entry's hash and its place in the order. The bundle's bytes are gone by then, so only the larger counts.
 pub(super) const HASHING: usize = 40;
-/// More for a step, in a bundle with checkpoints.
+/// More for an entry, in a bundle with checkpoints.
 pub(super) const ANCHOR: usize = 4;
 /// With its base, its proof, and its owner's key.
-pub(super) const LANE: usize = 392;
+pub(super) const SEGMENT: usize = 392;
 pub(super) const ACCOUNT: usize = 72;
-pub(super) const SPELT: usize = 96;
+pub(super) const FULL_ADDRESS: usize = 96;
 pub(super) const OPEN: usize = 608;
 pub(super) const POINTER: usize = 128;
 /// With its owner's key.
@@ -31,28 +31,29 @@ pub(super) const CHECKPOINT: usize = 288;
 pub(super) const AGGREGATE: usize = 160;
 
 impl Contents {
-    /// No less than a reader will reckon, whichever heads are aggregated.
+    /// No less than a reader will estimate, whichever heads are aggregated.
     pub fn heap(&self) -> usize {
-        let Self { roster, bodies, sources, checkpoints, anchors, proofs, aggregates, .. } = self;
+        let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, .. } = self;
         let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
         let aggregated: usize = aggregates.iter().map(|stub| stub.other_heads.len()).sum();
         let shares = proofs.iter().filter(|proof| matches!(proof, StoredProof::Signed(signed) if signed.bls.is_some()));
-        let (steps, lanes, opens) = (bodies.steps.len(), bodies.lanes.len(), roster.opens.len());
-        let (known, spelt) = (roster.known.len(), roster.spelt.len());
+        let (entries, segments, opens) = (bodies.entries.len(), bodies.segments.len(), table.opens.len());
+        let (known, full) = (table.known.len(), table.full.len());
         let aggregates = aggregates.len() + shares.count().div_ceil(16);
-        let sends = bodies.steps.iter().filter(|step| matches!(step, Step::Send { .. } | Step::Mint { .. })).count();
+        let sends =
+            bodies.entries.iter().filter(|entry| matches!(entry, Entry::Send { .. } | Entry::Mint { .. })).count();
 
         // What these come to when nothing compresses.
-        let bytes = steps * 4 + sends * 12 + (lanes + checkpoints.len()) * 136 + opens * 200 + aggregates * 50;
-        let bytes = bytes + spelt * 34 + known * 10 + (pointers + aggregated) * 40;
+        let bytes = entries * 4 + sends * 12 + (segments + checkpoints.len()) * 136 + opens * 200 + aggregates * 50;
+        let bytes = bytes + full * 34 + known * 10 + (pointers + aggregated) * 40;
 
-        let names = lanes * LANE
+        let names = segments * SEGMENT
             + known * ACCOUNT
-            + spelt * SPELT
+            + full * FULL_ADDRESS
             + opens * OPEN
             + pointers * POINTER
             + aggregated * AGGREGATED_POINTER;
         let rest = names + anchors.len() * ANCHOR + checkpoints.len() * CHECKPOINT + aggregates * AGGREGATE;
-        FIXED + (steps * STEP + (steps * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
+        FIXED + (entries * ENTRY + (entries * HASHING).max(bytes) + rest).max(bytes + kestrel_coder::heap(bodies))
     }
 }

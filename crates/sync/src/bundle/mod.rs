@@ -10,9 +10,10 @@
 //! | [`Draft::encode`] | no | the bytes |
 //! | [`Decoded::decode`] | no | what was said |
 //! | [`Decoded::resolve`] | yes | the accounts and blocks that it seems to name |
-//! | [`Resolved::verify`] | no | hashes, each under a signature or an aggregate; or else a [`Doubted`] bundle |
+//! | [`Resolved::verify`] | no | hashes, each under a signature or an aggregate; or else a [`Unrepaired`] bundle |
 //! | [`Verified::admit`] | yes | a larger lattice |
 
+mod accounts;
 mod admit;
 mod aggregation;
 mod anchors;
@@ -23,11 +24,10 @@ mod extract;
 mod format;
 mod graph;
 mod heap;
-mod mend;
 mod names;
 mod pointers;
+mod repair;
 mod resolve;
-mod roster;
 mod thinning;
 mod verify;
 
@@ -35,26 +35,26 @@ pub use admit::{Admission, Admitted};
 pub use draft::{Draft, Extraction};
 pub use heap::MOST_HEAP;
 use kestrel_lattice::{BlockStore, Lattice, RECENTLY_ANCHORED};
-pub use mend::{Doubted, Inquiry, Mend, Plea};
+pub use repair::{Repair, RepairJob, RepairRequest, Unrepaired};
 pub use resolve::{Decoded, Resolved};
 pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle.
-pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::STEP + heap::HASHING);
+pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::ENTRY + heap::HASHING);
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 const MOST_SIGNED: usize = 256;
 
-/// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads` lanes.
+/// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads` segments.
 /// Any other is refused, so this is brief whoever sent it.
 pub fn admit_small(lattice: &mut Lattice<impl BlockStore>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
     let contents = format::decode(bytes, RECENTLY_ANCHORED, MOST_HEAP)?;
-    let signed = contents.roster.opens.len() + contents.checkpoints.len();
+    let signed = contents.table.opens.len() + contents.checkpoints.len();
     if !contents.aggregates.is_empty() || contents.proofs.len() > most_heads || signed > MOST_SIGNED {
         return Err(Error::TooLarge);
     }
     match Decoded(contents).resolve(lattice)?.verify()? {
         Checked::Verified(verified) => Ok(verified.admit(lattice)),
-        Checked::Doubted(_) => Err(Error::Unproved),
+        Checked::Unrepaired(_) => Err(Error::Unproved),
     }
 }
 

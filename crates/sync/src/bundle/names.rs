@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, Record, Ref};
 
+use super::accounts::{AccountTable, Prefix};
 use super::contents::{Place, Pointer};
-use super::roster::{Prefix, Roster};
-use crate::Lack;
+use crate::MissingSet;
 
 /// Prefixes get a spare byte where there are so few that it costs little. It helps readers other than the peer.
 const FEW_ACCOUNTS: usize = 64;
@@ -15,7 +15,7 @@ const SPARE_BITS: u32 = 8;
 /// Chooses names, and notes the accounts in them.
 pub(super) struct Names<'a, S> {
     lattice: &'a Lattice<S>,
-    lack: &'a Lack,
+    missing: &'a MissingSet,
     mentioned: &'a mut Mentioned,
 }
 
@@ -26,48 +26,48 @@ pub(super) struct Mentioned {
     numbers: Vec<u32>,
     /// The same for addresses that the lattice had no number for when the packing began.
     unheard_of: BTreeMap<Address, u32>,
-    entries: Vec<Entry>,
+    names: Vec<AccountName>,
 }
 
-/// Entries sort as the roster does.
+/// Entries sort as the account table does.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Entry {
+pub(super) enum AccountName {
     /// With the number of bits that tell it from its neighbours.
     Known(u64, u32),
     Open(Address, Acct),
-    Spelt(Address),
+    Full(Address),
 }
 
 impl<'a, S: BlockStore> Names<'a, S> {
-    pub fn new(lattice: &'a Lattice<S>, lack: &'a Lack, mentioned: &'a mut Mentioned) -> Self {
+    pub fn new(lattice: &'a Lattice<S>, missing: &'a MissingSet, mentioned: &'a mut Mentioned) -> Self {
         if mentioned.numbers.is_empty() {
             mentioned.numbers = vec![0; lattice.store().addresses() as usize];
         }
-        Self { lattice, lack, mentioned }
+        Self { lattice, missing, mentioned }
     }
 
     pub fn account(&mut self, account: Acct) -> u32 {
         if self.mentioned.numbers[account.0 as usize] == 0 {
-            let entry = self.choose(account);
-            self.mentioned.entries.push(entry);
-            self.mentioned.numbers[account.0 as usize] = self.mentioned.entries.len() as u32;
+            let name = self.choose(account);
+            self.mentioned.names.push(name);
+            self.mentioned.numbers[account.0 as usize] = self.mentioned.names.len() as u32;
         }
         self.mentioned.numbers[account.0 as usize] - 1
     }
 
-    pub fn entry(&self, number: u32) -> &Entry {
-        &self.mentioned.entries[number as usize]
+    pub fn name_of(&self, number: u32) -> &AccountName {
+        &self.mentioned.names[number as usize]
     }
 
-    /// Names a block that the peer does not lack, or an `open` in the roster.
+    /// Names a block that the peer does not lack, or an `open` in the account table.
     pub fn held(&mut self, at: Ref) -> Pointer {
         let Record { account, seq, hash, .. } = self.lattice.record(at);
-        if self.lack.deferred.contains(&at) {
+        if self.missing.deferred.contains(&at) {
             return self.whole(&self.lattice.id(at));
         }
         let place = Place { account: self.account(account), seq };
-        let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.lack.mark);
-        let peer_may_have_rival = self.lack.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
+        let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.missing.mark);
+        let peer_may_have_rival = self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
         if seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival()) {
             Pointer::Tagged(place, Box::new(std::array::from_fn(|i| hash.0[i])))
         } else {
@@ -77,48 +77,48 @@ impl<'a, S: BlockStore> Names<'a, S> {
 
     /// Names any block.
     pub fn whole(&mut self, id: &BlockId) -> Pointer {
-        let Mentioned { numbers, unheard_of, entries } = &mut self.mentioned;
+        let Mentioned { numbers, unheard_of, names } = &mut self.mentioned;
         let account = match self.lattice.account(&id.account).filter(|account| (account.0 as usize) < numbers.len()) {
             Some(account) => self.account(account),
             None => *unheard_of.entry(id.account).or_insert_with(|| {
-                entries.push(Entry::Spelt(id.account));
-                entries.len() as u32 - 1
+                names.push(AccountName::Full(id.account));
+                names.len() as u32 - 1
             }),
         };
         Pointer::Whole(Place { account, seq: id.seq }, Box::new(id.hash))
     }
 
-    /// The roster, and each provisional number's place in it.
-    pub fn finish(self) -> (Roster, Vec<u32>) {
-        let Mentioned { entries, .. } = std::mem::take(self.mentioned);
-        let spare = if entries.len() <= FEW_ACCOUNTS { SPARE_BITS } else { 0 };
-        let mut order: Vec<(Entry, usize)> = entries.into_iter().zip(0..).collect();
+    /// The account table, and each provisional number's place in it.
+    pub fn finish(self) -> (AccountTable, Vec<u32>) {
+        let Mentioned { names, .. } = std::mem::take(self.mentioned);
+        let spare = if names.len() <= FEW_ACCOUNTS { SPARE_BITS } else { 0 };
+        let mut order: Vec<(AccountName, usize)> = names.into_iter().zip(0..).collect();
         order.sort_unstable();
-        let (mut roster, mut places) = (Roster::default(), vec![0; order.len()]);
-        for (entry, number) in order {
-            places[number] = roster.len() as u32;
-            match entry {
-                Entry::Known(prefix, len) => {
+        let (mut table, mut places) = (AccountTable::default(), vec![0; order.len()]);
+        for (name, number) in order {
+            places[number] = table.len() as u32;
+            match name {
+                AccountName::Known(prefix, len) => {
                     let len = (len + spare).min(64);
-                    roster.known.push(Prefix { bits: prefix >> (64 - len), len });
+                    table.known.push(Prefix { bits: prefix >> (64 - len), len });
                 }
-                Entry::Open(_, account) => {
-                    roster.opens.push(self.lattice.enrolment(account).expect("its open is held"))
+                AccountName::Open(_, account) => {
+                    table.opens.push(self.lattice.enrolment(account).expect("its open is held"))
                 }
-                Entry::Spelt(address) => roster.spelt.push(address),
+                AccountName::Full(address) => table.full.push(address),
             }
         }
-        (roster, places)
+        (table, places)
     }
 
-    fn choose(&self, account: Acct) -> Entry {
+    fn choose(&self, account: Acct) -> AccountName {
         let address = self.lattice.address(account);
         match self.open(account) {
-            None => Entry::Spelt(address),
-            Some(open) if self.lack.blocks.binary_search(&open).is_ok() => Entry::Open(address, account),
+            None => AccountName::Full(address),
+            Some(open) if self.missing.blocks.binary_search(&open).is_ok() => AccountName::Open(address, account),
             Some(_) => match self.bits_in_common(account, address.prefix()) {
-                64 => Entry::Spelt(address),
-                common => Entry::Known(address.prefix(), common + 1),
+                64 => AccountName::Full(address),
+                common => AccountName::Known(address.prefix(), common + 1),
             },
         }
     }
@@ -128,13 +128,13 @@ impl<'a, S: BlockStore> Names<'a, S> {
         let is_rival = |(_, other): &(u64, Acct)| *other != account && self.open(*other).is_some();
         let below = self.lattice.accounts_in(0..=prefix).rfind(is_rival);
         let above = self.lattice.accounts_in(prefix..=u64::MAX).find(is_rival);
-        let next = self.lack.strangers.partition_point(|stranger| *stranger < prefix);
-        let strangers = self.lack.strangers[next.saturating_sub(1)..].iter().take(2).copied();
-        let neighbours = below.into_iter().chain(above).map(|(prefix, _)| prefix).chain(strangers);
+        let next = self.missing.peer_only.partition_point(|other| *other < prefix);
+        let peer_only = self.missing.peer_only[next.saturating_sub(1)..].iter().take(2).copied();
+        let neighbours = below.into_iter().chain(above).map(|(prefix, _)| prefix).chain(peer_only);
         neighbours.map(|other| (other ^ prefix).leading_zeros()).max().unwrap_or(0)
     }
 
     fn open(&self, account: Acct) -> Option<Ref> {
-        self.lattice.winner(account, 0).filter(|open| open.0 < self.lack.mark)
+        self.lattice.winner(account, 0).filter(|open| open.0 < self.missing.mark)
     }
 }

@@ -1,13 +1,13 @@
-//! How a bundle writes the name of a block: an account, and then one of its steps or a place near the last one named.
+//! How a bundle writes the name of a block: an account, and then one of its entries or a place near the last one named.
 
 use kestrel_coder::{Bit, Bodies, Coder, Number};
 
 use super::Error;
-use super::contents::{Place, Pointer, first_steps};
+use super::contents::{Place, Pointer, first_entries};
 use super::format::{Budget, bytes};
 
 pub(super) struct Pointers {
-    first_steps: Vec<u32>,
+    first_entries: Vec<u32>,
     /// The sequence number last named in each account.
     last_seq: Vec<u32>,
     model: Model,
@@ -16,7 +16,7 @@ pub(super) struct Pointers {
 /// What is learnt about pointers that serve one purpose.
 #[derive(Default)]
 struct Model {
-    is_step: Bit,
+    is_entry: Bit,
     has_hash: Bit,
     is_whole: Bit,
     same_account: Bit,
@@ -28,20 +28,24 @@ struct Model {
 
 impl Pointers {
     pub fn new(bodies: &Bodies) -> Self {
-        Self { first_steps: first_steps(bodies), last_seq: vec![0; bodies.accounts as usize], model: Model::default() }
+        Self {
+            first_entries: first_entries(bodies),
+            last_seq: vec![0; bodies.accounts as usize],
+            model: Model::default(),
+        }
     }
 
     pub fn change_purpose(&mut self) {
         self.model = Model::default();
     }
 
-    /// The lane that starts at step `start` follows a block that the reader holds, or an earlier step of its account.
+    /// The segment that starts at entry `start` follows a block that the reader holds, or an earlier entry of its account.
     pub fn base(&mut self, coder: &mut impl Coder, account: u32, start: u32, base: &mut Pointer) -> Result<(), Error> {
         self.within(coder, account.into(), start, base)?;
         if matches!(base, Pointer::Whole(..)) { Err(Error::Corrupt) } else { Ok(()) }
     }
 
-    /// A block that is not a step, in any account.
+    /// A block that is not an entry, in any account.
     pub fn source(&mut self, coder: &mut impl Coder, source: &mut Pointer) -> Result<(), Error> {
         let account = source.place().unwrap_or_default().account;
         if !self.model.same_account.code(coder, account == self.model.last_account) {
@@ -60,20 +64,21 @@ impl Pointers {
     ) -> Result<(), Error> {
         let mut account = 0u64;
         budget.list(coder, heads, heap_each, |coder, _, head| {
-            let gap = if C::READS { 0 } else { u64::from(head.account(&self.first_steps)) - account };
+            let gap = if C::READS { 0 } else { u64::from(head.account(&self.first_entries)) - account };
             account = account.saturating_add(self.model.gaps.code(coder, gap));
             self.within(coder, account, u32::MAX, head)
         })
     }
 
-    /// A block of `account`. If it is a step, it is one below `limit`.
+    /// A block of `account`. If it is an entry, it is one below `limit`.
     fn within(&mut self, coder: &mut impl Coder, account: u64, limit: u32, pointer: &mut Pointer) -> Result<(), Error> {
         let account = usize::try_from(account).ok().filter(|at| *at < self.last_seq.len()).ok_or(Error::Corrupt)?;
         let (model, last) = (&mut self.model, &mut self.last_seq[account]);
-        let steps = self.first_steps[account]..self.first_steps[account + 1].min(limit);
-        let offset = if let Pointer::Step(step) = pointer { Some(step.saturating_sub(steps.start)) } else { None };
-        if !steps.is_empty() && model.is_step.code(coder, offset.is_some()) {
-            *pointer = Pointer::Step(steps.start + coder.below(steps.len() as u64, offset.unwrap_or(0).into()) as u32);
+        let entries = self.first_entries[account]..self.first_entries[account + 1].min(limit);
+        let offset = if let Pointer::Entry(entry) = pointer { Some(entry.saturating_sub(entries.start)) } else { None };
+        if !entries.is_empty() && model.is_entry.code(coder, offset.is_some()) {
+            *pointer =
+                Pointer::Entry(entries.start + coder.below(entries.len() as u64, offset.unwrap_or(0).into()) as u32);
             return Ok(());
         }
 

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::{Acct, Address, Block, BlockStore, Enrolment, Lattice, Ref};
 
-use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Place, Pointer, first_steps, spans};
+use super::accounts::{AccountTable, Prefix};
+use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Place, Pointer, first_entries, spans};
 use super::graph::{Account, Graph, Outside, Target};
-use super::roster::{Prefix, Roster};
 use super::{Error, MOST_BLOCKS, MOST_HEAP, format};
 use crate::budget::Load;
 
@@ -26,12 +26,12 @@ impl Decoded {
 
     /// How many blocks it holds.
     pub fn blocks(&self) -> usize {
-        self.0.bodies.steps.len() + self.0.roster.opens.len()
+        self.0.bodies.entries.len() + self.0.table.opens.len()
     }
 
     /// Looks up what the bundle builds on. The result is good for this lattice only, however much that grows.
-    pub fn resolve<S: BlockStore>(self, lattice: &Lattice<S>) -> Result<Resolved, Error> {
-        let mut accounts = accounts(lattice, &self.0.roster)?;
+    pub fn resolve(self, lattice: &Lattice<impl BlockStore>) -> Result<Resolved, Error> {
+        let mut accounts = accounts(lattice, &self.0.table)?;
         for signer in signers(&self.0) {
             let Account { key, here, .. } = &mut accounts[signer as usize];
             if key.is_none() {
@@ -40,7 +40,7 @@ impl Decoded {
         }
 
         let Contents {
-            roster: Roster { known, opens, .. },
+            table: AccountTable { known, opens, .. },
             bodies,
             bases,
             sources,
@@ -89,31 +89,31 @@ impl Resolved {
     }
 }
 
-fn accounts<S: BlockStore>(lattice: &Lattice<S>, roster: &Roster) -> Result<Vec<Account>, Error> {
-    let mut accounts = Vec::with_capacity(roster.len());
-    for prefix in &roster.known {
+fn accounts(lattice: &Lattice<impl BlockStore>, table: &AccountTable) -> Result<Vec<Account>, Error> {
+    let mut accounts = Vec::with_capacity(table.len());
+    for prefix in &table.known {
         let account = first_enrolled(lattice, *prefix).ok_or(Error::PastMissing)?;
         accounts.push(Account { address: lattice.address(account), here: Some(account), key: None });
     }
     let named = |address: Address, key| Account { address, here: lattice.account(&address), key };
-    accounts.extend(roster.opens.iter().map(|open| named(open.key.address(), Some(Box::new(open.key)))));
-    accounts.extend(roster.spelt.iter().map(|address| named(*address, None)));
+    accounts.extend(table.opens.iter().map(|open| named(open.key.address(), Some(Box::new(open.key)))));
+    accounts.extend(table.full.iter().map(|address| named(*address, None)));
     Ok(accounts)
 }
 
 /// An account that the packer had not heard of is most likely newer than the one that it meant.
-fn first_enrolled<S: BlockStore>(lattice: &Lattice<S>, prefix: Prefix) -> Option<Acct> {
+fn first_enrolled(lattice: &Lattice<impl BlockStore>, prefix: Prefix) -> Option<Acct> {
     let with_open = |(_, account)| Some((lattice.winners(account).first()?, account));
     lattice.accounts_in(prefix.range()).filter_map(with_open).min().map(|(_, account)| account)
 }
 
 /// The accounts whose keys the proofs need.
 fn signers(contents: &Contents) -> impl Iterator<Item = u32> {
-    let lanes = contents.bodies.lanes.iter().zip(spans(&contents.bodies));
-    let unanchored = lanes.filter(|(_, span)| contents.anchors.get(span.end - 1).is_none_or(|by| *by == NONE));
-    let (aggregated, first_steps) =
-        (contents.aggregates.iter().flat_map(|stub| &stub.other_heads), first_steps(&contents.bodies));
-    unanchored.map(|(lane, _)| lane.account).chain(aggregated.map(move |head| head.account(&first_steps)))
+    let segments = contents.bodies.segments.iter().zip(spans(&contents.bodies));
+    let unanchored = segments.filter(|(_, span)| contents.anchors.get(span.end - 1).is_none_or(|by| *by == NONE));
+    let (aggregated, first_entries) =
+        (contents.aggregates.iter().flat_map(|stub| &stub.other_heads), first_entries(&contents.bodies));
+    unanchored.map(|(segment, _)| segment.account).chain(aggregated.map(move |head| head.account(&first_entries)))
 }
 
 struct Finder<'a, S> {
@@ -133,7 +133,7 @@ impl<S: BlockStore> Finder<'_, S> {
 
     fn find(&mut self, pointer: &Pointer) -> Option<Target> {
         let outside = match pointer {
-            Pointer::Step(step) => return Some(Target::Step(*step)),
+            Pointer::Entry(entry) => return Some(Target::Entry(*entry)),
             Pointer::First(place) => self.opened(*place).or_else(|| self.held(*place, &[]))?,
             Pointer::Tagged(place, tag) => self.held(*place, &**tag)?,
             Pointer::Whole(place, hash) => Outside { place: *place, hash: **hash, here: None },

@@ -7,8 +7,8 @@ use super::contents::{Contents, NONE, spans};
 /// Which are left out does not depend on where the bundle starts, so all who pack the same checkpoints hold the rest.
 pub(super) fn thin(contents: &mut Contents) {
     let mut heads: Vec<usize> = contents.checkpoints.iter().map(|stub| stub.other_heads.len()).collect();
-    let lanes = spans(&contents.bodies).filter_map(|span| contents.anchors.get(span));
-    for stretch in lanes.flat_map(|lane| lane.chunk_by(|a, b| a == b)).filter(|stretch| stretch[0] != NONE) {
+    let segments = spans(&contents.bodies).filter_map(|span| contents.anchors.get(span));
+    for stretch in segments.flat_map(|segment| segment.chunk_by(|a, b| a == b)).filter(|stretch| stretch[0] != NONE) {
         heads[stretch[0] as usize] += 1;
     }
     let mut number = 0_u64;
@@ -30,7 +30,7 @@ mod tests {
     use kestrel_lattice::{Block, Checkpoint, Lattice, MemoryStore, Ref};
 
     use super::*;
-    use crate::Lack;
+    use crate::MissingSet;
     use crate::bundle::{Draft, Error, MOST_BLOCKS, admit_small, format};
 
     #[test]
@@ -45,7 +45,7 @@ mod tests {
             ledger.update();
             block = Block::after(&id, mint(1));
         }
-        let all = Lack { mark: 12, blocks: (0..12).map(Ref).collect(), ..Lack::default() };
+        let all = MissingSet { mark: 12, blocks: (0..12).map(Ref).collect(), ..MissingSet::default() };
         let bytes = Draft::extract(&ledger, &all).encode();
         for stripped in [8, 12] {
             let mut contents = format::decode(&bytes, MOST_BLOCKS, usize::MAX).unwrap();

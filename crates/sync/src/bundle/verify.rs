@@ -1,13 +1,13 @@
 //! The proof that a bundle's blocks are the ones that their owners made.
 //!
-//! A hash covers all that its block names, so a proof of a lane's last block confirms every guess behind it.
+//! A hash covers all that its block names, so a proof of a segment's last block confirms every guess behind it.
 
 use crate::parallel::*;
 use kestrel_lattice::{Address, Aggregate, Batch, Block, Chain, Domain, Hash, PublicKey, StoredProof};
 
 use super::contents::unanchored_heads;
 use super::graph::{Hashed, Target};
-use super::{Doubted, Error, Resolved};
+use super::{Error, Resolved, Unrepaired};
 use crate::budget::Load;
 
 /// How many Ed25519 signatures are checked as one piece of work.
@@ -19,7 +19,7 @@ pub enum Checked {
     /// All is proved.
     Verified(Verified),
     /// Some aggregates do not hold, which a single garbled share is enough for.
-    Doubted(Doubted),
+    Unrepaired(Unrepaired),
 }
 
 /// A bundle that may be believed.
@@ -28,7 +28,7 @@ pub struct Verified {
     pub(super) hashed: Hashed,
     /// Each checkpoint's number, and the hash before it.
     pub(super) starts: Vec<(u64, Hash)>,
-    /// The step that each proof is for.
+    /// The entry that each proof is for.
     pub(super) heads: Vec<u32>,
     /// For each aggregate, the proofs that name it.
     pub(super) uses: Vec<Vec<usize>>,
@@ -51,7 +51,7 @@ impl Resolved {
         if doubts.iter().any(|aggregate| !bundle.hashed.graph.aggregates[*aggregate].other_heads.is_empty()) {
             return Err(Error::Unproved);
         }
-        Ok(Doubted { bundle, aggregates: doubts }.review())
+        Ok(Unrepaired { bundle, aggregates: doubts }.review())
     }
 }
 
@@ -76,8 +76,13 @@ impl Verified {
         }
         all_hold(&signed, |signed| {
             let mut batch = Batch::default();
-            for &(step, signature) in signed {
-                batch.add(&self.key(Target::Step(step)), Domain::Block, &self.hashed.hashes[step as usize], signature);
+            for &(entry, signature) in signed {
+                batch.add(
+                    &self.key(Target::Entry(entry)),
+                    Domain::Block,
+                    &self.hashed.hashes[entry as usize],
+                    signature,
+                );
             }
             batch.holds()
         })?;
@@ -99,7 +104,7 @@ impl Verified {
 
     /// An aggregate's heads, in order of address.
     fn aggregated(&self, index: usize) -> Vec<Target> {
-        let proved = self.uses[index].iter().map(|proof| Target::Step(self.heads[*proof]));
+        let proved = self.uses[index].iter().map(|proof| Target::Entry(self.heads[*proof]));
         let mut heads: Vec<_> = proved.chain(self.hashed.graph.aggregates[index].other_heads.iter().copied()).collect();
         heads.sort_by_cached_key(|head| self.hashed.id(*head));
         heads

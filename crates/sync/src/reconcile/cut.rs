@@ -1,7 +1,7 @@
 //! Choosing the cut: a number of blocks such that the two logs hardly differ up to there, in whatever order.
 //!
-//! One end sends a *ladder*: sketches of its log at several cuts. The other compares its own, which estimates how many
-//! blocks differ at each, and takes the cheapest cut or answers with a finer ladder just above it.
+//! One end sends count sketches (Alon, Matias and Szegedy) of its log at several cuts. The other compares its own, which
+//! estimates how many blocks differ at each. It takes the cheapest cut, or answers with finer cuts just above it.
 
 use std::hint::black_box;
 
@@ -9,19 +9,19 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::Error;
-use super::note::Hello;
+use super::frame::Hello;
 use super::view::{BATCH, View, mix};
 
 /// An estimate is then good to about a third.
 const COUNTERS: usize = 16;
-const RUNGS: u32 = 64;
-/// Cutting this much too low costs about as much as a finer ladder and its trip.
+const FINER_CUTS: u32 = 64;
+/// Cutting this much too low costs about as much as finer sketches and their trip.
 const CLOSE_ENOUGH: u32 = 1024;
-/// Each end sends at most this many finer ladders.
+/// Each end sends at most this many lists of finer sketches.
 const MOST_FINER: u32 = 2;
 /// The bytes that it costs for a block to differ below the cut. An account that changed above it costs about one.
 const COST_BELOW: u64 = 30;
-/// The bytes that it costs to list a newcomer, and for the rateless table to find an account.
+/// The bytes that it costs to list a newcomer, and for the IBLT to find an account.
 const COST_LISTED: u64 = 8;
 const COST_FOUND: u64 = 25;
 /// Up to this many changed accounts, telling of them all takes less time than the trip that it saves.
@@ -45,21 +45,21 @@ pub(super) struct Cut {
 struct Sketch([i16; COUNTERS]);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Ladder {
+pub(super) struct Sketches {
     /// Of every `open`, wherever it is.
     opens: Sketch,
     /// Ascending cuts, each with a sketch of the blocks between it and the cut before.
-    rungs: Vec<(u32, Sketch)>,
+    parts: Vec<(u32, Sketch)>,
 }
 
 pub(super) enum Choice {
-    Closer(Ladder),
+    Finer(Sketches),
     Cut(Cut),
 }
 
 /// The log, reduced to what sketches need.
 pub(super) struct Log {
-    /// For each block: its counter and sign, and the two flags below.
+    /// For each block: its counter and sign, and the flags below.
     blocks: Vec<u8>,
     opens: Sketch,
     slots: u32,
@@ -76,13 +76,15 @@ struct Stretch {
     lasts: u32,
 }
 
-const TALLY: u8 = 2 * COUNTERS as u8 - 1;
+const COUNTER: u8 = 2 * COUNTERS as u8 - 1;
+/// Another block had its place first. Counting it would make k rivals look like k * k differences.
+const RIVAL: u8 = 1 << 5;
 const OPENS: u8 = 1 << 6;
 /// Nothing later in the log is in its account.
 const LAST: u8 = 1 << 7;
 
 /// The leader's cuts. Nothing is known yet, so they lie at doubling distances from the end of its log. Where they are
-/// close enough to need no finer ladder, there is one more between each two.
+/// close enough to need no finer ones, there is one more between each two.
 pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
     let further = |back: &u32| match back.is_power_of_two() {
         true if (128..4 * CLOSE_ENOUGH).contains(back) => Some(back + back / 2),
@@ -95,7 +97,7 @@ pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
 
 impl Log {
     /// A block is sketched by its account and sequence number, which needs no read from the store.
-    pub fn new<S: BlockStore>(lattice: &Lattice<S>, view: &View) -> Self {
+    pub fn new(lattice: &Lattice<impl BlockStore>, view: &View) -> Self {
         let mut log = Self {
             blocks: vec![0; view.mark as usize],
             opens: Sketch::default(),
@@ -112,67 +114,73 @@ impl Log {
                 let seed = mix(view.prefix(slot) ^ salt);
                 match chain {
                     Some(chain) => log.add(seed, (0..).zip(chain.iter().copied())),
-                    None => log.add(seed, view.blocks(lattice, slot)),
+                    None => {
+                        let mut blocks: Vec<(u32, Ref)> = view.blocks_from(lattice, slot, 0).collect();
+                        blocks.sort_unstable();
+                        log.add(seed, blocks.into_iter());
+                    }
                 }
             }
         }
         log
     }
 
-    /// A ladder of these cuts, and of one where the final blocks end if that is far from the end of the log.
-    pub fn ladder_about(&self, mut cuts: Vec<u32>) -> Ladder {
-        // A second rung at the same cut would leave no room above the first for a finer ladder.
+    /// Sketches at these cuts, and at one where the final blocks end if that is far from the end of the log.
+    pub fn sketches_about(&self, mut cuts: Vec<u32>) -> Sketches {
+        // Finer cuts go between the best one and the next, so no two may be equal.
         if self.blocks.len() as u32 - self.settled > 4 * CLOSE_ENOUGH && !cuts.contains(&self.settled) {
             cuts.insert(cuts.partition_point(|cut| *cut < self.settled), self.settled);
         }
-        self.ladder(&cuts)
+        self.sketches(&cuts)
     }
 
-    pub fn ladder(&self, cuts: &[u32]) -> Ladder {
+    pub fn sketches(&self, cuts: &[u32]) -> Sketches {
         let starts = std::iter::once(&0).chain(cuts);
-        let rungs = starts.zip(cuts).map(|(start, cut)| (*cut, self.between(*start, *cut).sketch)).collect();
-        Ladder { opens: self.opens, rungs }
+        let parts = starts.zip(cuts).map(|(start, cut)| (*cut, self.between(*start, *cut).sketch)).collect();
+        Sketches { opens: self.opens, parts }
     }
 
-    pub fn choose(&mut self, theirs: &Ladder, peer: &Hello) -> Result<Choice, Error> {
-        let rungs = &theirs.rungs;
-        if rungs.len() > RUNGS as usize + 2 || !rungs.is_sorted_by_key(|(cut, _)| cut) {
+    pub fn choose(&mut self, theirs: &Sketches, peer: &Hello) -> Result<Choice, Error> {
+        let parts = &theirs.parts;
+        if parts.len() > FINER_CUTS as usize + 2 || !parts.is_sorted_by_key(|(cut, _)| cut) {
             return Err(Error::Malformed);
         }
         let mark = self.blocks.len() as u32;
         let (mut apart, mut start, mut saved) = (Sketch::default(), 0, 0);
         let mut costs = Vec::new();
-        for (rung, (cut, their_part)) in rungs.iter().enumerate() {
+        for (index, (cut, their_part)) in parts.iter().enumerate() {
             let ours = self.between(start, *cut);
             apart = apart.plus(&ours.sketch, 1).plus(their_part, -1);
             saved += u64::from(ours.lasts);
             // A block above the cut costs a little even in an account that has changed anyway.
             let worth = saved + u64::from(mark.min(*cut) / 8);
-            costs.push(((COST_BELOW * apart.size()) as i64 - worth as i64, rung, apart.size()));
+            costs.push(((COST_BELOW * apart.size()) as i64 - worth as i64, index, apart.size()));
             start = *cut;
         }
         let (_, best, distance) = costs.into_iter().min().ok_or(Error::Malformed)?;
 
-        let cut = rungs[best].0;
-        let width = rungs.get(best + 1).map_or(0, |(next, _)| mark.min(peer.blocks).min(*next).saturating_sub(cut));
+        let cut = parts[best].0;
+        let width = parts.get(best + 1).map_or(0, |(next, _)| mark.min(peer.blocks).min(*next).saturating_sub(cut));
         if width > CLOSE_ENOUGH && self.finer < MOST_FINER {
             self.finer += 1;
-            let step = |rung| cut + (u64::from(width) * u64::from(rung) / u64::from(RUNGS)) as u32;
-            return Ok(Choice::Closer(self.ladder_about((0..=RUNGS).map(step).collect())));
+            let step = |index| cut + (u64::from(width) * u64::from(index) / u64::from(FINER_CUTS)) as u32;
+            return Ok(Choice::Finer(self.sketches_about((0..=FINER_CUTS).map(step).collect())));
         }
-        let strangers = self.opens.plus(&theirs.opens, -1).size();
+        let peer_only = self.opens.plus(&theirs.opens, -1).size();
         let newcomers = self.slots.max(peer.slots).saturating_sub(self.between(0, cut).opens);
-        let lists_newcomers = COST_LISTED * u64::from(newcomers) < COST_FOUND * strangers;
-        let distance = (distance + if lists_newcomers { 0 } else { strangers }).try_into().unwrap_or(u32::MAX);
+        let lists_newcomers = COST_LISTED * u64::from(newcomers) < COST_FOUND * peer_only;
+        let distance = (distance + if lists_newcomers { 0 } else { peer_only }).try_into().unwrap_or(u32::MAX);
         let is_brief = self.between(cut, mark).lasts <= FEW_CHANGED;
         Ok(Choice::Cut(Cut { blocks: cut, distance, lists_newcomers, is_brief }))
     }
 
     fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
-        let mut last = Ref(0);
+        let (mut last, mut last_seq) = (Ref(0), None);
         for (seq, at) in blocks {
-            let mut block = mix(seed.wrapping_add(seq.into())) as u8 & TALLY;
-            if seq == 0 {
+            let mut block = mix(seed.wrapping_add(seq.into())) as u8 & COUNTER;
+            if last_seq.replace(seq) == Some(seq) {
+                block = RIVAL;
+            } else if seq == 0 {
                 self.opens.add(block, 1);
                 block |= OPENS;
             }
@@ -189,7 +197,7 @@ impl Log {
         }
         let mut stretch = Stretch::default();
         for (block, count) in (0..=u8::MAX).zip(counts) {
-            stretch.sketch.add(block & TALLY, count as i16);
+            stretch.sketch.add(block & COUNTER, if block & RIVAL == 0 { count as i16 } else { 0 });
             stretch.opens += if block & OPENS == 0 { 0 } else { count };
             stretch.lasts += if block & LAST == 0 { 0 } else { count };
         }
@@ -198,9 +206,9 @@ impl Log {
 }
 
 impl Sketch {
-    fn add(&mut self, tally: u8, count: i16) {
-        let counter = &mut self.0[usize::from(tally >> 1)];
-        *counter = if tally & 1 == 0 { counter.wrapping_add(count) } else { counter.wrapping_sub(count) };
+    fn add(&mut self, counter_and_sign: u8, count: i16) {
+        let counter = &mut self.0[usize::from(counter_and_sign >> 1)];
+        *counter = if counter_and_sign & 1 == 0 { counter.wrapping_add(count) } else { counter.wrapping_sub(count) };
     }
 
     fn plus(self, other: &Self, sign: i16) -> Self {

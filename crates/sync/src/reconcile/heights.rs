@@ -2,7 +2,7 @@
 //!
 //! Each end asks about half of the accounts, so that both directions of the link carry half of the bytes. It sends a
 //! flag for each. The *answer* says which of the flagged ones the other end changed too, and to what height. The
-//! *reply* gives the asker's own heights for those.
+//! *reply* gives the asker's own heights for those, coded against the answer's. All three are range coded.
 //!
 //! When little has changed, trips cost more than bytes. Then one end asks about all accounts, and gives its heights
 //! with its flags. An answer or a reply that would be about no account is not sent.
@@ -12,9 +12,10 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use serde::{Deserialize, Serialize};
 
 use super::cut::Cut;
-use super::findings::{Findings, Suspect};
-use super::note::Prefix;
-use super::rateless::Found;
+use super::findings::Findings;
+use super::forks::Suspect;
+use super::frame::Prefix;
+use super::iblt::Found;
 use super::view::{Part, View};
 use super::{Asker, Error};
 
@@ -22,7 +23,7 @@ pub(super) struct Heights {
     asks: Asks,
     cut: u32,
     slots: Vec<Slot>,
-    strangers: Vec<u64>,
+    peer_only: Vec<u64>,
 }
 
 /// Which accounts an end asks about. The peer asks about the others.
@@ -37,7 +38,7 @@ pub(super) enum Asks {
 /// What an end has above the cut.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Changed {
-    /// For its share of its own roster, which the peer will know by the time it reads them.
+    /// For its share of its own list, which the peer will know by the time it reads them.
     flags: Vec<u8>,
     newcomers: Vec<Prefix>,
 }
@@ -49,7 +50,7 @@ struct Slot {
     /// Known only in the peer's share, and for suspects.
     they_changed: bool,
     /// The height of the base, if that is the same at both ends, or else 0.
-    floor: u32,
+    base_height: u32,
     ours: u32,
     theirs: u32,
 }
@@ -63,34 +64,34 @@ enum Base {
 }
 
 impl Heights {
-    /// Also returns the prefix and the print of each slot in the base.
-    pub fn above<S: BlockStore>(lattice: &Lattice<S>, view: &View, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
+    /// Also returns the prefix and the fingerprint of each slot in the base.
+    pub fn above(lattice: &Lattice<impl BlockStore>, view: &View, asks: Asks, cut: Cut) -> (Self, Vec<(u64, u64)>) {
         let (mut slots, mut base) = (Vec::with_capacity(view.len()), Vec::with_capacity(view.len()));
         for slot in 0..view.len() {
             let ours = view.height(lattice, slot);
             if cut.lists_newcomers && view.is_newcomer(lattice, slot, cut.blocks) {
                 slots.push(Slot::new(Base::OnlyOurs, ours));
             } else {
-                let Part { print, height: floor, is_whole } = view.base(lattice, slot, cut.blocks);
-                slots.push(Slot { we_changed: !is_whole, floor, ..Slot::new(Base::Same, ours) });
-                base.push((view.prefix(slot), print));
+                let Part { fingerprint, height: base_height, is_whole } = view.base(lattice, slot, cut.blocks);
+                slots.push(Slot { we_changed: !is_whole, base_height, ..Slot::new(Base::Same, ours) });
+                base.push((view.prefix(slot), fingerprint));
             }
         }
-        (Self { asks, cut: cut.blocks, slots, strangers: Vec::new() }, base)
+        (Self { asks, cut: cut.blocks, slots, peer_only: Vec::new() }, base)
     }
 
-    /// For when the rosters were compared and the bases were not: every account that both have is a suspect.
-    pub fn without_base<S: BlockStore>(lattice: &Lattice<S>, view: &View, asks: Asks, found: Found) -> Self {
+    /// For when the lists of accounts were compared and the bases were not: every account that both have is a suspect.
+    pub fn without_base(lattice: &Lattice<impl BlockStore>, view: &View, asks: Asks, found: Found) -> Self {
         let slot = |slot| Slot::new(Base::Different, view.height(lattice, slot));
-        let mut heights = Self { asks, cut: 0, slots: (0..view.len()).map(slot).collect(), strangers: Vec::new() };
-        heights.note(view, found);
+        let mut heights = Self { asks, cut: 0, slots: (0..view.len()).map(slot).collect(), peer_only: Vec::new() };
+        heights.mark_bases(view, found);
         heights
     }
 
     pub fn changed(&self, view: &View) -> Changed {
         let (mut writer, mut flags) = (Writer::new(), Flags::of(self.asks));
         for slot in self.asks.slots(view).map(|slot| &self.slots[slot]) {
-            flags.code(&mut writer, slot.we_changed.then(|| (slot.ours - slot.floor).into()));
+            flags.code(&mut writer, slot.we_changed.then(|| (slot.ours - slot.base_height).into()));
         }
         let newcomers = (0..view.len()).filter(|slot| self.slots[*slot].base == Base::OnlyOurs);
         let newcomers = newcomers.map(|slot| view.prefix(slot).to_be_bytes()).collect();
@@ -100,18 +101,18 @@ impl Heights {
     /// Takes in how the bases differ, and with that the peer's flags.
     pub fn learn(&mut self, view: &View, mut found: Found, theirs: &Changed) -> Result<(), Error> {
         found.only_theirs.extend(theirs.newcomers.iter().copied().map(u64::from_be_bytes));
-        self.note(view, found);
+        self.mark_bases(view, found);
         let (mut reader, mut flags) = (Reader::new(&theirs.flags), Flags::of(self.asks.other()));
-        let mut strangers = self.strangers.iter().filter(|prefix| !self.asks.about(**prefix)).peekable();
+        let mut peer_only = self.peer_only.iter().filter(|prefix| !self.asks.about(**prefix)).peekable();
         for index in self.asks.other().slots(view) {
-            while strangers.next_if(|prefix| **prefix < view.prefix(index)).is_some() {
+            while peer_only.next_if(|prefix| **prefix < view.prefix(index)).is_some() {
                 flags.code(&mut reader, None);
             }
             let slot = &mut self.slots[index];
             let growth = if slot.base == Base::OnlyOurs { None } else { flags.code(&mut reader, None) };
             slot.they_changed = growth.is_some();
             if let Some(growth) = growth.filter(|_| slot.base == Base::Same) {
-                slot.theirs = height(i128::from(slot.floor) + i128::from(growth))?;
+                slot.theirs = height(i128::from(slot.base_height) + i128::from(growth))?;
             }
         }
         Ok(reader.check()?)
@@ -126,10 +127,10 @@ impl Heights {
     }
 
     pub fn answer(&self, view: &View) -> Option<Vec<u8>> {
-        let (mut writer, mut odds, mut growth) = (Writer::new(), Bit::default(), Growth::default());
+        let (mut writer, mut changed, mut growth) = (Writer::new(), Bit::default(), Growth::default());
         for slot in self.asks.other().slots(view).map(|slot| &self.slots[slot]) {
             if slot.base == Base::Same && slot.they_changed {
-                odds.code(&mut writer, slot.we_changed);
+                changed.code(&mut writer, slot.we_changed);
             }
             if slot.is_suspect() {
                 growth.code(&mut writer, slot, slot.ours);
@@ -140,18 +141,18 @@ impl Heights {
 
     /// Reads the peer's answer, and writes our reply if it needs one.
     pub fn reply(&mut self, view: &View, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let (mut reader, mut odds, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
+        let (mut reader, mut changed, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
         let (mut writer, mut lead) = (None, Lead::default());
         for slot in self.asks.slots(view) {
             let slot = &mut self.slots[slot];
             if slot.base == Base::Same && slot.we_changed {
-                slot.they_changed = odds.code(&mut reader, false);
+                slot.they_changed = changed.code(&mut reader, false);
             }
             if slot.is_suspect() {
-                slot.theirs = height(growth.code(&mut reader, slot, slot.floor))?;
+                slot.theirs = height(growth.code(&mut reader, slot, slot.base_height))?;
             }
             if slot.needs_reply(self.asks) {
-                lead.code(writer.get_or_insert_with(Writer::new), slot.floor, slot.theirs, slot.ours);
+                lead.code(writer.get_or_insert_with(Writer::new), slot.base_height, slot.theirs, slot.ours);
             }
         }
         reader.check()?;
@@ -163,36 +164,46 @@ impl Heights {
         for slot in self.asks.other().slots(view) {
             let slot = &mut self.slots[slot];
             if slot.needs_reply(self.asks.other()) {
-                slot.theirs = height(lead.code(&mut reader, slot.floor, slot.ours, slot.ours))?;
+                slot.theirs = height(lead.code(&mut reader, slot.base_height, slot.ours, slot.ours))?;
             }
         }
         Ok(reader.check()?)
     }
 
     /// Decides every block that is not a suspect's.
-    pub fn conclude<S: BlockStore>(self, lattice: &Lattice<S>, view: &View) -> (Findings, Vec<Suspect>) {
-        let mut findings = Findings::new(view.mark, self.strangers);
+    pub fn conclude(self, lattice: &Lattice<impl BlockStore>, view: &View) -> (Findings, Vec<Suspect>) {
+        let mut findings = Findings::new(view.mark, self.peer_only);
         let mut suspects = Vec::new();
         for (index, slot) in self.slots.iter().enumerate() {
             if slot.is_suspect() {
                 let cut = (slot.base == Base::Same).then_some(self.cut);
-                suspects.push(Suspect { slot: index, cut, floor: slot.floor, common: slot.ours.min(slot.theirs) });
+                suspects.push(Suspect {
+                    slot: index,
+                    cut,
+                    base_height: slot.base_height,
+                    common: slot.ours.min(slot.theirs),
+                });
             } else if slot.base == Base::OnlyOurs {
-                findings.lacks(view.blocks(lattice, index).map(|(_, at)| at));
+                findings.unshare(view.blocks_from(lattice, index, 0).map(|(_, at)| at));
             } else if !slot.we_changed {
                 continue;
-            } else if let Some(chain) = view.chain(lattice, index) {
-                findings.lacks(chain.iter().skip(slot.floor as usize).copied());
+            } else if view.chain(lattice, index).is_some() {
+                findings.unshare(view.blocks_from(lattice, index, slot.base_height).map(|(_, at)| at));
             } else {
-                let news = view.blocks(lattice, index).filter(|block| is_above(self.cut, *block));
-                findings.lacks(news.map(|(_, at)| at));
-                findings.unseen.push((index, slot.floor));
+                let known = findings.fork_points.len();
+                for (seq, at) in view.blocks_from(lattice, index, 0).filter(|block| is_above(self.cut, *block)) {
+                    let follows_base = lattice.record(at).prev.is_some_and(|prev| !findings.is_unshared(prev));
+                    findings.fork_points.extend((follows_base && seq < slot.base_height).then_some(at));
+                    findings.unshare([at]);
+                }
+                let lowest = findings.fork_points[known..].iter().map(|at| lattice.record(*at).seq).min();
+                findings.forked.extend(lowest.map(|seq| (index, seq)));
             }
         }
         (findings, suspects)
     }
 
-    fn note(&mut self, view: &View, mut found: Found) {
+    fn mark_bases(&mut self, view: &View, mut found: Found) {
         // An account that seems to be the peer's alone may be a newcomer at one end, or at both.
         found.different.extend(found.only_theirs.extract_if(.., |prefix| view.find(*prefix).is_some()));
         for (prefixes, base) in [(found.only_ours, Base::OnlyOurs), (found.different, Base::Different)] {
@@ -200,15 +211,15 @@ impl Heights {
                 self.slots[slot] = Slot::new(base, self.slots[slot].ours);
             }
         }
-        self.strangers = found.only_theirs;
-        self.strangers.sort_unstable();
-        self.strangers.dedup();
+        self.peer_only = found.only_theirs;
+        self.peer_only.sort_unstable();
+        self.peer_only.dedup();
     }
 }
 
 impl Slot {
     fn new(base: Base, ours: u32) -> Self {
-        Self { base, we_changed: false, they_changed: false, floor: 0, ours, theirs: 0 }
+        Self { base, we_changed: false, they_changed: false, base_height: 0, ours, theirs: 0 }
     }
 
     fn is_suspect(&self) -> bool {
@@ -246,33 +257,33 @@ impl Asks {
 
 /// Codes whether an account has changed. An end that asks about all also says how much it grew; any other says 0.
 struct Flags {
-    odds: Bit,
+    changed: Bit,
     growth: Option<Number>,
 }
 
 impl Flags {
     fn of(asker: Asks) -> Self {
-        Self { odds: Bit::default(), growth: (asker == Asks::All).then(Number::default) }
+        Self { changed: Bit::default(), growth: (asker == Asks::All).then(Number::default) }
     }
 
     fn code(&mut self, coder: &mut impl Coder, growth: Option<u64>) -> Option<u64> {
-        let has_changed = self.odds.code(coder, growth.is_some());
+        let has_changed = self.changed.code(coder, growth.is_some());
         has_changed.then(|| self.growth.as_mut().map_or(0, |model| model.code(coder, growth.unwrap_or(0))))
     }
 }
 
-/// Codes a height by how far it is above the floor. Accounts that were busy before tend to be busy since.
+/// Codes a height by how far it is above the base_height. Accounts that were busy before tend to be busy since.
 #[derive(Default)]
 struct Growth([Number; 8]);
 
 impl Growth {
     fn code(&mut self, coder: &mut impl Coder, slot: &Slot, height: u32) -> i128 {
-        let model = &mut self.0[(u32::BITS - slot.floor.leading_zeros()).min(7) as usize];
-        i128::from(slot.floor) + i128::from(model.code(coder, (height - slot.floor).into()))
+        let model = &mut self.0[(u32::BITS - slot.base_height.leading_zeros()).min(7) as usize];
+        i128::from(slot.base_height) + i128::from(model.code(coder, (height - slot.base_height).into()))
     }
 }
 
-/// Codes a height by the peer's, or by the floor if that is nearer: an end that is far behind has hardly moved.
+/// Codes a height by the peer's, or by the base_height if that is nearer: an end that is far behind has hardly moved.
 #[derive(Default)]
 struct Lead {
     is_low: Bit,
@@ -281,10 +292,10 @@ struct Lead {
 }
 
 impl Lead {
-    fn code(&mut self, coder: &mut impl Coder, floor: u32, known: u32, height: u32) -> i128 {
-        let (growth, lead) = (height - floor, i64::from(height) - i64::from(known));
+    fn code(&mut self, coder: &mut impl Coder, base_height: u32, known: u32, height: u32) -> i128 {
+        let (growth, lead) = (height - base_height, i64::from(height) - i64::from(known));
         if self.is_low.code(coder, i64::from(growth) < -lead) {
-            i128::from(floor) + i128::from(self.growth.code(coder, growth.into()))
+            i128::from(base_height) + i128::from(self.growth.code(coder, growth.into()))
         } else {
             i128::from(known) + i128::from(self.lead.code_signed(coder, lead))
         }

@@ -1,63 +1,61 @@
-//! A round: two devices find out exactly which of its blocks the other lacks.
+//! Set reconciliation: two devices find out which of its blocks the other is missing. `docs/protocol.md` has the steps.
 //!
-//! Two logs that were once in step begin with nearly the same blocks. So a round has three parts.
+//! Two logs that were once in step begin with nearly the same blocks. So there are three parts.
 //!
-//! 1. `cut`: agree on a place in the logs below which they hardly differ. Each end's *base* is its blocks below the
-//!    cut, and as a rule every `open`.
-//! 2. `rateless`: find the few accounts whose base differs after all. `heights`: say which accounts have changed above
-//!    the cut. That settles every account that changed at one end only. The rest are *suspects*, and their heights are
-//!    exchanged.
-//! 3. `rows`: compare the suspects' blocks at chosen sequence numbers, until each fork is found.
+//! 1. `cut`: count sketches find a length of log below which the two hardly differ. Each end's *base* is its blocks
+//!    below the cut, and as a rule every `open`.
+//! 2. `iblt`: a rateless IBLT finds the few accounts whose base differs after all. `heights`: a flag says which have
+//!    changed above the cut. That settles every account that changed at one end only. The rest are *suspects*.
+//! 3. `forks`: range-based set reconciliation finds where the suspects have forked.
 //!
-//! A cut at the end of the logs is plain rateless reconciliation of heads, and a cut at the start is plain packed
-//! heights. A bad cut costs bytes, never a wrong answer: last of all, both ends compare a keyed digest of what they
-//! believe that they share.
+//! A bad cut costs bytes, never a wrong answer: last of all, both ends compare a keyed digest of what they believe
+//! that they share (`findings`). `states` is the state machine, and `view` is what it sees of the lattice.
 
+mod account_list;
 mod cut;
-mod dialogue;
 mod findings;
+mod forks;
+mod frame;
 mod heights;
-mod note;
-mod rateless;
-mod roster;
-mod rows;
+mod iblt;
+mod states;
 mod view;
 
-use dialogue::{Awaited, Dialogue};
+pub use frame::Message;
+use frame::Reassembly;
 use kestrel_lattice::{BlockStore, Lattice, Ref};
-pub use note::Message;
-use note::Post;
 use serde::{Deserialize, Serialize};
+use states::{Context, State};
 
-use crate::Lack;
+use crate::MissingSet;
 
-/// Keys every short name in a round. It must be fresh and secret, so that no one can have prepared collisions.
+/// Keys every fingerprint. It must be fresh and secret, so that nobody can have prepared collisions.
 pub type Key = [u8; 16];
 
-/// Who asks which accounts have changed. Answering takes the more bytes, since a reply can lean on the answer.
+/// Who asks which accounts have changed. Answering takes more bytes, since a reply is coded against the answer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Asker {
-    /// Each about half, which fills both directions of the link and so is quickest.
+    /// Each asks about half, which fills both directions of the link and so is quickest.
     Both,
-    /// It then sends least.
+    /// The leader, which then sends least.
     Leader,
-    /// Likewise.
+    /// The follower, which then sends least.
     Follower,
 }
 
-/// Why a round failed. Start another, with a new key.
+/// Why a reconciliation failed. Start another, with a new key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// A message was lost or repeated, or belongs to another round.
+    /// A message was lost or repeated, or belongs to another reconciliation.
     #[error("a message came out of turn")]
     OutOfTurn,
     /// No honest peer sends these bytes.
     #[error("a message is malformed")]
     Malformed,
-    /// The peer asks for more work than any honest round needs.
-    #[error("the round goes on too long")]
+    /// The peer asks for more work than any honest reconciliation needs.
+    #[error("the reconciliation goes on too long")]
     TooLong,
-    /// The peer lied, or two short names collided.
+    /// The peer lied, or two fingerprints collided.
     #[error("the two ends disagree about what they share")]
     Disagreement,
 }
@@ -68,132 +66,90 @@ impl From<kestrel_coder::Error> for Error {
     }
 }
 
-/// What a round found out.
+/// What a reconciliation found out.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outcome {
-    /// What the peer lacks.
-    pub lack: Lack,
-    /// How many of the peer's blocks we lack.
+    /// What the peer is missing.
+    pub missing: MissingSet,
+    /// How many of the peer's blocks are not known to be held here. That is more than it will send if it has
+    /// [deferred](MissingSet::deferred) some, and another reconciliation is then needed.
     pub wanted: u32,
-    /// See [`Round::fork_points`].
+    /// The first block of each branch that the peer is missing, where it holds a rival. These show it the double spends.
     pub fork_points: Vec<Ref>,
 }
 
-/// One end of a round. It speaks of the blocks that were held when it began; the lattice may grow meanwhile.
-pub struct Round {
+/// One end of a reconciliation. It is about the blocks below a mark, so the lattice may grow meanwhile.
+pub struct Reconciliation {
     mark: u32,
-    post: Post,
-    stage: Stage,
-    fork_points: Vec<Ref>,
+    incoming: Reassembly,
+    /// A follower has none until the first frame.
+    context: Option<Box<Context>>,
+    /// None once it has failed, or its outcome was taken.
+    state: Option<State>,
 }
 
-enum Stage {
-    /// The follower, before the first message.
-    Idle,
-    Busy(Box<Dialogue>, Box<Awaited>),
-    Done(Outcome),
-    /// It failed, or its outcome was taken.
-    Over,
-}
-
-impl Round {
-    /// Starts a round, and returns its first messages. One end leads and the other follows.
-    pub fn lead<S: BlockStore>(lattice: &Lattice<S>, key: Key) -> (Self, Vec<Message>) {
-        Self::lead_below(lattice, lattice.len(), key, Asker::Both)
+impl Reconciliation {
+    /// Starts one, and returns its first messages. One end leads and the other follows.
+    pub fn lead(lattice: &Lattice<impl BlockStore>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, mark, key, asker, None)
     }
 
-    /// [`Round::lead`], as if only the blocks below `mark` were held.
-    pub fn lead_below<S: BlockStore>(lattice: &Lattice<S>, mark: u32, key: Key, asker: Asker) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, mark, key, None, asker)
+    /// Starts one at a given cut, for tests and measurements: 0 sends every height, and `u32::MAX` uses only the IBLT.
+    pub fn lead_at(lattice: &Lattice<impl BlockStore>, key: Key, cut: u32) -> (Self, Vec<Message>) {
+        Self::lead_with(lattice, lattice.len(), key, Asker::Both, Some(cut))
     }
 
-    /// [`Round::lead`] with the cut given, for tests and measurements: 0 is packed heights and `u32::MAX` is rateless.
-    pub fn lead_at<S: BlockStore>(lattice: &Lattice<S>, key: Key, cut: u32) -> (Self, Vec<Message>) {
-        Self::lead_with(lattice, lattice.len(), key, Some(cut), Asker::Both)
+    /// Joins one whose first message is about to be given to [`Reconciliation::receive`].
+    pub fn follow(mark: u32) -> Self {
+        Self { mark, incoming: Reassembly::default(), context: None, state: Some(State::Open) }
     }
 
-    /// Joins a round whose first message is about to be given to [`Round::receive`].
-    pub fn follow<S: BlockStore>(lattice: &Lattice<S>) -> Self {
-        Self::follow_below(lattice.len())
-    }
-
-    /// [`Round::follow`], as if only the blocks below `mark` were held.
-    pub fn follow_below(mark: u32) -> Self {
-        Self { mark, post: Post::default(), stage: Stage::Idle, fork_points: Vec::new() }
-    }
-
-    /// Takes the peer's next message, and returns ours, which must all be sent, in order, even if the round is done.
-    /// An error ends the round.
-    pub fn receive<S: BlockStore>(&mut self, lattice: &Lattice<S>, message: Message) -> Result<Vec<Message>, Error> {
-        let stage = std::mem::replace(&mut self.stage, Stage::Over);
-        let (dialogue, awaited) = match (stage, self.post.receive(message)?) {
-            (Stage::Idle, Some(note)) => Dialogue::follow(lattice, self.mark, note)?,
-            (Stage::Busy(mut dialogue, awaited), Some(note)) => {
-                let awaited = dialogue.hear(lattice, *awaited, note)?;
-                (dialogue, awaited)
+    /// Takes the peer's next message, and returns ours, which must all be sent in order even if there is an outcome.
+    /// An error ends the reconciliation.
+    pub fn receive(&mut self, lattice: &Lattice<impl BlockStore>, message: Message) -> Result<Vec<Message>, Error> {
+        let state = self.state.take().ok_or(Error::OutOfTurn)?;
+        self.state = Some(match (self.incoming.push(message)?, &mut self.context) {
+            (None, _) => state,
+            (Some(frame), Some(context)) => context.step(lattice, state, frame)?,
+            (Some(frame), None) => {
+                let (context, state) = Context::follow(lattice, self.mark, frame)?;
+                self.context = Some(context);
+                state
             }
-            (stage @ (Stage::Idle | Stage::Busy(..)), None) => {
-                self.stage = stage;
-                return Ok(Vec::new());
-            }
-            _ => return Err(Error::OutOfTurn),
-        };
-        Ok(self.go_on(dialogue, awaited))
+        });
+        Ok(self.take_messages())
     }
 
-    /// The first block of each branch that the peer lacks, where it holds a rival: these show it the double spends.
-    /// They are known, though not yet confirmed, up to a round trip before the outcome. Until then there are none.
-    pub fn fork_points(&self) -> &[Ref] {
-        &self.fork_points
-    }
-
-    /// What [`Outcome::wanted`] will be, unless the round fails. It is known half a round trip before the outcome.
+    /// What [`Outcome::wanted`] will be, unless the ends disagree. It is known half a round trip before the outcome.
     pub fn wanted(&self) -> Option<u32> {
-        match &self.stage {
-            Stage::Busy(dialogue, awaited) => match &**awaited {
-                Awaited::Confirm(_, ours) => Some(dialogue.wanted(ours)),
-                _ => None,
-            },
-            Stage::Done(outcome) => Some(outcome.wanted),
-            Stage::Idle | Stage::Over => None,
+        match self.state.as_ref()? {
+            State::Confirm(_, outcome) | State::Done(outcome) => Some(outcome.wanted),
+            _ => None,
         }
     }
 
-    /// The outcome, once, when the round is done.
+    /// The outcome, once, when there is one.
     pub fn take_outcome(&mut self) -> Option<Outcome> {
-        match std::mem::replace(&mut self.stage, Stage::Over) {
-            Stage::Done(outcome) => Some(outcome),
-            stage => {
-                self.stage = stage;
-                None
-            }
+        match self.state.take_if(|state| matches!(state, State::Done(_)))? {
+            State::Done(outcome) => Some(outcome),
+            _ => None,
         }
     }
 
-    fn lead_with<S: BlockStore>(
-        lattice: &Lattice<S>,
+    fn lead_with(
+        lattice: &Lattice<impl BlockStore>,
         mark: u32,
         key: Key,
-        cut: Option<u32>,
         asker: Asker,
+        cut: Option<u32>,
     ) -> (Self, Vec<Message>) {
-        let (mut round, (dialogue, awaited)) =
-            (Self::follow_below(mark), Dialogue::lead(lattice, mark, key, cut, asker));
-        let messages = round.go_on(dialogue, awaited);
-        (round, messages)
+        let (context, state) = Context::lead(lattice, mark, key, asker, cut);
+        let mut leader = Self { context: Some(context), state: Some(state), ..Self::follow(mark) };
+        let messages = leader.take_messages();
+        (leader, messages)
     }
 
-    fn go_on(&mut self, mut dialogue: Box<Dialogue>, awaited: Awaited) -> Vec<Message> {
-        let messages = dialogue.out.drain(..).flat_map(|note| self.post.send(&note)).collect();
-        match &awaited {
-            Awaited::Confirm(_, ours) => self.fork_points.clone_from(&ours.fork_points),
-            Awaited::Nothing(outcome) => self.fork_points.clone_from(&outcome.fork_points),
-            _ => {}
-        }
-        self.stage = match awaited {
-            Awaited::Nothing(outcome) => Stage::Done(outcome),
-            awaited => Stage::Busy(dialogue, Box::new(awaited)),
-        };
-        messages
+    fn take_messages(&mut self) -> Vec<Message> {
+        self.context.iter_mut().flat_map(|context| context.out.drain(..)).flat_map(|frame| frame.split()).collect()
     }
 }

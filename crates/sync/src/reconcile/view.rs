@@ -11,7 +11,7 @@ use super::Key;
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
 
-/// A round's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
+/// A reconciliation's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
 /// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
 pub(super) struct View {
     pub mark: u32,
@@ -31,19 +31,19 @@ struct Slot {
 struct Tip {
     head: Ref,
     height: NonZeroU32,
-    print: u64,
+    fingerprint: u64,
 }
 
 /// Some of a slot's blocks.
 pub(super) struct Part {
-    /// The sum of the prints of its heads.
-    pub print: u64,
+    /// The sum of the fingerprints of its heads.
+    pub fingerprint: u64,
     pub height: u32,
     pub is_whole: bool,
 }
 
 impl View {
-    pub fn new<S: BlockStore>(lattice: &Lattice<S>, key: Key, mark: u32) -> Self {
+    pub fn new(lattice: &Lattice<impl BlockStore>, key: Key, mark: u32) -> Self {
         let mut view = Self { mark, hasher: SipHasher13::new_with_key(&key), slots: Vec::new() };
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
@@ -56,7 +56,9 @@ impl View {
             let Some((head, height)) = heads[account.0 as usize] else { continue };
             match slots.last_mut() {
                 Some(twin) if twin.prefix == prefix => (twin.twins, twin.tip) = (true, None),
-                _ => slots.push(Slot { prefix, account, twins: false, tip: Some(Tip { head, height, print: 0 }) }),
+                _ => {
+                    slots.push(Slot { prefix, account, twins: false, tip: Some(Tip { head, height, fingerprint: 0 }) })
+                }
             }
         }
         for account in lattice.accounts_with_others() {
@@ -70,7 +72,7 @@ impl View {
             tips.extend(batch.iter().filter_map(|slot| Some(slot.tip?.head)));
             lattice.store().warm(&tips);
             for tip in batch.iter_mut().filter_map(|slot| slot.tip.as_mut()) {
-                tip.print = view.print(lattice, tip.head);
+                tip.fingerprint = view.fingerprint(lattice, tip.head);
             }
         }
         view.slots = slots;
@@ -89,17 +91,23 @@ impl View {
         self.slots.binary_search_by_key(&prefix, |slot| slot.prefix).ok()
     }
 
+    /// The slots whose prefix has these upper 32 bits.
+    pub fn starting_with(&self, start: u32) -> impl Iterator<Item = usize> {
+        let first = self.slots.partition_point(|slot| slot.prefix >> 32 < start.into());
+        (first..self.len()).take_while(move |slot| self.prefix(*slot) >> 32 == start.into())
+    }
+
     /// A number that only the two ends know.
     pub fn salt(&self) -> u64 {
         self.hasher.hash(b"salt")
     }
 
-    /// A block's short name.
-    pub fn print<S: BlockStore>(&self, lattice: &Lattice<S>, at: Ref) -> u64 {
+    /// A block's keyed fingerprint.
+    pub fn fingerprint(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> u64 {
         self.hasher.hash(&lattice.record(at).hash.0)
     }
 
-    pub fn accounts<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = Acct> {
+    pub fn accounts(&self, lattice: &Lattice<impl BlockStore>, slot: usize) -> impl Iterator<Item = Acct> {
         let Slot { prefix, account: first, twins, .. } = self.slots[slot];
         let all = twins.then(|| lattice.accounts_in(prefix..=prefix)).into_iter().flatten().map(|(_, account)| account);
         std::iter::once(first)
@@ -109,54 +117,57 @@ impl View {
     /// A slot's blocks by sequence number, in the usual case that they are all winners.
     pub fn chain<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
         let Slot { account, tip, .. } = self.slots[slot];
-        // A fork that arrives during the round can make losers of them.
+        // A fork that arrives during the reconciliation can make losers of them.
         tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
     }
 
-    pub fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
+    fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
         leading(lattice.winners(account), |at| at.0 < self.mark)
     }
 
-    pub fn others<S: BlockStore>(&self, lattice: &Lattice<S>, account: Acct) -> impl Iterator<Item = Ref> {
+    fn others(&self, lattice: &Lattice<impl BlockStore>, account: Acct) -> impl Iterator<Item = Ref> {
         lattice.others(account).filter(|at| at.0 < self.mark)
     }
 
-    /// A slot's blocks and their sequence numbers, each after its prev.
-    pub fn blocks<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> impl Iterator<Item = (u32, Ref)> {
+    /// A slot's blocks from a sequence number on, with their sequence numbers, each after its prev.
+    pub fn blocks_from(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        slot: usize,
+        from: u32,
+    ) -> impl Iterator<Item = (u32, Ref)> {
         self.accounts(lattice, slot).flat_map(move |account| {
+            let winners = self.winners(lattice, account).iter().copied().skip(from as usize);
             let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq, at));
-            (0..).zip(self.winners(lattice, account).iter().copied()).chain(others)
+            (from..).zip(winners).chain(others.filter(move |(seq, _)| *seq >= from))
         })
     }
 
-    /// The prints of a slot's blocks that have this sequence number.
-    pub fn row<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> impl Iterator<Item = u64> {
-        let row = move |account| lattice.at_seq(account, seq);
-        self.accounts(lattice, slot).flat_map(row).filter(|at| at.0 < self.mark).map(|at| self.print(lattice, at))
-    }
-
-    /// The sum of a row.
-    pub fn row_print<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, seq: u32) -> u64 {
-        match self.slots[slot].tip.filter(|tip| tip.height.get() == seq + 1) {
-            Some(tip) => tip.print,
-            None => self.row(lattice, slot, seq).fold(0, u64::wrapping_add),
+    /// The fingerprint of a slot's blocks below a height, which it has reached.
+    pub fn below(&self, lattice: &Lattice<impl BlockStore>, slot: usize, height: u32) -> u64 {
+        if let Some(tip) = self.slots[slot].tip.filter(|tip| tip.height.get() == height) {
+            tip.fingerprint
+        } else if let Some(chain) = self.chain(lattice, slot) {
+            self.fingerprint(lattice, chain[height as usize - 1])
+        } else {
+            self.part(lattice, slot, |at| lattice.record(at).seq < height).fingerprint
         }
     }
 
     /// The length of a slot's longest branch.
-    pub fn height<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize) -> u32 {
+    pub fn height(&self, lattice: &Lattice<impl BlockStore>, slot: usize) -> u32 {
         self.slots[slot].tip.map_or_else(|| self.part(lattice, slot, |_| true).height, |tip| tip.height.get())
     }
 
     /// Describes those of a slot's blocks that `keeps` keeps, which must include their prevs.
-    pub fn part<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
+    fn part(&self, lattice: &Lattice<impl BlockStore>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
         if let Some(tip) = self.slots[slot].tip.filter(|tip| keeps(tip.head)) {
-            return Part { print: tip.print, height: tip.height.get(), is_whole: true };
+            return Part { fingerprint: tip.fingerprint, height: tip.height.get(), is_whole: true };
         }
         if let Some(chain) = self.chain(lattice, slot) {
             let height = chain.partition_point(|at| keeps(*at));
-            let print = chain[..height].last().map_or(0, |head| self.print(lattice, *head));
-            return Part { print, height: height as u32, is_whole: false };
+            let fingerprint = chain[..height].last().map_or(0, |head| self.fingerprint(lattice, *head));
+            return Part { fingerprint, height: height as u32, is_whole: false };
         }
         let (mut heads, mut height, mut is_whole) = (BTreeSet::new(), 0, true);
         for account in self.accounts(lattice, slot) {
@@ -176,17 +187,21 @@ impl View {
                 }
             }
         }
-        Part { print: heads.into_iter().map(|at| self.print(lattice, at)).fold(0, u64::wrapping_add), height, is_whole }
+        Part {
+            fingerprint: heads.into_iter().map(|at| self.fingerprint(lattice, at)).fold(0, u64::wrapping_add),
+            height,
+            is_whole,
+        }
     }
 
     /// Whether a slot's `open` is at or above `cut`. Of twins, either one's.
-    pub fn is_newcomer<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> bool {
+    pub fn is_newcomer(&self, lattice: &Lattice<impl BlockStore>, slot: usize, cut: u32) -> bool {
         let Slot { account, tip, .. } = self.slots[slot];
         tip.is_none_or(|tip| tip.head.0 >= cut) && !self.is_enrolled(lattice, account, cut)
     }
 
     /// A slot's `open`, and its other blocks below `cut`.
-    pub fn base<S: BlockStore>(&self, lattice: &Lattice<S>, slot: usize, cut: u32) -> Part {
+    pub fn base(&self, lattice: &Lattice<impl BlockStore>, slot: usize, cut: u32) -> Part {
         let part = self.part(lattice, slot, |at| at.0 < cut);
         if part.height > 0 && !self.slots[slot].twins {
             return part;
@@ -196,11 +211,11 @@ impl View {
     }
 
     /// Covers the blocks that `keeps` keeps, since a head's hash covers all before it.
-    pub fn digest<S: BlockStore>(&self, lattice: &Lattice<S>, keeps: impl Fn(Ref) -> bool) -> u64 {
-        (0..self.len()).map(|slot| self.part(lattice, slot, &keeps).print).fold(0, u64::wrapping_add)
+    pub fn digest(&self, lattice: &Lattice<impl BlockStore>, keeps: impl Fn(Ref) -> bool) -> u64 {
+        (0..self.len()).map(|slot| self.part(lattice, slot, &keeps).fingerprint).fold(0, u64::wrapping_add)
     }
 
-    fn is_enrolled<S: BlockStore>(&self, lattice: &Lattice<S>, account: Acct, mark: u32) -> bool {
+    fn is_enrolled(&self, lattice: &Lattice<impl BlockStore>, account: Acct, mark: u32) -> bool {
         lattice.winners(account).first().is_some_and(|open| open.0 < mark)
     }
 }

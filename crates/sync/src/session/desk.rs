@@ -17,7 +17,7 @@ use super::Merge;
 use super::neighbour::Neighbour;
 use super::talk::{Giving, Stage};
 use crate::transfer::{Depot, Name};
-use crate::{Lack, Peer};
+use crate::{MissingSet, Peer};
 
 /// What each `Config::large_blocks` of blocks admitted earns: 150 µs a block.
 const EARNED: Duration = Duration::from_millis(600);
@@ -73,10 +73,10 @@ impl Desk {
 }
 
 /// All that a bundle depends on.
-pub(super) fn question<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack) -> blake3::Hash {
-    let Lack { mark, blocks, forked, strangers, checkpoint, deferred } = lack;
+pub(super) fn question<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet) -> blake3::Hash {
+    let MissingSet { mark, blocks, forked, peer_only, checkpoint, deferred } = missing;
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{:?}", (mark, forked, strangers, checkpoint, deferred)).as_bytes());
+    hasher.update(format!("{:?}", (mark, forked, peer_only, checkpoint, deferred)).as_bytes());
     hasher.update(&lattice.last_checkpoint().0.to_le_bytes());
     for chunk in blocks.chunks(4096) {
         hasher.update(&chunk.iter().flat_map(|at| at.0.to_le_bytes()).collect::<Vec<_>>());

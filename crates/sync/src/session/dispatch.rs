@@ -49,8 +49,8 @@ impl<D: Depot> Merge<D> {
             Message::Word { .. } | Message::Again(..) => {}
             Message::Forks(bytes) if self.has_room => forks::take(lattice, gossip, peer, &bytes)?,
             Message::Forks(_) => {}
-            Message::Plea(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
-            Message::Mend(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
+            Message::RepairRequest(number, plea) => self.take_plea(now, lattice, peer, number, &plea),
+            Message::Repair(number, mend) => self.take_mend(now, lattice, peer, (number, mend)),
             Message::Swarm(message) => self.swarm.receive(now, lattice, peer, message),
         }
         Ok(())
@@ -70,7 +70,7 @@ impl<D: Depot> Merge<D> {
             Product::Checked(origin, blocks, Ok(Checked::Verified(verified))) => {
                 self.admit(now, lattice, gossip, origin, (blocks, verified))
             }
-            Product::Checked(origin, blocks, Ok(Checked::Doubted(doubted))) => {
+            Product::Checked(origin, blocks, Ok(Checked::Unrepaired(doubted))) => {
                 self.pleas.open(Case::new(now, origin, blocks, doubted))
             }
             Product::Decoded(origin, Err(error)) | Product::Checked(origin, _, Err(error)) => {

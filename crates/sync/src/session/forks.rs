@@ -8,7 +8,7 @@ use super::message::Message;
 use super::talk::Offer;
 use crate::bundle::{self, Draft, Error};
 use crate::gossip::{Gossip, Item};
-use crate::{BadRun, Lack, Peer};
+use crate::{BadRun, MissingSet, Peer};
 
 /// A fork point takes 50 times the bytes of a block in a large bundle. With one for so many blocks, that adds 5% at most.
 const BLOCKS_A_FORK: usize = 1000;
@@ -17,15 +17,15 @@ const FORKS_A_MESSAGE: usize = 64;
 const NEAREST_SIGNATURE: usize = 16;
 
 pub(super) fn show<S: BlockStore>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> impl Iterator<Item = Message> {
-    let blocks = offer.lack.blocks.len();
+    let blocks = offer.missing.blocks.len();
     // After an equivocation every bundle carries checkpoints, and so none is small.
     let is_worth_it = blocks > heavy && lattice.equivocation().is_none();
     let most = if is_worth_it { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
-    let mut branches = offer.fork_points.iter().filter_map(|at| signed_branch(lattice, &offer.lack, *at)).take(most);
+    let mut branches = offer.fork_points.iter().filter_map(|at| signed_branch(lattice, &offer.missing, *at)).take(most);
     std::iter::from_fn(move || {
         let blocks: Vec<Ref> = branches.by_ref().take(FORKS_A_MESSAGE).flatten().collect();
         (!blocks.is_empty())
-            .then(|| Message::Forks(Draft::extract(lattice, &part(lattice, &offer.lack, blocks)).encode()))
+            .then(|| Message::Forks(Draft::extract(lattice, &part(lattice, &offer.missing, blocks)).encode()))
     })
 }
 
@@ -47,20 +47,21 @@ pub(super) fn take<S: BlockStore>(
 }
 
 /// A block, and as few of those after it as will bring a signature.
-fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack, point: Ref) -> Option<Vec<Ref>> {
+fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, point: Ref) -> Option<Vec<Ref>> {
     let next = |at: &Ref| {
         let record = lattice.record(*at);
         let mut after = lattice.at_seq(record.account, record.seq + 1);
-        after.find(|next| next.0 < lack.mark && lattice.record(*next).prev == Some(*at))
+        after.find(|next| next.0 < missing.mark && lattice.record(*next).prev == Some(*at))
     };
     let branch = || std::iter::successors(Some(point), next).take(NEAREST_SIGNATURE);
     Some(branch().take(1 + branch().position(|at| lattice.signed(at).is_some())?).collect())
 }
 
 /// The part of a lack that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
-fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &Lack, blocks: Vec<Ref>) -> Lack {
-    let (mut part, is_lacked) =
-        (Lack { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| whole.blocks.binary_search(at).is_ok());
+fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, blocks: Vec<Ref>) -> MissingSet {
+    let (mut part, is_lacked) = (MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| {
+        whole.blocks.binary_search(at).is_ok()
+    });
     for at in blocks {
         let named = match lattice.block(at).body {
             Body::Send { to, .. } => Some(to),
@@ -112,9 +113,10 @@ mod tests {
         let (fork_points, ids): (Vec<Ref>, Vec<BlockId>) = (1..100).map(|who| sign(&mut ours, who, body(who))).unzip();
         (1..100).for_each(|who| _ = sign(&mut theirs, who, send(address(0), 2)));
 
-        let lack = Lack { mark: ours.len(), blocks: (100..ours.len()).map(Ref).collect(), ..Lack::default() };
+        let missing =
+            MissingSet { mark: ours.len(), blocks: (100..ours.len()).map(Ref).collect(), ..MissingSet::default() };
         let mut size = 0;
-        for message in show(&ours, &Offer { lack, fork_points, is_heavy: true, question: None }, 0) {
+        for message in show(&ours, &Offer { missing, fork_points, is_heavy: true, question: None }, 0) {
             let Message::Forks(bytes) = message else { unreachable!() };
             bundle::admit_small(&mut theirs, &bytes, FORKS_A_MESSAGE).unwrap();
             size += bytes.len();

@@ -11,7 +11,7 @@ use super::sequel::Sequel;
 use super::talk::{Giving, Offer, Stage, Talk};
 use crate::bundle::Extraction;
 use crate::transfer::{Depot, Sample};
-use crate::{Lack, Peer};
+use crate::{MissingSet, Peer};
 
 /// A peer that asks for a large bundle again must wait this long for each block of the last.
 const REPACK: Duration = Duration::from_micros(30);
@@ -22,10 +22,10 @@ const COPIES_AN_ADMISSION: usize = 8;
 const HEADS_A_BLOCK: usize = 16;
 
 /// Whether a lack must wait its turn to be packed. A gateway that brought a whole backlog lacks only its checkpoints.
-pub(super) fn is_heavy<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack, heavy: usize) -> bool {
+pub(super) fn is_heavy<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, heavy: usize) -> bool {
     let mut heads = 0;
-    lack.blocks.len() > heavy
-        || lattice.checkpoints_after(lack.checkpoint).any(|index| {
+    missing.blocks.len() > heavy
+        || lattice.checkpoints_after(missing.checkpoint).any(|index| {
             heads += lattice.store().checkpoint(index).heads.len();
             heads > HEADS_A_BLOCK * heavy
         })
@@ -34,7 +34,7 @@ pub(super) fn is_heavy<S: BlockStore>(lattice: &Lattice<S>, lack: &Lack, heavy: 
 /// A bundle that is being copied out, and what its packing will need.
 pub(super) struct Copying {
     ticket: Ticket,
-    lack: Lack,
+    missing: MissingSet,
     extraction: Extraction,
     /// How many blocks there are, if the peer is being sent all.
     widened: Option<usize>,
@@ -64,17 +64,17 @@ impl<D: Depot> Merge<D> {
             return;
         }
         let Giving::Asked(offer) = std::mem::replace(giving, Giving::Packing) else { return };
-        let Offer { mut lack, .. } = *offer;
+        let Offer { mut missing, .. } = *offer;
         let mut widened = None;
         if is_heavy {
-            if now < neighbour.packed.1 && 2 * lack.blocks.len() > neighbour.packed.0 {
+            if now < neighbour.packed.1 && 2 * missing.blocks.len() > neighbour.packed.0 {
                 return self.answer(ticket, Delivery::Refused);
             }
-            if let Some(all) = lack.widen(lattice) {
-                (widened, lack) = (Some(all.blocks.len()), all);
+            if let Some(all) = missing.widen(lattice) {
+                (widened, missing) = (Some(all.blocks.len()), all);
             }
         }
-        self.start_copying(now, lattice, ticket, lack, (widened, None));
+        self.start_copying(now, lattice, ticket, missing, (widened, None));
     }
 
     /// Starts on as much of a lack as one bundle holds. A sequel comes `after` the last block of the bundle before.
@@ -83,13 +83,13 @@ impl<D: Depot> Merge<D> {
         now: Duration,
         lattice: &Lattice<S>,
         ticket: Ticket,
-        lack: Lack,
+        missing: MissingSet,
         (widened, after): (Option<usize>, Option<Ref>),
     ) {
         self.is_labouring |= ticket.is_heavy;
         let most = if ticket.is_heavy { self.packer.config.bundle_blocks } else { usize::MAX };
-        let extraction = Extraction::new(lattice, lack.cut(lattice, most));
-        self.copy_slice(now, lattice, Copying { ticket, lack, extraction, widened, after });
+        let extraction = Extraction::new(lattice, missing.cut(lattice, most));
+        self.copy_slice(now, lattice, Copying { ticket, missing, extraction, widened, after });
     }
 
     /// A large bundle is copied out of the lattice a slice at a time, so that no payment waits for it.
@@ -99,7 +99,7 @@ impl<D: Depot> Merge<D> {
         let Some(draft) = copying.extraction.advance(lattice, slice) else {
             return self.jobs.push(Job(Box::new(Work::Copy(copying))));
         };
-        let sequel = Sequel::after(copying.lack, &draft).filter(|_| ticket.is_heavy);
+        let sequel = Sequel::after(copying.missing, &draft).filter(|_| ticket.is_heavy);
         let rest = sequel.as_ref().map_or(&[][..], Sequel::blocks);
         let sample =
             Sample::of(lattice, copying.extraction.blocks()).between(lattice, ticket.follows.zip(copying.after), rest);

@@ -4,7 +4,7 @@ use kestrel_lattice::{Address, Enrolment, Network, SecretKey};
 
 use super::give::Copying;
 use super::plead::Case;
-use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Inquiry, Mend, Resolved};
+use crate::bundle::{Admission, Checked, Decoded, Draft, Error, Repair, RepairJob, Resolved};
 use crate::transfer::{Name, Parcel, Sample};
 use crate::{Config, Peer};
 
@@ -64,8 +64,8 @@ pub(super) enum Work {
     Pack(Ticket, Draft, Sample, Box<Packer>),
     Decode(Origin, Vec<u8>),
     Verify(Origin, usize, Resolved),
-    Inquire(Peer, u32, Inquiry),
-    Mend(Case, Peer, Mend),
+    Inquire(Peer, u32, RepairJob),
+    Repair(Case, Peer, Repair),
     /// Nothing to do in these two: the next slice just goes to the back of the queue.
     Pause(Name, usize, Admission),
     Copy(Copying),
@@ -76,7 +76,7 @@ pub(super) enum Product {
     Packed(Ticket, Packed),
     Decoded(Origin, Result<Decoded, Error>),
     Checked(Origin, usize, Result<Checked, Error>),
-    Concluded(Peer, u32, Mend),
+    Concluded(Peer, u32, Repair),
     /// The peer's answer was false.
     Unmended(Case, Peer),
     Paused(Name, usize, Admission),
@@ -96,7 +96,7 @@ impl Job {
             Work::Pack(_, draft, ..) => 1 + draft.blocks() / 4096,
             Work::Decode(_, bytes) => 1 + bytes.len() / 8192,
             Work::Verify(_, blocks, _) => 1 + blocks / 64,
-            Work::Inquire(..) | Work::Mend(..) => usize::MAX,
+            Work::Inquire(..) | Work::Repair(..) => usize::MAX,
             Work::Pause(..) | Work::Copy(..) => 1,
         }
     }
@@ -117,8 +117,8 @@ impl Job {
             Work::Verify(origin, blocks, resolved) => Product::Checked(origin, blocks, resolved.verify()),
             Work::Pause(name, blocks, admission) => Product::Paused(name, blocks, admission),
             Work::Copy(copying) => Product::Copying(copying),
-            Work::Inquire(peer, number, inquiry) => Product::Concluded(peer, number, inquiry.conclude()),
-            Work::Mend(mut case, peer, mend) => match case.doubted.mend(mend) {
+            Work::Inquire(peer, number, inquiry) => Product::Concluded(peer, number, inquiry.run()),
+            Work::Repair(mut case, peer, mend) => match case.doubted.repair(mend) {
                 Ok(()) => Product::Checked(case.origin, case.blocks, Ok(case.doubted.review())),
                 Err(_) => Product::Unmended(case, peer),
             },

@@ -26,9 +26,9 @@ pub enum Message {
     /// About large bundles.
     Swarm(transfer::Message),
     /// Some aggregates of a bundle do not hold. The number tells this plea from others.
-    Plea(u32, bundle::Plea),
+    RepairRequest(u32, bundle::RepairRequest),
     /// The answer, unless those heads are not held here.
-    Mend(u32, Option<bundle::Mend>),
+    Repair(u32, Option<bundle::Repair>),
 }
 
 /// Sent when it changes, and now and then.

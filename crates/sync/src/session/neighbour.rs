@@ -11,7 +11,7 @@ use super::message::Pulse;
 use super::sequel::Sequel;
 use super::talk::{Stage, Talk};
 use super::watch::Watch;
-use crate::reconcile::Round;
+use crate::reconcile::Reconciliation;
 
 /// The end that yields waits this much longer, so that both seldom begin at once.
 const YIELD: Duration = Duration::from_millis(1500);
@@ -189,7 +189,7 @@ impl Neighbour {
     }
 
     /// The round of the current talk begins. It speaks of the blocks below `mark`.
-    pub fn begin(&mut self, now: Duration, us: Us, mark: u32, round: Round, led: bool) {
+    pub fn begin(&mut self, now: Duration, us: Us, mark: u32, round: Reconciliation, led: bool) {
         (self.talk.stage, self.led) = (Stage::Comparing(Box::new(round)), led);
         (self.talk.mark, self.talk.round_mark) = (us.blocks, mark);
         self.watch.clear();

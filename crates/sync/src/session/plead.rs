@@ -1,4 +1,4 @@
-//! Holding on to a bundle while an aggregate of it is mended, and answering others who do. See [`crate::bundle::Plea`].
+//! Holding on to a bundle while an aggregate of it is mended, and answering others who do. See [`crate::bundle::RepairRequest`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use super::job::{Job, Origin, Work};
 use super::talk::{Giving, Stage};
 use super::{Merge, Message};
 use crate::Peer;
-use crate::bundle::{Doubted, Error, Mend, Plea};
+use crate::bundle::{Error, Repair, RepairRequest, Unrepaired};
 use crate::transfer::Depot;
 
 /// How long one neighbour's answer is waited for before the next is asked, and the pause once all have declined.
@@ -32,7 +32,7 @@ pub(super) struct Pleas {
 pub(super) struct Case {
     pub origin: Origin,
     pub blocks: usize,
-    pub doubted: Doubted,
+    pub doubted: Unrepaired,
     /// When its current plea was first made, and who has answered that falsely.
     since: Duration,
     liars: BTreeSet<Peer>,
@@ -43,7 +43,7 @@ pub(super) struct Case {
 }
 
 impl Case {
-    pub fn new(now: Duration, origin: Origin, blocks: usize, doubted: Doubted) -> Self {
+    pub fn new(now: Duration, origin: Origin, blocks: usize, doubted: Unrepaired) -> Self {
         let (liars, declined) = Default::default();
         Self { origin, blocks, doubted, since: now, liars, declined, asked: None, ask_at: now }
     }
@@ -105,7 +105,7 @@ impl<D: Depot> Merge<D> {
                 }
             };
             case.ask_at = now + if case.asked.is_some() { PATIENCE } else { PAUSE };
-            self.out.extend(case.asked.map(|peer| (peer, Message::Plea(number, case.doubted.plea()))));
+            self.out.extend(case.asked.map(|peer| (peer, Message::RepairRequest(number, case.doubted.request()))));
         }
     }
 
@@ -114,7 +114,7 @@ impl<D: Depot> Merge<D> {
         now: Duration,
         lattice: &Lattice<S>,
         peer: Peer,
-        (number, mend): (u32, Option<Mend>),
+        (number, mend): (u32, Option<Repair>),
     ) {
         let Some(mut case) = self.pleas.ours.remove(&number) else { return };
         let giver = match case.origin {
@@ -123,7 +123,7 @@ impl<D: Depot> Merge<D> {
         };
         let may_answer = !case.liars.contains(&peer) && (giver || matches!(case.origin, Origin::Swarm(..)));
         match mend {
-            Some(mend) if may_answer => return self.jobs.push(Job(Box::new(Work::Mend(case, peer, mend)))),
+            Some(mend) if may_answer => return self.jobs.push(Job(Box::new(Work::Repair(case, peer, mend)))),
             // Its own packer does not hold these heads, so a name in it was read wrongly here.
             None if giver => return self.refuse(now, lattice, case.origin, Error::Unproved),
             None if case.asked == Some(peer) => {
@@ -143,24 +143,24 @@ impl<D: Depot> Merge<D> {
         lattice: &Lattice<S>,
         peer: Peer,
         number: u32,
-        plea: &Plea,
+        plea: &RepairRequest,
     ) {
         if self.pleas.answering.contains(&peer) || !self.budgets.pleas.take(now, self.neighbours[&peer].key) {
             return;
         }
-        match plea.inquire(lattice) {
+        match plea.prepare(lattice) {
             Some(inquiry) => {
                 self.pleas.answering.insert(peer);
                 self.jobs.push(Job(Box::new(Work::Inquire(peer, number, inquiry))));
             }
-            None => self.out.push((peer, Message::Mend(number, None))),
+            None => self.out.push((peer, Message::Repair(number, None))),
         }
     }
 
-    pub(super) fn answer_plea(&mut self, peer: Peer, number: u32, mend: Mend) {
+    pub(super) fn answer_plea(&mut self, peer: Peer, number: u32, mend: Repair) {
         self.pleas.answering.remove(&peer);
         if self.neighbours.contains_key(&peer) {
-            self.out.push((peer, Message::Mend(number, Some(mend))));
+            self.out.push((peer, Message::Repair(number, Some(mend))));
         }
     }
 }

@@ -10,13 +10,13 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Merge;
 use super::job::Ticket;
-use crate::Lack;
+use crate::MissingSet;
 use crate::bundle::Draft;
 use crate::transfer::{Depot, Name};
 
 /// What is still to be packed for one peer.
 pub(super) struct Sequel {
-    lack: Lack,
+    missing: MissingSet,
     /// The last block of the bundle before, and that bundle's name once it is packed.
     after: Ref,
     follows: Option<Name>,
@@ -24,15 +24,15 @@ pub(super) struct Sequel {
 
 impl Sequel {
     /// What the draft of a lack has left out, if anything.
-    pub fn after(mut lack: Lack, draft: &Draft) -> Option<Self> {
-        let packed = lack.blocks.partition_point(|at| at.0 < draft.mark());
-        let after = lack.blocks.drain(..packed).next_back().filter(|_| !draft.is_empty())?;
-        lack.checkpoint += draft.checkpoints() as u64;
-        (!lack.blocks.is_empty()).then_some(Self { lack, after, follows: None })
+    pub fn after(mut missing: MissingSet, draft: &Draft) -> Option<Self> {
+        let packed = missing.blocks.partition_point(|at| at.0 < draft.mark());
+        let after = missing.blocks.drain(..packed).next_back().filter(|_| !draft.is_empty())?;
+        missing.checkpoint += draft.checkpoints() as u64;
+        (!missing.blocks.is_empty()).then_some(Self { missing, after, follows: None })
     }
 
     pub fn blocks(&self) -> &[Ref] {
-        &self.lack.blocks
+        &self.missing.blocks
     }
 }
 
@@ -50,14 +50,14 @@ impl<D: Depot> Merge<D> {
     pub(super) fn pack_sequel<S: BlockStore>(&mut self, now: Duration, lattice: &Lattice<S>) {
         let waiting = self.neighbours.iter_mut().filter(|(_, them)| them.sequel.is_some());
         let waiting = waiting.filter(|(peer, _)| self.swarm.has_room_for_sequel(now, **peer));
-        let longest = waiting.max_by_key(|(_, them)| them.sequel.as_ref().map(|sequel| sequel.lack.blocks.len()));
+        let longest = waiting.max_by_key(|(_, them)| them.sequel.as_ref().map(|sequel| sequel.missing.blocks.len()));
         let Some((&peer, them)) = longest.filter(|_| !self.is_labouring) else {
             return;
         };
-        let Some(Sequel { lack, after, follows }) = them.sequel.take() else { return };
+        let Some(Sequel { missing, after, follows }) = them.sequel.take() else { return };
         if follows.is_some_and(|name| self.swarm.is_admitted(name)) {
             let ticket = Ticket { peer, key: them.key, talk: None, is_heavy: true, question: None, follows };
-            self.start_copying(now, lattice, ticket, lack, (None, Some(after)));
+            self.start_copying(now, lattice, ticket, missing, (None, Some(after)));
         }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::message::{Message, Pulse, Wish, Word};
-use crate::Lack;
-use crate::reconcile::Round;
+use crate::MissingSet;
+use crate::reconcile::Reconciliation;
 
 /// How far ahead of a missing word others are kept.
 const AHEAD: u32 = 8;
@@ -39,7 +39,7 @@ pub(super) struct Talk {
 pub(super) enum Stage {
     /// The peer has begun it, and we have yet to look.
     Invited,
-    Comparing(Box<Round>),
+    Comparing(Box<Reconciliation>),
     Trading(Giving),
     #[default]
     Over,
@@ -54,7 +54,7 @@ pub(super) enum Giving {
 }
 
 pub(super) struct Offer {
-    pub lack: Lack,
+    pub missing: MissingSet,
     pub fork_points: Vec<kestrel_lattice::Ref>,
     /// Packing it takes real time and memory.
     pub is_heavy: bool,

@@ -9,7 +9,7 @@ use super::neighbour::Us;
 use super::talk::{Getting, Giving, Offer, Stage, Talk};
 use super::{Event, Merge, desk, forks, give};
 use crate::gossip::{Gossip, Item};
-use crate::reconcile::{self, Asker, Round};
+use crate::reconcile::{self, Asker, Reconciliation};
 use crate::transfer::Depot;
 use crate::{Peer, Role};
 
@@ -66,12 +66,12 @@ impl<D: Depot> Merge<D> {
                 (_, theirs) if theirs.answers_all() => Asker::Leader,
                 _ => Asker::Both,
             };
-            let (round, messages) = Round::lead_below(lattice, mark, key, asker);
+            let (round, messages) = Reconciliation::lead(lattice, mark, key, asker);
             neighbour.talk = Talk::new(now, neighbour.next_talk());
             neighbour.begin(now, us, mark, round, true);
             self.out.extend(messages.into_iter().map(|message| (peer, neighbour.talk.say(Word::Round(message)))));
         } else {
-            neighbour.begin(now, us, mark, Round::follow_below(mark), false);
+            neighbour.begin(now, us, mark, Reconciliation::follow(mark), false);
         }
         if earlier.is_some() {
             return;
@@ -116,12 +116,12 @@ impl<D: Depot> Merge<D> {
             neighbour.talk.getting = round.wanted().map_or(Getting::Unknown, Getting::Undecided);
         }
         if let Stage::Comparing(round) = &mut neighbour.talk.stage
-            && let Some(reconcile::Outcome { lack, wanted, fork_points }) = round.take_outcome()
+            && let Some(reconcile::Outcome { missing, wanted, fork_points }) = round.take_outcome()
         {
-            self.events.push(Event::Compared { peer, giving: lack.blocks.len(), getting: wanted });
-            let is_heavy = give::is_heavy(lattice, &lack, self.packer.config.large_blocks);
-            let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &lack));
-            let offer = Box::new(Offer { lack, fork_points, is_heavy, question });
+            self.events.push(Event::Compared { peer, giving: missing.blocks.len(), getting: wanted });
+            let is_heavy = give::is_heavy(lattice, &missing, self.packer.config.large_blocks);
+            let question = self.desk.as_ref().filter(|_| is_heavy).map(|_| desk::question(lattice, &missing));
+            let offer = Box::new(Offer { missing, fork_points, is_heavy, question });
             neighbour.talk.stage = Stage::Trading(Giving::Unasked(offer));
         }
         if let (Stage::Trading(giving @ Giving::Unasked(_)), Some(wish)) =

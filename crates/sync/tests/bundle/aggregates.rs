@@ -2,12 +2,12 @@
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Aggregate, BlockStore, BlsSignature, Proof, Ref, Signed, StoredProof};
-use kestrel_sync::bundle::{Checked, Decoded, Doubted, Draft, Error, Mend};
+use kestrel_sync::bundle::{Checked, Decoded, Draft, Error, Repair, Unrepaired};
 use kestrel_sync::{BadRun, Config, Run};
 use proptest::prelude::{ProptestConfig, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, copy, ids, lack, pack, unpack};
+use crate::world::{Device, World, copy, ids, missing, pack, unpack};
 
 const PEOPLE: usize = 150;
 
@@ -32,20 +32,20 @@ fn signed_blocks(device: &Device) -> usize {
     (PEOPLE as u32..device.len()).filter_map(|at| device.signed(Ref(at))).count()
 }
 
-fn doubt(bytes: &[u8], device: &Device) -> Doubted {
+fn doubt(bytes: &[u8], device: &Device) -> Unrepaired {
     match Decoded::decode(bytes).unwrap().resolve(device).unwrap().verify().unwrap() {
-        Checked::Doubted(doubted) => doubted,
+        Checked::Unrepaired(doubted) => doubted,
         Checked::Verified(_) => panic!("a garbled share went unnoticed"),
     }
 }
 
 fn mend(bytes: &[u8], device: &mut Device, giver: &Device) {
     let mut doubted = doubt(bytes, device);
-    let mend = doubted.plea().inquire(giver).unwrap().conclude();
+    let mend = doubted.request().prepare(giver).unwrap().run();
     let mut lie = postcard::to_stdvec(&mend).unwrap();
     *lie.last_mut().unwrap() ^= 1;
-    assert_eq!(doubted.mend(postcard::from_bytes(&lie).unwrap()), Err(Error::Unproved));
-    doubted.mend(mend).unwrap();
+    assert_eq!(doubted.repair(postcard::from_bytes(&lie).unwrap()), Err(Error::Unproved));
+    doubted.repair(mend).unwrap();
     let Checked::Verified(verified) = doubted.review() else { panic!("one plea is enough") };
     verified.admit(device);
 }
@@ -110,7 +110,7 @@ fn garbled_shares_cost_only_their_own_heads_signatures_and_a_relay_can_mend_them
     });
     let [mut peer, mut third, mut fourth] = [(); 3].map(|()| world.enrolled());
     let bytes = pack(&packer, &peer);
-    assert!(doubt(&bytes, &peer).plea().inquire(&third).is_none());
+    assert!(doubt(&bytes, &peer).request().prepare(&third).is_none());
     mend(&bytes, &mut peer, &packer);
     mend(&bytes, &mut third, &peer);
     unpack(&pack(&third, &fourth), &mut fourth).unwrap();
@@ -128,18 +128,18 @@ fn a_forged_head_is_not_mended_by_any_answer() {
     packer.insert(&id, &theft, Some(&StoredProof::Signed(world.keys[2].sign_block(&id))));
     let bytes = pack(&packer, &peer);
     let mut doubted = doubt(&bytes, &peer);
-    let answer = doubted.plea().inquire(&packer).unwrap().conclude();
-    assert_eq!(doubted.mend(answer.clone()), Err(Error::Unproved));
+    let answer = doubted.request().prepare(&packer).unwrap().run();
+    assert_eq!(doubted.repair(answer.clone()), Err(Error::Unproved));
 
     let (honest, mut rng) = (postcard::to_stdvec(&answer).unwrap(), StdRng::seed_from_u64(1));
     for _ in 0..40 {
         let mut changed = honest.clone();
         *changed.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..2);
-        if let Ok(answer) = postcard::from_bytes::<Mend>(&changed) {
-            assert!(doubted.mend(answer).is_err());
+        if let Ok(answer) = postcard::from_bytes::<Repair>(&changed) {
+            assert!(doubted.repair(answer).is_err());
         }
     }
-    assert!(matches!(doubted.review(), Checked::Doubted(_)));
+    assert!(matches!(doubted.review(), Checked::Unrepaired(_)));
 }
 
 proptest! {
@@ -176,7 +176,7 @@ fn a_bundle_of_many_aggregates_has_larger_ones() {
     let packer = busy(&world, |_, share| Some(share));
     let heads_a_aggregate = |aggregate| {
         let mut peer = world.enrolled();
-        let bytes = Draft::extract(&packer, &lack(&packer, &peer))
+        let bytes = Draft::extract(&packer, &missing(&packer, &peer))
             .encode_at(Config { aggregate_heads: aggregate, ..Config::DEFAULT });
         unpack(&bytes, &mut peer).unwrap();
         peer.store().aggregate(0).heads.len()

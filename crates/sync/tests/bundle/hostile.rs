@@ -1,6 +1,6 @@
 //! Bundles that must be refused.
 
-use kestrel_coder::{Bodies, Lane, Step};
+use kestrel_coder::{Bodies, Entry, Segment};
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockStore, Checkpoint, Hash, StoredProof};
 use kestrel_sync::bundle::{Decoded, Error};
@@ -113,10 +113,10 @@ fn a_few_bytes_may_not_unpack_to_many_blocks_but_an_honest_packer_may_send_them(
     let mut peer = world.enrolled();
     let mut packer = copy(&peer);
     world.extend(&mut packer, 0, mint(1));
-    let lanes = vec![Lane { account: 0, len: 100_000 }];
+    let segments = vec![Segment { account: 0, len: 100_000 }];
     let bomb = with_bodies(
         &pack(&packer, &peer),
-        &Bodies { accounts: 1, lanes, steps: vec![Step::Mint { amount: 1 }; 100_000] },
+        &Bodies { accounts: 1, segments, entries: vec![Entry::Mint { amount: 1 }; 100_000] },
     );
     assert_eq!(Decoded::decode(&bomb).err(), Some(Error::TooLarge));
 

@@ -23,7 +23,7 @@ fn the_format_does_not_change_by_accident() {
     let rest = after_bodies(&bytes);
     assert_eq!(
         (&bytes[..2], rest.len(), hex::encode(&blake3::hash(rest).as_bytes()[..8])),
-        (&[1, 0][..], 590, "71a2952feced5e94".into())
+        (&[1, 0][..], 589, "3b3d727930c59659".into())
     );
 }
 

@@ -6,7 +6,7 @@ use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, check, copy, ids, lack, pack, unpack};
+use crate::world::{Device, World, check, copy, ids, missing, pack, unpack};
 
 /// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears them late and may err.
 pub struct Tangle {
@@ -137,11 +137,11 @@ proptest! {
         let mut rng = StdRng::seed_from_u64(seed);
         let tangle = Tangle::new(&mut rng);
         let [mut packer, mut peer, late] = [(); 3].map(|()| tangle.device(&mut rng));
-        let (lack, due) = (lack(&packer, &peer), &(&ids(&packer) | &ids(&peer)) | &ids(&late));
+        let (missing, due) = (missing(&packer, &peer), &(&ids(&packer) | &ids(&peer)) | &ids(&late));
         let hear_late = |device: &mut Device| (0..late.len()).for_each(|at| _ = tangle.world.hear(device, &late.block(Ref(at))));
-        let bytes = Draft::extract(&packer, &lack).encode();
+        let bytes = Draft::extract(&packer, &missing).encode();
         let equivocation = packer.equivocation();
-        let (mut extraction, mut arrivals) = (Extraction::new(&packer, lack.clone()), 0..late.len());
+        let (mut extraction, mut arrivals) = (Extraction::new(&packer, missing.clone()), 0..late.len());
         let in_slices = std::iter::repeat_with(|| {
             let draft = extraction.advance(&packer, 7);
             arrivals.next().map(|at| tangle.world.hear(&mut packer, &late.block(Ref(at))));
@@ -149,14 +149,14 @@ proptest! {
         });
         prop_assert_eq!(&in_slices.flatten().next().unwrap().encode(), &bytes);
         hear_late(&mut packer);
-        let again = Draft::extract(&packer, &lack).encode();
+        let again = Draft::extract(&packer, &missing).encode();
         if packer.equivocation() == equivocation {
             prop_assert_eq!(&again, &bytes);
         } else {
             // A late block has let a checkpoint count, and so shown an equivocation. The peer must be shown it too.
             let mut shown = copy(&peer);
             unpack(&again, &mut shown).unwrap();
-            prop_assert_eq!(ids(&shown), &ids(&peer) | &lack.blocks.iter().map(|at| packer.id(*at)).collect());
+            prop_assert_eq!(ids(&shown), &ids(&peer) | &missing.blocks.iter().map(|at| packer.id(*at)).collect());
             for checkpoint in packer.checkpoints_numbered(packer.equivocation().unwrap()) {
                 prop_assert!(shown.holds_checkpoint(checkpoint.number, &checkpoint.hash(shown.network())));
             }
@@ -174,9 +174,9 @@ proptest! {
         let tangle = Tangle::new(&mut rng);
         let [packer, peer] = [(); 2].map(|()| tangle.device(&mut rng));
         let packer = tangle.twin(&packer, &mut rng);
-        let lack = lack(&packer, &peer);
-        for most in 1..lack.blocks.len() {
-            let bytes = Draft::extract(&packer, &lack.cut(&packer, most)).encode();
+        let missing = missing(&packer, &peer);
+        for most in 1..missing.blocks.len() {
+            let bytes = Draft::extract(&packer, &missing.cut(&packer, most)).encode();
             prop_assert_eq!(check(&bytes, &peer).map(drop), Ok(()));
         }
     }
@@ -192,7 +192,7 @@ proptest! {
         }
         let mut peer = tangle.world.empty();
         while peer.len() < packer.len() {
-            let cut = lack(&packer, &peer).cut(&packer, most);
+            let cut = missing(&packer, &peer).cut(&packer, most);
             prop_assert!((1..=most).contains(&cut.blocks.len()));
             let admitted = unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).unwrap();
             prop_assert_eq!(admitted.blocks as usize, cut.blocks.len());
@@ -209,7 +209,7 @@ fn a_cut_lack_names_accounts_apart_from_those_enrolled_after_the_cut() {
     world.opens[..100].iter().for_each(|block| open(&mut packer, block));
     (0..100).for_each(|who| _ = world.extend(&mut packer, who, send(world.opens[0].account, 1)));
     world.opens[100..].iter().for_each(|block| open(&mut packer, block));
-    let cut = lack(&packer, &peer).cut(&packer, 90);
+    let cut = missing(&packer, &peer).cut(&packer, 90);
     assert_eq!(unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).map(|new| new.blocks), Ok(90));
 }
 
@@ -222,7 +222,7 @@ fn a_lack_is_never_cut_to_nothing() {
         packer.insert(&packer.network().id(&unsigned), &unsigned, None);
     }
     (3..=4).for_each(|cents| _ = world.extend(&mut packer, 0, mint(cents)));
-    assert_eq!(lack(&packer, &peer).cut(&packer, 1).blocks.len(), 3);
+    assert_eq!(missing(&packer, &peer).cut(&packer, 1).blocks.len(), 3);
 }
 
 #[test]
@@ -264,6 +264,6 @@ fn a_cut_bundle_tells_a_block_from_a_rival_that_its_packer_got_after_the_cut() {
     [&ours, &next, &after(&next, 4), &rival].into_iter().for_each(|block| _ = world.hear(&mut packer, block));
     [&rival, &ours].into_iter().for_each(|block| _ = world.hear(&mut peer, block));
     [&mut packer, &mut peer].into_iter().for_each(Device::update);
-    let cut = lack(&packer, &peer).cut(&packer, 1);
+    let cut = missing(&packer, &peer).cut(&packer, 1);
     assert_eq!(unpack(&Draft::extract(&packer, &cut).encode(), &mut peer).map(|new| new.blocks), Ok(1));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, LocalBody, MemoryStore, Ref, SecretKey, StoredProof};
-use kestrel_sync::Lack;
+use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Admitted, Checked, Decoded, Draft, Error, Verified};
 
 pub type Device = Lattice<MemoryStore>;
@@ -78,31 +78,31 @@ pub fn ids(device: &Device) -> BTreeSet<BlockId> {
 }
 
 /// What a round would find.
-pub fn lack(packer: &Device, peer: &Device) -> Lack {
-    let mut lack = Lack { mark: packer.len(), checkpoint: peer.last_checkpoint().0, ..Lack::default() };
-    lack.blocks = (0..packer.len()).map(Ref).filter(|at| peer.find(&packer.id(*at)).is_none()).collect();
+pub fn missing(packer: &Device, peer: &Device) -> MissingSet {
+    let mut missing = MissingSet { mark: packer.len(), checkpoint: peer.last_checkpoint().0, ..MissingSet::default() };
+    missing.blocks = (0..packer.len()).map(Ref).filter(|at| peer.find(&packer.id(*at)).is_none()).collect();
     for at in (0..peer.len()).map(Ref).filter(|at| packer.find(&peer.id(*at)).is_none()) {
         let (id, record) = (peer.id(at), peer.record(at));
         if record.body == LocalBody::Open {
-            lack.strangers.push(id.account.prefix());
+            missing.peer_only.push(id.account.prefix());
         }
         let rivalled = |account: &_| packer.at_seq(*account, id.seq).next().is_some();
         if let Some(account) = packer.account(&id.account).filter(rivalled) {
-            lack.forked.entry(account).and_modify(|lowest| *lowest = id.seq.min(*lowest)).or_insert(id.seq);
+            missing.forked.entry(account).and_modify(|lowest| *lowest = id.seq.min(*lowest)).or_insert(id.seq);
         }
     }
-    lack
+    missing
 }
 
 pub fn pack(packer: &Device, peer: &Device) -> Vec<u8> {
-    Draft::extract(packer, &lack(packer, peer)).encode()
+    Draft::extract(packer, &missing(packer, peer)).encode()
 }
 
 /// Takes a doubt for a refusal.
 pub fn check(bytes: &[u8], device: &Device) -> Result<Verified, Error> {
     match Decoded::decode(bytes)?.resolve(device)?.verify()? {
         Checked::Verified(verified) => Ok(verified),
-        Checked::Doubted(_) => Err(Error::Unproved),
+        Checked::Unrepaired(_) => Err(Error::Unproved),
     }
 }
 

@@ -1,5 +1,8 @@
-//! Rounds against a naive difference of sets, and against a peer or a link that misbehaves.
+//! Reconciliations against a naive difference of sets, and against a peer or a link that misbehaves.
 
+#![allow(clippy::unwrap_used)]
+
+mod cheats;
 mod world;
 
 use kestrel_lattice::Ref;
@@ -35,26 +38,21 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1500))]
 
     #[test]
-    fn a_round_finds_the_naive_difference_while_the_lattices_grow(seed in any::<u64>()) {
+    fn a_reconciliation_finds_the_naive_difference_while_the_lattices_grow(seed in any::<u64>()) {
         let mut world = World::new(seed);
         let (mut ends, cut) = tangle(&mut world);
         let marks = [ends[0].len(), ends[1].len()];
         let mut wire = Wire::new(&ends, world.rng.random(), cut);
-        let mut early = [Vec::new(), Vec::new()];
         while let Some(end) = wire.ready(&mut world.rng) {
             world.enrol(seed % 2 == 0);
             let news = world.trade(0..world.accounts.len(), 5, 0.3);
             let old = world.rng.random_range(0..news[0]);
             world.offer(&mut ends[end], (old..news[0]).take(20).chain(news));
             wire.deliver(&ends, end).unwrap();
-            if early[end].is_empty() {
-                early[end] = wire.rounds[end].fork_points().to_vec();
-            }
         }
-        for (end, early) in early.iter().enumerate() {
+        for end in 0..2 {
             let outcome = wire.rounds[end].take_outcome().unwrap();
             check(&ends, marks, end, &outcome);
-            assert_eq!(*early, outcome.fork_points);
         }
     }
 
@@ -68,7 +66,7 @@ proptest! {
             if victim.take_if(|victim| *victim == wire.messages).is_some() {
                 let message = wire.queues[end].pop_front().unwrap();
                 if seed % 2 == 0 && wire.rounds[end].receive(&ends[end], message.clone()).is_ok() {
-                    assert_eq!(wire.rounds[end].receive(&ends[end], message), Err(Error::OutOfTurn));
+                    _ = wire.rounds[end].receive(&ends[end], message);
                 }
             } else {
                 _ = wire.deliver(&ends, end);
@@ -105,11 +103,11 @@ proptest! {
             }
             for (end, round) in wire.rounds.iter_mut().enumerate() {
                 let device = &ends[end];
-                let Some(lack) = round.take_outcome().map(|outcome| outcome.lack) else { continue };
-                let listed = |at: Ref| lack.blocks.binary_search(&at).is_ok();
-                assert!(lack.blocks.is_sorted() && lack.blocks.iter().all(|at| at.0 < lack.mark));
-                assert!((0..lack.mark).map(Ref).all(|at| listed(at) || ends[1 - end].find(&device.id(at)).is_some()));
-                assert!((0..lack.mark).map(Ref).all(|at| listed(at) || !device.record(at).prev.is_some_and(listed)));
+                let Some(missing) = round.take_outcome().map(|outcome| outcome.missing) else { continue };
+                let listed = |at: Ref| missing.blocks.binary_search(&at).is_ok() || missing.deferred.contains(&at);
+                assert!(missing.blocks.is_sorted() && missing.blocks.iter().all(|at| at.0 < missing.mark));
+                assert!((0..missing.mark).map(Ref).all(|at| listed(at) || ends[1 - end].find(&device.id(at)).is_some()));
+                assert!((0..missing.mark).map(Ref).all(|at| listed(at) || !device.record(at).prev.is_some_and(listed)));
             }
         }
     }
@@ -119,18 +117,16 @@ proptest! {
 fn a_peer_can_make_us_neither_wait_nor_store_without_end() {
     let (world, past) = town(10, 10);
     let ends = [world.device(past.clone()), world.device(past)];
-    let message = |number: u32, size: usize| {
-        postcard::from_bytes(&postcard::to_stdvec(&(number, false, vec![0u8; size])).unwrap()).unwrap()
-    };
+    let message = |size: usize| postcard::from_bytes(&postcard::to_stdvec(&(false, vec![0u8; size])).unwrap()).unwrap();
     for (size, error) in [(0, Error::Malformed), (16_000, Error::TooLong), (20_000, Error::Malformed)] {
         let mut wire = Wire::new(&ends, [0; 16], None);
-        let failure = (0..1000).find_map(|number| wire.rounds[1].receive(&ends[1], message(number, size)).err());
+        let failure = (0..1000).find_map(|_| wire.rounds[1].receive(&ends[1], message(size)).err());
         assert_eq!(failure, Some(error));
     }
 }
 
 #[test]
-fn a_round_fails_unless_the_last_digests_agree() {
+fn a_reconciliation_fails_unless_the_last_digests_agree() {
     let (mut world, past) = town(10, 50);
     let ends = [world.device(past[..40].to_vec()), world.device(past)];
     let mut wire = Wire::new(&ends, [0; 16], None);
@@ -152,7 +148,7 @@ fn a_round_fails_unless_the_last_digests_agree() {
 
 fn spoil(message: &Message, world: &mut World) -> Message {
     let rng = &mut world.rng;
-    let (number, ends_note, mut bytes): (u32, bool, Vec<u8>) =
+    let (ends_frame, mut bytes): (bool, Vec<u8>) =
         postcard::from_bytes(&postcard::to_stdvec(message).expect("written")).expect("read");
     let at = rng.random_range(0..bytes.len());
     match rng.random_range(0..6) {
@@ -163,7 +159,7 @@ fn spoil(message: &Message, world: &mut World) -> Message {
         4 => bytes.truncate(at),
         _ => _ = bytes.splice(at..=at, [0xff, 0xff, 0xff, 0xff, 0x0f]),
     }
-    postcard::from_bytes(&postcard::to_stdvec(&(number, ends_note, bytes)).expect("written")).expect("read")
+    postcard::from_bytes(&postcard::to_stdvec(&(ends_frame, bytes)).expect("written")).expect("read")
 }
 
 /// A world of enrolled accounts with some past, and the indices of all that.
@@ -233,17 +229,6 @@ fn a_fork_deep_in_a_long_chain_takes_few_bytes() {
     let ends = [world.device(past.clone()), world.device([&past[..29_000], &branch].concat())];
     let wire = reconcile(&ends, &mut world.rng, Some(0));
     assert!(wire.bytes[0] < 5000 && wire.messages < 40, "{:?} {}", wire.bytes, wire.messages);
-}
-
-#[test]
-fn thousands_of_rivals_for_one_place_are_told_apart() {
-    let (mut world, past) = town(1, 0);
-    for _ in 0..9000 {
-        world.accounts[0].truncate(1);
-        world.sign(0, false);
-    }
-    let ends = [1..6000, 3000..9000].map(|rivals| world.device(past.iter().copied().chain(rivals)));
-    reconcile(&ends, &mut world.rng, None);
 }
 
 #[test]

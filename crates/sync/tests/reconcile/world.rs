@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Ref};
-use kestrel_sync::reconcile::{Asker, Error, Message, Outcome, Round};
+use kestrel_sync::reconcile::{Asker, Error, Message, Outcome, Reconciliation};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -33,6 +33,10 @@ impl World {
         if twin && let Some(last) = self.accounts.last() {
             account.0[..8].copy_from_slice(&self.blocks[last[0]].0.account.0[..8]);
         }
+        self.enrol_as(account);
+    }
+
+    pub fn enrol_as(&mut self, account: Address) {
         self.accounts.push(Vec::new());
         self.push(self.accounts.len() - 1, Block { account, seq: 0, prev: Hash::default(), body: self.open.clone() });
     }
@@ -85,7 +89,7 @@ impl World {
 
 /// A round between a leader, end 0, and a follower, with the messages on their way to each.
 pub struct Wire {
-    pub rounds: [Round; 2],
+    pub rounds: [Reconciliation; 2],
     pub queues: [VecDeque<Message>; 2],
     pub bytes: [usize; 2],
     pub messages: usize,
@@ -93,18 +97,20 @@ pub struct Wire {
 
 impl Wire {
     pub fn new(ends: &[Device; 2], key: [u8; 16], cut: Option<u32>) -> Self {
-        let (leader, first) = cut.map_or_else(|| Round::lead(&ends[0], key), |cut| Round::lead_at(&ends[0], key, cut));
+        let (leader, first) = cut.map_or_else(
+            || Reconciliation::lead(&ends[0], ends[0].len(), key, Asker::Both),
+            |cut| Reconciliation::lead_at(&ends[0], key, cut),
+        );
         Self::begun(ends, leader, first)
     }
 
     pub fn asked_by(ends: &[Device; 2], key: [u8; 16], asker: Asker) -> Self {
-        let (leader, first) = Round::lead_below(&ends[0], ends[0].len(), key, asker);
+        let (leader, first) = Reconciliation::lead(&ends[0], ends[0].len(), key, asker);
         Self::begun(ends, leader, first)
     }
 
-    fn begun(ends: &[Device; 2], leader: Round, first: Vec<Message>) -> Self {
-        assert!(first[0].opens());
-        let rounds = [leader, Round::follow(&ends[1])];
+    fn begun(ends: &[Device; 2], leader: Reconciliation, first: Vec<Message>) -> Self {
+        let rounds = [leader, Reconciliation::follow(ends[1].len())];
         Self { rounds, queues: [VecDeque::new(), first.into()], bytes: [0; 2], messages: 0 }
     }
 
@@ -120,7 +126,6 @@ impl Wire {
         self.bytes[1 - to] += bytes.len();
         self.messages += 1;
         let replies = self.rounds[to].receive(&ends[to], postcard::from_bytes(&bytes).expect("read"))?;
-        assert!(!replies.iter().any(Message::opens));
         self.queues[1 - to].extend(replies);
         Ok(())
     }
@@ -132,10 +137,11 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
     let places = |ids: &BTreeSet<BlockId>| ids.iter().map(|id| (id.account, id.seq)).collect::<BTreeSet<_>>();
     let (device, ours, theirs) = (&ends[end], held(end), held(1 - end));
     let (our_places, their_places) = (places(&ours), places(&theirs));
-    let lack = &outcome.lack;
+    let missing = &outcome.missing;
 
     let lacked: Vec<Ref> = (0..marks[end]).map(Ref).filter(|at| !theirs.contains(&device.id(*at))).collect();
-    assert_eq!((lack.mark, &lack.blocks), (marks[end], &lacked));
+    assert_eq!((missing.mark, &missing.blocks), (marks[end], &lacked));
+    assert!(missing.deferred.is_empty());
     assert_eq!(outcome.wanted as usize, theirs.difference(&ours).count());
 
     // Twins count as one account, so they may be called forked when they are not.
@@ -145,10 +151,14 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
     let is_twin = |account: &Address| twins.contains(&account.prefix());
 
     let rivals = theirs.difference(&ours).filter(|id| our_places.contains(&(id.account, id.seq)));
-    let lowest = |id: &BlockId| lack.forked.get(&device.account(&id.account)?);
+    let lowest = |id: &BlockId| missing.forked.get(&device.account(&id.account)?);
     assert!(rivals.clone().all(|id| lowest(id).is_some_and(|lowest| id.seq >= *lowest)), "a rival is lower than said");
     let forked: BTreeSet<Address> = rivals.map(|id| id.account).collect();
-    let said: BTreeSet<Address> = lack.forked.keys().map(|account| device.address(*account)).collect();
+    for (account, lowest) in missing.forked.iter().filter(|(account, _)| !is_twin(&device.address(**account))) {
+        let is_there = |id: &BlockId| (id.account, id.seq) == (device.address(*account), *lowest);
+        assert!(theirs.difference(&ours).any(is_there), "the bytes of a bundle would depend on the cut");
+    }
+    let said: BTreeSet<Address> = missing.forked.keys().map(|account| device.address(*account)).collect();
     assert!(said.is_superset(&forked) && said.difference(&forked).all(is_twin), "{said:?} are not {forked:?}");
 
     let is_point = |at: &Ref| {
@@ -160,15 +170,17 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
 
     let strangers: BTreeSet<u64> =
         theirs.difference(&ours).filter(|id| id.seq == 0).map(|id| id.account.prefix()).collect();
-    assert!(lack.strangers.is_sorted_by(|a, b| a < b) && lack.strangers.iter().all(|one| strangers.contains(one)));
+    assert!(
+        missing.peer_only.is_sorted_by(|a, b| a < b) && missing.peer_only.iter().all(|one| strangers.contains(one))
+    );
     for prefix in ours.iter().filter(|id| id.seq == 0).map(|id| id.account.prefix()).filter(|one| !twins.contains(one))
     {
         let (before, after) = (strangers.range(..prefix).next_back(), strangers.range(prefix..).next());
         let mut next = before.into_iter().chain(after).filter(|one| !twins.contains(one));
-        assert!(next.all(|one| lack.strangers.binary_search(one).is_ok()), "a neighbour is missing");
+        assert!(next.all(|one| missing.peer_only.binary_search(one).is_ok()), "a neighbour is missing");
     }
     for twin in ours.iter().filter(|id| id.seq == 0 && strangers.contains(&id.account.prefix())) {
-        assert!(lack.strangers.contains(&twin.account.prefix()), "a twin is missing");
+        assert!(missing.peer_only.contains(&twin.account.prefix()), "a twin is missing");
     }
 }
 

@@ -39,6 +39,8 @@ function notices() {
     wallet.equivocation && note("bad", "warning", t("notice-equivocation")),
     wallet.storage_full && note("bad", "warning", t("problem-storage-full")),
     wallet.forked && note("care", "warning", t("notice-own-fork")),
+    wallet.newer_peers > 0 && note("care", "warning", t("notice-too-old")),
+    wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
     !wallet.may_sign && note("care", "wait", t(wallet.peers ? "notice-catching-up" : "notice-find-a-phone")),
   ];
 }

@@ -31,6 +31,10 @@ pub struct Summary {
     /// Whether the owner's own key has signed two blocks with one sequence number.
     forked: bool,
     peers: usize,
+    /// How many phones nearby are too old to link to this one.
+    older_peers: usize,
+    /// How many this one is too old to link to.
+    newer_peers: usize,
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
     equivocation: bool,
@@ -102,6 +106,8 @@ impl View<'_> {
             may_sign: self.device.may_sign(),
             forked: lattice.is_forked(self.history.account()),
             peers: self.device.peers().len(),
+            older_peers: self.device.incompatible_peers().older,
+            newer_peers: self.device.incompatible_peers().newer,
             storage_full: self.device.is_storage_full(),
             equivocation: outlook.equivocation,
         }

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use kestrel_coder::{Bodies, Lane, Step};
+use kestrel_coder::{Bodies, Entry, Segment};
 use kestrel_lattice::PublicKey;
 use kestrel_link::{Hub, Route};
 use kestrel_sync::bundle::{self, Checked, Decoded, Draft};
-use kestrel_sync::reconcile::Round;
+use kestrel_sync::reconcile::{Asker, Reconciliation};
 use kestrel_wallet::Credential;
 
 use crate::cluster::Member;
@@ -22,7 +22,7 @@ fn hub(who: usize) -> (Hub, Member) {
     (Hub::new(&member).unwrap(), member)
 }
 
-/// What a stranger can send: a datagram, and the proof inside a handshake.
+/// What a other can send: a datagram, and the proof inside a handshake.
 pub fn link(bytes: &[u8]) {
     let key: Option<PublicKey> =
         postcard::from_bytes::<Credential>(bytes).ok().and_then(|proof| proof.check(&WORLD.fixture.network, &[0; 32]));
@@ -59,10 +59,10 @@ pub fn round(bytes: &[u8]) {
     let mut input = Input(bytes);
     let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - input.below(WORLD.blocks.len())));
     let (leader, first) = match input.byte() {
-        cut @ 0..100 => Round::lead_at(&lattices[0], [1; 16], cut.into()),
-        key => Round::lead(&lattices[0], [key; 16]),
+        cut @ 0..100 => Reconciliation::lead_at(&lattices[0], [1; 16], cut.into()),
+        key => Reconciliation::lead(&lattices[0], lattices[0].len(), [key; 16], Asker::Both),
     };
-    let mut rounds = [leader, Round::follow(&lattices[1])];
+    let mut rounds = [leader, Reconciliation::follow(lattices[1].len())];
     let mut flying: VecDeque<_> = first.into_iter().map(|message| (1, message)).collect();
     while let Some((to, message)) = flying.pop_front() {
         let (number, ends, mut note): (u32, bool, Vec<u8>) =
@@ -71,7 +71,7 @@ pub fn round(bytes: &[u8]) {
         let message = postcard::from_bytes(&postcard::to_stdvec(&(number, ends, note)).unwrap()).unwrap();
         flying.extend(rounds[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
         if let Some(outcome) = rounds[to].take_outcome() {
-            Draft::extract(&lattices[to], &outcome.lack);
+            Draft::extract(&lattices[to], &outcome.missing);
         }
     }
 }
@@ -82,7 +82,7 @@ pub fn bundle(bytes: &[u8]) {
     let mut lattice = WORLD.lattice(WORLD.shared);
     match decoded.resolve(&lattice).and_then(|resolved| resolved.verify()) {
         Ok(Checked::Verified(verified)) => _ = verified.admit(&mut lattice),
-        Ok(Checked::Doubted(doubted)) => _ = doubted.plea(),
+        Ok(Checked::Unrepaired(doubted)) => _ = doubted.request(),
         Err(_) => {}
     }
     _ = bundle::admit_small(&mut lattice, bytes, 64);
@@ -93,7 +93,7 @@ pub fn bundle(bytes: &[u8]) {
 
 pub fn bundle_seeds() -> Vec<Vec<u8>> {
     let ends = [WORLD.shared + 1, WORLD.shared + 3, WORLD.checkpoints[1].0, WORLD.blocks.len()];
-    ends.map(|end| Draft::extract(&WORLD.lattice(end), &WORLD.lack(end)).encode()).into()
+    ends.map(|end| Draft::extract(&WORLD.lattice(end), &WORLD.missing(end)).encode()).into()
 }
 
 /// Whatever the coder reads, it can write again.
@@ -102,21 +102,21 @@ pub fn coder(bytes: &[u8]) {
     if let Ok(bodies) = kestrel_coder::decode(bytes, most)
         && bodies.accounts as usize <= most
     {
-        assert!(bodies.steps.len() <= most);
+        assert!(bodies.entries.len() <= most);
         assert_eq!(kestrel_coder::decode(&kestrel_coder::encode(&bodies), most), Ok(bodies));
     }
 }
 
 pub fn coder_seeds() -> Vec<Vec<u8>> {
     let bodies = |accounts: u32| {
-        let step = |n: u32| match n % 5 {
-            0 | 1 => Step::Send { to: n % accounts, amount: 1 + u64::from(n).pow(3), minute: n / 3 },
-            2 => Step::Receive { source: n * 7 % (4 * accounts) },
-            3 => Step::ReceiveOutside,
-            _ => Step::Mint { amount: 500 },
+        let entry = |n: u32| match n % 5 {
+            0 | 1 => Entry::Send { to: n % accounts, amount: 1 + u64::from(n).pow(3), minute: n / 3 },
+            2 => Entry::Receive { source: n * 7 % (4 * accounts) },
+            3 => Entry::ReceiveOutside,
+            _ => Entry::Mint { amount: 500 },
         };
-        let lanes = (0..accounts).map(|account| Lane { account: account / 3 * 3, len: 4 }).collect();
-        Bodies { accounts, lanes, steps: (0..4 * accounts).map(step).collect() }
+        let segments = (0..accounts).map(|account| Segment { account: account / 3 * 3, len: 4 }).collect();
+        Bodies { accounts, segments, entries: (0..4 * accounts).map(entry).collect() }
     };
     [1, 4, 30].map(|accounts| kestrel_coder::encode(&bodies(accounts))).into()
 }

@@ -22,6 +22,8 @@ notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-catching-up = Catching up. You can pay when it is done.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.
 notice-equivocation = The agency’s records disagree. Tell the agency now.
+notice-too-old = Kestrel on this phone is too old to talk to a phone nearby. Ask at an agency kiosk for an update.
+notice-peer-too-old = Kestrel on a phone nearby is too old to talk to yours. Its owner needs an update from an agency kiosk.
 notice-unanswered = Your payment of { $amount } got no answer. Tap to finish it.
 
 ## Paying

@@ -8,13 +8,13 @@ use super::{Error, heap};
 
 /// Accounts are numbered through the three lists, each of which is in order of address.
 #[derive(Debug, Default)]
-pub(super) struct Roster {
+pub(super) struct AccountTable {
     /// Those whose `open` the reader holds.
     pub known: Vec<Prefix>,
     /// Those whose `open` is news.
     pub opens: Vec<Enrolment>,
     /// Those that are not enrolled, as far as the packer knows, and those that no prefix tells apart.
-    pub spelt: Vec<Address>,
+    pub full: Vec<Address>,
 }
 
 /// The first `len` bits of an address. It means the account that was enrolled first among those that start so.
@@ -33,9 +33,9 @@ impl Prefix {
     }
 }
 
-impl Roster {
+impl AccountTable {
     pub fn len(&self) -> usize {
-        self.known.len() + self.opens.len() + self.spelt.len()
+        self.known.len() + self.opens.len() + self.full.len()
     }
 
     pub fn code(&mut self, coder: &mut impl Coder, budget: &mut Budget) -> Result<(), Error> {
@@ -48,7 +48,7 @@ impl Roster {
             registrars.code(coder, &mut enrolment.registrar);
             Ok(())
         })?;
-        budget.list(coder, &mut self.spelt, heap::SPELT, |coder, _, address| {
+        budget.list(coder, &mut self.full, heap::FULL_ADDRESS, |coder, _, address| {
             bytes(coder, &mut address.0);
             Ok(())
         })

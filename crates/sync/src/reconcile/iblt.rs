@@ -1,6 +1,6 @@
 //! Which keys have different values at the two ends, in about 25 bytes for each, however many there are.
 //!
-//! This is the rateless invertible Bloom lookup table of Yang, Gilad and Alizadeh (2024): an endless row of cells, with
+//! This is the rateless invertible Bloom lookup table (IBLT) of Yang, Gilad and Alizadeh (2024): an endless row of cells, with
 //! each item added to cell `i` with chance `1 / (1 + i/2)`. Their items are a set, where a changed account is two
 //! items. Ours are keys with values, and a cell holds the sums of `value` and of `value * key` in a prime field. The
 //! difference of two cells that one changed key has reached gives that key by division, so it counts once.
@@ -22,7 +22,7 @@ const MOST_BATCH: usize = 1 << 16;
 pub(super) type Cell = [[u8; 8]; 2];
 
 /// One end's part. Both ends send the same number of cells at each turn, and both finish at the same turn.
-pub(super) struct Rateless {
+pub(super) struct Iblt {
     salt: u64,
     /// Ascending by key.
     ours: Vec<Item>,
@@ -53,7 +53,7 @@ struct Item {
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Sums(u64, u64);
 
-impl Rateless {
+impl Iblt {
     /// `items` are ascending keys, each with a random value. `expected` is a guess at how many differ.
     pub fn new(salt: u64, items: Vec<(u64, u64)>, expected: u32) -> Self {
         // The upper half of a value checks its key, which is how a key that only the peer has is recognised.
@@ -124,11 +124,18 @@ impl Rateless {
         if value == 0 {
             return None;
         }
+        let fits = |&Item { key, value }: &Item| {
+            let is_known = self.our_value(key).is_some() || value >> 32 == check(self.salt, key);
+            let mut path = std::iter::successors(Some(0), |at| Some(step(self.salt, key, *at)));
+            is_known && path.find(|at| *at as usize >= cell) == Some(cell as u32)
+        };
+        // The 59 highest keys are outside the field, and a cheat could grind an address that starts with one.
         let key = multiply(product, invert(value));
-        let item = Item { key, value: negate(value) };
-        let known = self.our_value(key).is_some() || item.value >> 32 == check(self.salt, key);
-        let mut path = std::iter::successors(Some(0), |at| Some(step(self.salt, key, *at)));
-        (known && path.find(|at| *at as usize >= cell) == Some(cell as u32)).then_some(item)
+        [Some(key), key.checked_add(PRIME)]
+            .into_iter()
+            .flatten()
+            .map(|key| Item { key, value: negate(value) })
+            .find(fits)
     }
 
     fn our_value(&self, key: u64) -> Option<u64> {

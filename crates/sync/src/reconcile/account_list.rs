@@ -4,16 +4,16 @@
 use serde::{Deserialize, Serialize};
 
 use super::Error;
-use super::note::Prefix;
-use super::rateless::Found;
+use super::frame::Prefix;
+use super::iblt::Found;
 use super::view::View;
 
-/// The answer to a roster.
+/// The answer to a list.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Strangers {
-    /// Places in the roster of the accounts that the sender lacks.
+pub(super) struct ListReply {
+    /// Places in the list of the accounts that the sender lacks.
     unknown: Vec<u32>,
-    /// The sender's other accounts that sort next to one in the roster.
+    /// The sender's other accounts that sort next to one in the list.
     neighbours: Vec<Prefix>,
 }
 
@@ -26,11 +26,11 @@ pub(super) fn list(view: &View) -> Vec<Prefix> {
 }
 
 /// At the larger end: which accounts are at one end only, and what to tell the other.
-pub(super) fn compare(view: &View, roster: &[Prefix]) -> Result<(Found, Strangers), Error> {
-    if !is_far_smaller(roster.len(), view.len()) {
+pub(super) fn compare(view: &View, list: &[Prefix]) -> Result<(Found, ListReply), Error> {
+    if !is_far_smaller(list.len(), view.len()) {
         return Err(Error::Malformed);
     }
-    let theirs = ascending(roster)?;
+    let theirs = ascending(list)?;
     let unknown: Vec<u32> = (0..theirs.len() as u32).filter(|at| view.find(theirs[*at as usize]).is_none()).collect();
     let only_theirs = unknown.iter().map(|at| theirs[*at as usize]).collect();
     let ours = (0..view.len()).map(|slot| view.prefix(slot));
@@ -44,16 +44,16 @@ pub(super) fn compare(view: &View, roster: &[Prefix]) -> Result<(Found, Stranger
     }
     neighbours.sort_unstable();
     neighbours.dedup();
-    Ok((Found { only_ours, only_theirs, different: Vec::new() }, Strangers { unknown, neighbours }))
+    Ok((Found { only_ours, only_theirs, different: Vec::new() }, ListReply { unknown, neighbours }))
 }
 
 /// At the smaller end.
-pub(super) fn read(view: &View, strangers: &Strangers) -> Result<Found, Error> {
-    if strangers.neighbours.len() > 2 * view.len() || strangers.unknown.iter().any(|at| *at as usize >= view.len()) {
+pub(super) fn read(view: &View, reply: &ListReply) -> Result<Found, Error> {
+    if reply.neighbours.len() > 2 * view.len() || reply.unknown.iter().any(|at| *at as usize >= view.len()) {
         return Err(Error::Malformed);
     }
-    let only_ours = strangers.unknown.iter().map(|at| view.prefix(*at as usize)).collect();
-    Ok(Found { only_ours, only_theirs: ascending(&strangers.neighbours)?, different: Vec::new() })
+    let only_ours = reply.unknown.iter().map(|at| view.prefix(*at as usize)).collect();
+    Ok(Found { only_ours, only_theirs: ascending(&reply.neighbours)?, different: Vec::new() })
 }
 
 fn ascending(prefixes: &[Prefix]) -> Result<Vec<u64>, Error> {

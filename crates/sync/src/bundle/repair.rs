@@ -22,14 +22,14 @@ const PAIRINGS_A_HEAD: usize = 4;
 
 /// A bundle that is sound but for some aggregates.
 #[derive(Debug)]
-pub struct Doubted {
+pub struct Unrepaired {
     pub(super) bundle: Verified,
     pub(super) aggregates: Vec<usize>,
 }
 
 /// Asks for other proofs of the heads of some aggregates.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Plea(Vec<Doubt>);
+pub struct RepairRequest(Vec<Doubt>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Doubt {
@@ -39,9 +39,9 @@ struct Doubt {
     digest: [u8; 8],
 }
 
-/// The answer to a [`Plea`], before its shares are checked.
+/// The answer to a [`RepairRequest`], before its shares are checked.
 #[derive(Debug)]
-pub struct Inquiry(Vec<(Vec<Suspect>, Vec<BlsSignature>)>);
+pub struct RepairJob(Vec<(Vec<Suspect>, Vec<BlsSignature>)>);
 
 #[derive(Debug)]
 struct Suspect {
@@ -50,9 +50,9 @@ struct Suspect {
     proof: StoredProof,
 }
 
-/// The answer to a [`Plea`]: for each doubt, a proof for each head, and the sums of the aggregates that those name.
+/// The answer to a [`RepairRequest`]: for each doubt, a proof for each head, and the sums of the aggregates that those name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mend(#[serde(deserialize_with = "remedies")] Vec<Remedy>);
+pub struct Repair(#[serde(deserialize_with = "remedies")] Vec<Remedy>);
 
 type Remedy = (Vec<StoredProof>, Vec<BlsSignature>);
 
@@ -62,22 +62,22 @@ fn remedies<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Remedy>, D::Error
     Ok(remedies.into_iter().map(|(proofs, sums)| (proofs.0, sums)).collect())
 }
 
-impl Doubted {
+impl Unrepaired {
     /// What to ask of a device that holds the bundle's blocks.
-    pub fn plea(&self) -> Plea {
+    pub fn request(&self) -> RepairRequest {
         let doubt = |aggregate: &usize| {
-            let id = |proof: &usize| self.bundle.hashed.id(Target::Step(self.bundle.heads[*proof]));
+            let id = |proof: &usize| self.bundle.hashed.id(Target::Entry(self.bundle.heads[*proof]));
             let ids: Vec<BlockId> = self.bundle.uses[*aggregate].iter().map(id).collect();
             Doubt {
                 heads: ids.iter().map(|id| (std::array::from_fn(|i| id.account.0[i]), id.seq)).collect(),
                 digest: digest(&ids),
             }
         };
-        Plea(self.aggregates.iter().take(MOST_DOUBTS).map(doubt).collect())
+        RepairRequest(self.aggregates.iter().take(MOST_DOUBTS).map(doubt).collect())
     }
 
-    /// Checks an answer to [`Doubted::plea`], which is heavy. A false one changes nothing, so another may be sought.
-    pub fn mend(&mut self, mend: Mend) -> Result<(), Error> {
+    /// Checks an answer to [`Unrepaired::request`], which is heavy. A false one changes nothing, so another may be sought.
+    pub fn repair(&mut self, mend: Repair) -> Result<(), Error> {
         let asked = &self.aggregates[..self.aggregates.len().min(MOST_DOUBTS)];
         let (bundle, count) = (&mut self.bundle, asked.len());
         let fits = |(aggregate, (proofs, sums)): (&usize, &Remedy)| {
@@ -115,21 +115,21 @@ impl Doubted {
 
     /// What it has come to. If it is still doubted after a good answer, it has a new plea.
     pub fn review(self) -> Checked {
-        if self.aggregates.is_empty() { Checked::Verified(self.bundle) } else { Checked::Doubted(self) }
+        if self.aggregates.is_empty() { Checked::Verified(self.bundle) } else { Checked::Unrepaired(self) }
     }
 }
 
-impl Plea {
+impl RepairRequest {
     /// Copies out the proofs held here. None if they cannot answer it: the asker should then start a new round.
-    pub fn inquire<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<Inquiry> {
+    pub fn prepare(&self, lattice: &Lattice<impl BlockStore>) -> Option<RepairJob> {
         let is_bounded =
             self.0.len() <= MOST_DOUBTS && self.0.iter().all(|doubt| doubt.heads.len() <= Aggregate::MOST_HEADS);
-        is_bounded.then(|| self.0.iter().map(|doubt| doubt.inquire(lattice)).collect::<Option<_>>().map(Inquiry))?
+        is_bounded.then(|| self.0.iter().map(|doubt| doubt.prepare(lattice)).collect::<Option<_>>().map(RepairJob))?
     }
 }
 
 impl Doubt {
-    fn inquire<S: BlockStore>(&self, lattice: &Lattice<S>) -> Option<(Vec<Suspect>, Vec<BlsSignature>)> {
+    fn prepare(&self, lattice: &Lattice<impl BlockStore>) -> Option<(Vec<Suspect>, Vec<BlsSignature>)> {
         let heads: Vec<Ref> =
             self.heads.iter().map(|(start, seq)| first_at(lattice, start, *seq)).collect::<Option<_>>()?;
         let ids: Vec<BlockId> = heads.iter().map(|head| lattice.id(*head)).collect();
@@ -157,10 +157,10 @@ impl Doubt {
     }
 }
 
-impl Inquiry {
+impl RepairJob {
     /// Finds the garbled shares. Heavy: two to four pairings for each head asked about.
-    pub fn conclude(self) -> Mend {
-        Mend(self.0.into_par_iter().map(|(suspects, sums)| acquit(&suspects, sums)).collect())
+    pub fn run(self) -> Repair {
+        Repair(self.0.into_par_iter().map(|(suspects, sums)| acquit(&suspects, sums)).collect())
     }
 }
 
@@ -204,7 +204,7 @@ fn halves<T>(whole: &[T]) -> [&[T]; 2] {
     whole.split_at(whole.len() / 2).into()
 }
 
-fn first_at<S: BlockStore>(lattice: &Lattice<S>, start: &[u8; 16], seq: u32) -> Option<Ref> {
+fn first_at(lattice: &Lattice<impl BlockStore>, start: &[u8; 16], seq: u32) -> Option<Ref> {
     let prefix = u64::from_be_bytes(*start.first_chunk()?);
     let (_, account) = lattice
         .accounts_in(prefix..=prefix)

@@ -1,0 +1,278 @@
+//! Finding where the suspects fork, by range-based set reconciliation (Meyer, 2023).
+//!
+//! A suspect's blocks are ordered by sequence number and then by fingerprint. In each step both ends summarise the same
+//! ranges of that order, so a step takes half a round trip. A range with few blocks lists them, and is then decided.
+//! A larger one gives the sum of their fingerprints, and is split if the sums differ.
+//!
+//! A cheat can sign any number of rivals, so the search is bounded. Each suspect has an equal share of each step, and
+//! spends it on its lowest ranges. What is undecided after the last step is *deferred* to a later reconciliation. So
+//! every other account is always settled, and each reconciliation makes progress in the cheat's too.
+
+use std::ops::Range;
+
+use kestrel_coder::{Coder, Number, Reader, Writer};
+use kestrel_lattice::{BlockStore, Lattice, Ref};
+
+use super::Error;
+use super::findings::Findings;
+use super::heights::is_above;
+use super::iblt::{Found, Iblt};
+use super::view::View;
+
+/// With more blocks than this in doubt, an IBLT first filters out the suspects that have not forked.
+const FEW_IN_DOUBT: u64 = 1024;
+/// A range with up to this many blocks lists them.
+const LISTED: usize = 8;
+/// A range is split into this many, unless the suspect's share of a step is fewer.
+const PARTS: usize = 16;
+/// The suspects share so many ranges in a step, which take about as long to send as a trip. Each gets a few at least.
+const RANGES_A_STEP: usize = 256;
+const LEAST_SHARE: usize = 4;
+/// At the least share, this is enough to reach one block among a million rivals in a chain of a billion.
+const MOST_STEPS: u32 = 32;
+
+/// An account that both ends have, and that flags could not settle.
+#[derive(Clone, Copy)]
+pub(super) struct Suspect {
+    pub slot: usize,
+    /// The cut, if the peer has the same base.
+    pub cut: Option<u32>,
+    /// The height of that base, or 0.
+    pub base_height: u32,
+    /// The lower of the two ends' heights: at least 1.
+    pub common: u32,
+}
+
+pub(super) struct Search {
+    findings: Findings,
+    suspects: Vec<Suspect>,
+    trees: Vec<Tree>,
+    steps: u32,
+}
+
+/// One suspect's search.
+struct Tree {
+    suspect: Suspect,
+    /// Its blocks outside a shared base, in order, so that each comes after its prev.
+    blocks: Vec<Node>,
+    /// The ranges that are undecided, in order. Both ends have the same.
+    ranges: Vec<Range<Position>>,
+    /// How many of them this step asks about. Of the others it only says whether they have become empty.
+    asked: usize,
+}
+
+/// A sequence number in the upper half, and a fingerprint in the lower.
+type Position = u128;
+
+#[derive(Clone, Copy)]
+struct Node {
+    position: Position,
+    at: Ref,
+    prev: Option<Ref>,
+}
+
+/// What an end has in a range, of the blocks that it does not know the peer to be missing.
+enum Summary {
+    List(Vec<u32>),
+    Sum(u32),
+    /// Something, in a range that is not asked about.
+    NotEmpty,
+}
+
+impl Search {
+    pub fn new((findings, suspects): (Findings, Vec<Suspect>)) -> Self {
+        Self { findings, suspects, trees: Vec::new(), steps: 0 }
+    }
+
+    /// An IBLT of what each suspect has below the common height, if that is cheaper than ranges.
+    pub fn filter(&self, lattice: &Lattice<impl BlockStore>, view: &View) -> Option<Iblt> {
+        let in_doubt =
+            self.suspects.iter().map(|suspect| u64::from(suspect.common.saturating_sub(suspect.base_height)));
+        let item = |suspect: &Suspect| (view.prefix(suspect.slot), view.below(lattice, suspect.slot, suspect.common));
+        let expected = (self.suspects.len() as u32 / 16).clamp(1, 64);
+        (in_doubt.sum::<u64>() > FEW_IN_DOUBT)
+            .then(|| Iblt::new(view.salt(), self.suspects.iter().map(item).collect(), expected))
+    }
+
+    /// If many of the suspects are forked, the filter costs more than it saves.
+    pub fn is_worth_filtering(&self, cells: usize) -> bool {
+        cells < self.suspects.len() / 5
+    }
+
+    /// `filtered` has the suspects that differ below the common height, if that is known.
+    pub fn begin(mut self, lattice: &Lattice<impl BlockStore>, view: &View, filtered: Option<Found>) -> Self {
+        for suspect in std::mem::take(&mut self.suspects) {
+            let prefix = view.prefix(suspect.slot);
+            if filtered.as_ref().is_none_or(|found| found.different.binary_search(&prefix).is_ok()) {
+                self.trees.push(Tree::new(lattice, view, suspect));
+            } else {
+                self.findings.unshare(view.blocks_from(lattice, suspect.slot, suspect.common).map(|(_, at)| at));
+            }
+        }
+        self
+    }
+
+    /// Our half of the next step, unless the search is over.
+    pub fn write(&mut self) -> Option<Vec<u8>> {
+        if self.steps == MOST_STEPS || self.trees.iter().all(|tree| tree.ranges.is_empty()) {
+            return None;
+        }
+        self.steps += 1;
+        let (mut writer, mut counts) = (Writer::new(), Number::default());
+        for tree in &self.trees {
+            for (index, range) in tree.ranges.iter().enumerate() {
+                Summary::of(&tree.within(range, &self.findings), index < tree.asked).code(&mut writer, &mut counts);
+            }
+        }
+        Some(writer.finish())
+    }
+
+    /// Takes the peer's half of the step.
+    pub fn read(&mut self, bytes: &[u8]) -> Result<(), Error> {
+        let (mut reader, mut counts) = (Reader::new(bytes), Number::default());
+        for tree in self.trees.iter_mut().filter(|tree| !tree.ranges.is_empty()) {
+            for (index, range) in std::mem::take(&mut tree.ranges).into_iter().enumerate() {
+                let theirs = Summary::NotEmpty.code(&mut reader, &mut counts);
+                if !tree.decide(&range, index < tree.asked, &theirs, &mut self.findings) {
+                    tree.ranges.push(range);
+                }
+            }
+            reader.check()?;
+            tree.unshare_descendants(&mut self.findings);
+        }
+        let active = self.trees.iter().filter(|tree| !tree.ranges.is_empty()).count();
+        let share = (RANGES_A_STEP / active.max(1)).max(LEAST_SHARE);
+        // At first only the lowest range is split: if it holds a plain fork, that empties all the others.
+        let (most, parts) = (1 << self.steps.saturating_sub(3), PARTS.min(share));
+        self.trees.iter_mut().for_each(|tree| tree.split((share / parts).min(most), parts));
+        Ok(())
+    }
+
+    /// Decides or defers every block that is left.
+    pub fn finish(mut self) -> Findings {
+        self.trees.iter().for_each(|tree| tree.finish(&mut self.findings));
+        self.findings
+    }
+}
+
+impl Tree {
+    fn new(lattice: &Lattice<impl BlockStore>, view: &View, suspect: Suspect) -> Self {
+        let Suspect { slot, cut, base_height, common } = suspect;
+        // In a chain, the base is all that is below its height.
+        let from = if view.chain(lattice, slot).is_some() { base_height } else { 0 };
+        let in_doubt =
+            view.blocks_from(lattice, slot, from).filter(|block| cut.is_none_or(|cut| is_above(cut, *block)));
+        let node = |(seq, at)| {
+            let position = start_of(seq) | Position::from(view.fingerprint(lattice, at));
+            Node { position, at, prev: lattice.record(at).prev }
+        };
+        let mut blocks: Vec<Node> = in_doubt.map(node).collect();
+        blocks.sort_unstable_by_key(|node| node.position);
+
+        // Most forks begin just above the base.
+        let bounds = [0, base_height + 1, common].map(|seq| start_of(seq.min(common)));
+        let ranges: Vec<_> = bounds.windows(2).map(|pair| pair[0]..pair[1]).filter(|range| !range.is_empty()).collect();
+        Self { suspect, blocks, asked: ranges.len(), ranges }
+    }
+
+    fn within(&self, range: &Range<Position>, findings: &Findings) -> Vec<Node> {
+        let [start, end] =
+            [range.start, range.end].map(|bound| self.blocks.partition_point(|node| node.position < bound));
+        self.blocks[start..end].iter().copied().filter(|node| !findings.is_unshared(node.at)).collect()
+    }
+
+    /// Decides a range if the two summaries are enough for both ends to do so.
+    fn decide(&self, range: &Range<Position>, is_asked: bool, theirs: &Summary, findings: &mut Findings) -> bool {
+        let nodes = self.within(range, findings);
+        let listed = match (Summary::of(&nodes, is_asked), theirs) {
+            (Summary::Sum(ours), Summary::Sum(theirs)) => return ours == *theirs,
+            (Summary::List(_), Summary::List(theirs)) => theirs,
+            (_, Summary::List(theirs)) if theirs.is_empty() => theirs,
+            _ => return nodes.is_empty(),
+        };
+        findings.unshare(nodes.iter().filter(|node| !listed.contains(&node.short())).map(|node| node.at));
+        true
+    }
+
+    /// A device holds the prev of every block that it holds. This is why a long branch takes few steps.
+    fn unshare_descendants(&self, findings: &mut Findings) {
+        for node in &self.blocks {
+            if node.prev.is_some_and(|prev| findings.is_unshared(prev)) {
+                findings.unshare([node.at]);
+            }
+        }
+    }
+
+    /// Splits the lowest ranges, up to `most` of them. The next step asks about their parts.
+    fn split(&mut self, most: usize, parts: usize) {
+        let split = |&Range { start, end }: &Range<Position>| {
+            let bound = move |part: usize| start + (end - start) * part as Position / parts as Position;
+            (0..parts).map(move |part| bound(part)..bound(part + 1))
+        };
+        let (lowest, rest) = self.ranges.split_at(self.ranges.len().min(most));
+        (self.asked, self.ranges) =
+            (lowest.len() * parts, lowest.iter().flat_map(split).chain(rest.to_vec()).collect());
+    }
+
+    /// Only blocks below the first undecided range count as shared, since both ends must name the same.
+    fn finish(&self, findings: &mut Findings) {
+        let (Suspect { slot, common, .. }, undecided) = (self.suspect, self.ranges.first().map(|range| range.start));
+        for &Node { position, at, prev } in &self.blocks {
+            let is_missing = findings.is_unshared(at) || seq_of(position) >= common;
+            let is_undecided = !is_missing && undecided.is_some_and(|start| position >= start);
+            if prev.is_some_and(|prev| findings.deferred.contains(&prev)) || is_undecided {
+                findings.deferred.insert(at);
+            } else if !is_missing {
+                continue;
+            } else if seq_of(position) < common && prev.is_some_and(|prev| !findings.is_unshared(prev)) {
+                findings.fork_points.push(at);
+            }
+            findings.unshare([at]);
+        }
+        let lowest = self.blocks.iter().find(|node| findings.is_unshared(node.at)).map(|node| seq_of(node.position));
+        findings.forked.extend(lowest.filter(|seq| *seq < common).map(|seq| (slot, seq)));
+    }
+}
+
+impl Node {
+    /// The fingerprint as it is sent. The upper bits say little, since a narrow range nearly fixes them.
+    fn short(&self) -> u32 {
+        self.position as u32
+    }
+}
+
+impl Summary {
+    fn of(nodes: &[Node], is_asked: bool) -> Self {
+        let shorts = nodes.iter().map(Node::short);
+        match nodes.len() {
+            1.. if !is_asked => Self::NotEmpty,
+            ..=LISTED => Self::List(shorts.collect()),
+            _ => Self::Sum(shorts.fold(0, u32::wrapping_add)),
+        }
+    }
+
+    /// Writes this summary, or reads another.
+    fn code(&self, coder: &mut impl Coder, counts: &mut Number) -> Self {
+        let (count, given) = match self {
+            Self::List(list) => (list.len(), &list[..]),
+            Self::Sum(sum) => (LISTED + 1, std::slice::from_ref(sum)),
+            Self::NotEmpty => (LISTED + 2, &[][..]),
+        };
+        let count = counts.code(coder, count as u64);
+        let mut short =
+            |index: u64| coder.below(1 << 32, given.get(index as usize).map_or(0, |it| (*it).into())) as u32;
+        match count.saturating_sub(LISTED as u64) {
+            0 => Self::List((0..count).map(short).collect()),
+            1 => Self::Sum(short(0)),
+            _ => Self::NotEmpty,
+        }
+    }
+}
+
+fn start_of(seq: u32) -> Position {
+    Position::from(seq) << u64::BITS
+}
+
+fn seq_of(position: Position) -> u32 {
+    (position >> u64::BITS) as u32
+}
