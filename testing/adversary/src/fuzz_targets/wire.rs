@@ -22,7 +22,7 @@ fn hub(who: usize) -> (Hub, Member) {
     (Hub::new(&member).unwrap(), member)
 }
 
-/// What a other can send: a datagram, and the proof inside a handshake.
+/// What a stranger can send: a datagram, and the proof inside a handshake.
 pub fn link(bytes: &[u8]) {
     let key: Option<PublicKey> =
         postcard::from_bytes::<Credential>(bytes).ok().and_then(|proof| proof.check(&WORLD.fixture.network, &[0; 32]));
@@ -54,7 +54,7 @@ pub fn link_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-/// A round between two real ends, with some notes mutated on the way. Whatever it concludes is then packed.
+/// A round between two real ends, with some frames mutated on the way. Whatever it concludes is then packed.
 pub fn round(bytes: &[u8]) {
     let mut input = Input(bytes);
     let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - input.below(WORLD.blocks.len())));
@@ -65,10 +65,9 @@ pub fn round(bytes: &[u8]) {
     let mut rounds = [leader, Reconciliation::follow(lattices[1].len())];
     let mut flying: VecDeque<_> = first.into_iter().map(|message| (1, message)).collect();
     while let Some((to, message)) = flying.pop_front() {
-        let (number, ends, mut note): (u32, bool, Vec<u8>) =
-            postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap();
-        (4..input.below(8)).for_each(|_| input.mutate(&mut note));
-        let message = postcard::from_bytes(&postcard::to_stdvec(&(number, ends, note)).unwrap()).unwrap();
+        let (ends, mut frame): (bool, Vec<u8>) = postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap();
+        (4..input.below(8)).for_each(|_| input.mutate(&mut frame));
+        let message = postcard::from_bytes(&postcard::to_stdvec(&(ends, frame)).unwrap()).unwrap();
         flying.extend(rounds[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
         if let Some(outcome) = rounds[to].take_outcome() {
             Draft::extract(&lattices[to], &outcome.missing);
