@@ -66,9 +66,20 @@ impl Mesh {
         call.told.map(|_| self.record(node, Event::Payment { id: id.to_owned(), call })).is_some()
     }
 
+    /// Asks what the payee's page would tell her of a payment.
+    pub(crate) async fn advice(&self, payee: usize, id: &str) {
+        let call = self.call(payee, self.http.get(self.url(payee, &format!("history/{id}")))).await;
+        self.record(payee, Event::History { id: id.to_owned(), call });
+    }
+
     /// How the account of `owner` stands on this node, if it says.
     pub async fn account(&self, node: usize, owner: usize) -> Option<Account> {
-        let address = self.address(owner).to_owned();
+        self.account_at(node, self.address(owner)).await
+    }
+
+    /// The same, for an account that may have no node.
+    pub(crate) async fn account_at(&self, node: usize, address: &str) -> Option<Account> {
+        let address = address.to_owned();
         let call = self.call(node, self.http.get(self.url(node, &format!("accounts/{address}")))).await;
         let told = call.told;
         self.record(node, Event::Account { address, call });

@@ -82,12 +82,12 @@ fn chaos(scenario: &Scenario, plan: &Plan, rng: &mut impl Rng) -> Vec<Fault> {
 }
 
 /// Does each step at its time, and returns when the last is undone. A step that cannot be done fails the run.
-pub(crate) async fn inflict(mesh: &Arc<Mesh>, steps: Vec<Step>, tell: impl Fn(&str)) {
+pub(crate) async fn inflict(mesh: &Arc<Mesh>, steps: Vec<Step>) {
     let (began, mut running) = (mesh.history.now(), JoinSet::new());
     for Step { fault, nodes } in steps {
         sleep(began + fault.at - mesh.history.now()).await;
         let what = describe(mesh, &fault, &nodes);
-        tell(&format!("{:6.1} s  {what}", fault.at));
+        println!("{:6.1} s  {what}", fault.at);
         mesh.history.record("", Event::Note { what: what.clone() });
         let groups = if fault.action == Action::Cut { vec![nodes] } else { nodes.iter().map(|&n| vec![n]).collect() };
         for nodes in groups {
@@ -102,13 +102,19 @@ pub(crate) async fn inflict(mesh: &Arc<Mesh>, steps: Vec<Step>, tell: impl Fn(&s
     running.join_all().await;
 }
 
-fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
+pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
     let names: Vec<_> = nodes.iter().map(|&node| mesh.name(node)).collect();
     let who = if fault.pick.is_some() { names.join(", ") } else { fault.target.clone() };
     let what = match fault.action {
         Action::Kill => "killed",
         Action::Pause => "paused",
         Action::Wipe => "wiped",
+        Action::Restore => "wiped, and restored from its phrase",
+        Action::Corrupt => "killed, and a bit flipped on its disk",
+        Action::KillPrimary => "its primary database server is killed",
+        Action::FreezePrimary => "its primary database server is frozen",
+        Action::PayGrants => "pays grants, and is interrupted five times",
+        Action::RollBack if fault.lasts == 0.0 => "rolled back",
         Action::RollBack => "to be rolled back to this moment",
         Action::Cut if fault.one_way => "not heard",
         Action::Cut => "cut off",
@@ -132,6 +138,12 @@ pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Resul
         Action::Kill => block_in_place(|| mesh.kill(node))?,
         Action::Pause => block_in_place(|| mesh.pause(node))?,
         Action::Wipe => block_in_place(|| mesh.replace_disk(node, disk, None))?,
+        Action::Restore => {
+            block_in_place(|| mesh.replace_disk(node, disk, None).and_then(|()| mesh.restore_key(node)))?
+        }
+        Action::Corrupt => block_in_place(|| mesh.flip_a_bit(node))?,
+        Action::KillPrimary | Action::FreezePrimary => return mesh.fail_primary(fault).await,
+        Action::PayGrants => return mesh.pay_grants(node).await,
         Action::RollBack => {
             let old = block_in_place(|| mesh.back_up(node, disk))?;
             sleep(fault.lasts).await;

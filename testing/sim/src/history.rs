@@ -53,6 +53,21 @@ pub enum Event {
         #[serde(flatten)]
         call: Call<BlockStatus>,
     },
+    /// `GET /v1/history/{id}`, asked of the payee.
+    History {
+        /// The send asked about.
+        id: String,
+        /// The answer.
+        #[serde(flatten)]
+        call: Call<Advice>,
+    },
+    /// The agency's node was asked, perhaps many times, to pay this row of a file of grants.
+    Grant {
+        /// The payee's address.
+        to: String,
+        /// In cents.
+        amount: u64,
+    },
     /// This saved payment of the node's is a sample: the phones are asked about it until 99% have told of it.
     Sample {
         /// The send.
@@ -78,6 +93,8 @@ pub enum Event {
         #[serde(default)]
         empty: bool,
     },
+    /// The node's neighbours are kept in reach whenever it loses its disk, so nothing excuses a fork.
+    NoExcuse,
     /// The node's reach changed. Less reach is recorded after it took effect, and more reach before.
     Reach {
         /// What it is now.
@@ -91,7 +108,7 @@ pub enum Event {
         file: String,
         /// Taken after the mesh settled, not from the disk that a crash left.
         last: bool,
-        /// For the disk that a power cut left: a time after the cut, when the node had not yet started again.
+        /// For the disk that a crash left: a time after the crash, when the node had not yet started again.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         down_at: Option<f64>,
     },
@@ -212,6 +229,36 @@ pub enum Verdict {
     BadSource,
 }
 
+/// What a payee's page is told of a payment to her.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Advice {
+    /// The payer's address.
+    pub with: String,
+    /// In cents.
+    pub amount: u64,
+    /// What the rule says.
+    pub verdict: Verdict,
+    /// Whether it is provisional.
+    pub can_flip: bool,
+    /// Whether her own disk has it.
+    pub saved: Option<bool>,
+    /// Whether the payer is a known cheat.
+    pub payer_forked: bool,
+    /// Such as `accept` or `refuse`.
+    pub advice: Option<String>,
+}
+
+impl Advice {
+    pub(crate) fn status(&self) -> BlockStatus {
+        BlockStatus { verdict: self.verdict, is_final: !self.can_flip, moved: None }
+    }
+
+    /// Whether she was told that it is saved, or to hand over the goods.
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.saved == Some(true) || self.advice.as_deref() == Some("accept")
+    }
+}
+
 /// A node's view of an account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -234,12 +281,34 @@ pub struct Status {
     pub digest: String,
     /// Beyond the contract: whether its wallet has caught up. A run's clock starts only when all have.
     pub may_sign: Option<bool>,
+    /// Beyond the contract: what a ledger is doing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settlement: Option<String>,
+    /// Beyond the contract: the large bundle that it is fetching.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge: Option<Download>,
     /// Beyond the contract, for the report only: blocks that it received and already held, since its start.
     #[serde(default)]
     pub repeats: u64,
     /// Likewise: the bytes that it received, by purpose.
     #[serde(default)]
     pub heard_bytes: std::collections::BTreeMap<String, u64>,
+}
+
+/// How far the download of a bundle has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Download {
+    /// So far.
+    pub bytes_held: u64,
+    /// In all.
+    pub bytes_total: u64,
+}
+
+impl Status {
+    /// Whether a wallet has caught up and signs payments, or a ledger checkpoints.
+    pub(crate) fn is_signing(&self) -> bool {
+        self.may_sign == Some(true) || self.settlement.as_deref() == Some("signing")
+    }
 }
 
 /// Writes a history as it happens, so that an interrupted run leaves one too.

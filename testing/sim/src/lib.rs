@@ -6,10 +6,12 @@
 //! A [`scenario`] gives a [`plan`], from which a [`mesh::Mesh`] is started. All that clients send to it and are told
 //! goes into a [`history`]. When it has settled and stopped, [`check`] judges that record, whoever made it.
 
+mod aimed;
 pub mod check;
 mod client;
 mod contacts;
 mod faults;
+mod grants;
 pub mod history;
 mod hosts;
 mod load;
@@ -109,7 +111,7 @@ pub fn run(args: Args, afterwards: impl FnOnce(Arc<Mesh>) -> Result<()>) -> Resu
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mesh = Arc::new(Mesh::start(&binary, &folder, plan, scenario.load.grant.into(), seed)?);
         tokio::select! {
-            outcome = play(&mesh, &scenario, steps, seed, || {}) => {
+            outcome = play(&mesh, &scenario, steps, || {}) => {
                 if let Err(error) = outcome {
                     mesh.history.record("", Event::Trouble { what: format!("{error:#}") });
                 }

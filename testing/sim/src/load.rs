@@ -1,7 +1,9 @@
-//! The people: payments that arrive at random and unevenly, mistakes, and questions to random nodes.
+//! The clients: payments that arrive at random and unevenly, mistakes, and questions to random nodes.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
+use anyhow::{Result, ensure};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -9,10 +11,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::task::JoinSet;
 
 use crate::client::sleep;
-use crate::history::Order;
+use crate::history::{Event, Order};
 use crate::locked;
 use crate::mesh::Mesh;
-use crate::plan::Node;
+use crate::plan::Role;
 use crate::report::PATIENCE_SECONDS;
 use crate::scenario::Load;
 use crate::spread;
@@ -23,18 +25,24 @@ const MISTAKE_SHARE: f64 = 0.1;
 /// Watching for "final" must not itself be a load.
 const MOST_POLLS_A_SECOND: f64 = 2000.0;
 const QUESTIONS_A_SECOND: f64 = 30.0;
+/// So many payees a second look at their page at once.
+const LOOKS_A_SECOND: f64 = 60.0;
+/// About how many questions of each kind the settled mesh is asked.
+const LAST_QUESTIONS: usize = 2000;
 
 /// A payment that was answered.
 #[derive(Clone)]
 struct Made {
     payer: usize,
+    payee: usize,
     disk: usize,
     order: Order,
     id: String,
+    is_saved: bool,
 }
 
 /// The clients of one run. Dropping them stops those who still wait for "final".
-pub(crate) struct People {
+pub(crate) struct Clients {
     mesh: Arc<Mesh>,
     made: Mutex<Vec<Made>>,
     /// A phone's payments turn final in order, so only its oldest is polled: the others queue here.
@@ -42,29 +50,29 @@ pub(crate) struct People {
     watchers: Mutex<JoinSet<()>>,
 }
 
-impl People {
+impl Clients {
     pub fn new(mesh: &Arc<Mesh>) -> Arc<Self> {
         let turns = mesh.plan.nodes.iter().map(|_| Arc::default()).collect();
         Arc::new(Self { mesh: mesh.clone(), made: Mutex::default(), turns, watchers: Mutex::default() })
     }
 
-    /// Pays for these seconds without waiting for answers, and returns once every request has ended.
-    pub async fn pay(self: &Arc<Self>, load: &Load, seconds: f64, seed: u64) {
-        let (mesh, rng) = (&self.mesh, &mut ChaCha8Rng::seed_from_u64(seed));
+    /// Pays for these seconds and until the load is over, without waiting for answers. Returns once every request has ended.
+    pub async fn pay(self: &Arc<Self>, load: &Load, seconds: f64, is_over: &AtomicBool) -> Result<()> {
+        let (mesh, rng) = (&self.mesh, &mut ChaCha8Rng::seed_from_u64(self.mesh.seed));
         // Zipf's law in two orders: a few people pay most often, and a few other people's stalls are paid most often.
-        let [mut payers, mut stalls] = [(); 2].map(|()| mesh.plan.all(Node::is_honest_phone));
+        let [mut payers, mut stalls] = [(); 2].map(|()| mesh.plan.select(&load.payers).unwrap_or_default());
+        stalls.retain(|&node| mesh.plan.nodes[node].role != Role::Cheat);
+        ensure!(stalls.len() >= 2, "the load needs two honest payers");
         payers.shuffle(rng);
         stalls.shuffle(rng);
-        let by_rank = |power: f64| (1..=payers.len()).map(move |rank| (rank as f64).powf(-power));
-        let (Ok(activity), Ok(fame)) = (WeightedIndex::new(by_rank(0.7)), WeightedIndex::new(by_rank(1.0))) else {
-            return;
-        };
+        let by_rank = |count, power: f64| WeightedIndex::new((1..=count).map(|rank| (rank as f64).powf(-power)));
+        let (activity, fame) = (by_rank(payers.len(), 0.7)?, by_rank(stalls.len(), 1.0)?);
         let top_rate = load.peaks.iter().fold(load.rate, |top, peak| top.max(peak.rate));
         let (began, mut time, mut requests) = (mesh.history.now(), 0.0, JoinSet::new());
-        let mut next_sample = 0.0;
+        let (mut next_sample, mut requests_made) = (0.0, 0);
         loop {
             time -= (1.0 - rng.random::<f64>()).ln() / top_rate;
-            if time.is_nan() || time >= seconds {
+            if !time.is_finite() || time >= seconds && (mesh.plan.backlog.is_none() || is_over.load(SeqCst)) {
                 break;
             }
             if rng.random::<f64>() * top_rate >= load.rate_at(time) {
@@ -81,7 +89,9 @@ impl People {
             let is_sample = time >= next_sample;
             next_sample += if is_sample { seconds / spread::SAMPLES } else { 0.0 };
             let order = Order { due: Some(began + time), ..mesh.order(payee, amount) };
-            requests.spawn(self.clone().pay_one(payer, order, is_sample));
+            let looks = requests_made % (top_rate / LOOKS_A_SECOND).ceil() as usize == 0;
+            requests_made += 1;
+            requests.spawn(self.clone().pay_one([payer, payee], order, is_sample, looks));
             if rng.random_bool(MISTAKE_SHARE) {
                 requests.spawn(self.clone().err(payer, payee, rng.random()));
             }
@@ -89,15 +99,19 @@ impl People {
         }
         sleep(began + seconds - mesh.history.now()).await;
         requests.join_all().await;
+        Ok(())
     }
 
-    async fn pay_one(self: Arc<Self>, payer: usize, order: Order, is_sample: bool) {
+    async fn pay_one(self: Arc<Self>, [payer, payee]: [usize; 2], order: Order, is_sample: bool, looks: bool) {
         let (mesh, turn, disk) = (self.mesh.clone(), self.turns[payer].clone(), self.mesh.disks_lost(payer));
         let Some(paid) = mesh.pay(payer, &order, PATIENCE_SECONDS).await else { return };
         if let Some(due) = order.due.filter(|_| is_sample && paid.saved) {
             locked(&self.watchers).spawn(spread::follow(mesh.clone(), payer, paid.id.clone(), due));
         }
-        locked(&self.made).push(Made { payer, disk, order, id: paid.id.clone() });
+        locked(&self.made).push(Made { payer, payee, disk, order, id: paid.id.clone(), is_saved: paid.saved });
+        if looks {
+            mesh.advice(payee, &paid.id).await;
+        }
         let watchers = &mut *locked(&self.watchers);
         while watchers.try_join_next().is_some() {}
         watchers.spawn(async move {
@@ -136,21 +150,69 @@ impl People {
         made.get(made.len().checked_sub(back)?).cloned()
     }
 
-    /// Asks random nodes about payments and accounts, until it is dropped.
-    pub async fn ask_around(self: Arc<Self>, seed: u64) {
-        let (rng, mut questions) = (&mut ChaCha8Rng::seed_from_u64(seed), JoinSet::new());
-        let nodes = self.mesh.plan.all(|node| node.account.is_some());
-        while let (Some(&anyone), Some(&owner)) = (nodes.choose(rng), nodes.choose(rng)) {
+    /// Asks random nodes about payments and accounts, and payees for their advice, until it is dropped.
+    pub async fn ask_around(self: Arc<Self>) {
+        let (rng, mut questions) = (&mut ChaCha8Rng::seed_from_u64(self.mesh.seed), JoinSet::new());
+        let (nodes, owners) = (self.mesh.plan.all(|_| true), self.mesh.plan.all(|node| node.account.is_some()));
+        while let (Some(&anyone), Some(&owner)) = (nodes.choose(rng), owners.choose(rng)) {
             let (mesh, made, ask_payer) = (self.mesh.clone(), self.recall(rng), rng.random_bool(0.3));
+            let (old, idle) = (mesh.forged.sends.choose(rng).cloned(), self.idle_account(rng));
             questions.spawn(async move {
                 if let Some(made) = made {
                     mesh.payment(if ask_payer { made.payer } else { anyone }, &made.id).await;
+                    mesh.advice(made.payee, &made.id).await;
+                }
+                if let Some((id, payee)) = old {
+                    mesh.payment(anyone, &id).await;
+                    if let Some(payee) = payee {
+                        mesh.advice(payee, &id).await;
+                    }
                 }
                 mesh.account(anyone, owner).await;
+                if let Some(idle) = idle {
+                    mesh.account_at(anyone, &mesh.addresses[idle]).await;
+                }
             });
             while questions.try_join_next().is_some() {}
             sleep(1.0 / QUESTIONS_A_SECOND).await;
         }
+    }
+
+    /// More likely one of the first, among which are the backlog's cheats and their victims.
+    fn idle_account(&self, rng: &mut impl Rng) -> Option<usize> {
+        let count = self.mesh.plan.idle_accounts().count();
+        self.mesh.plan.idle_accounts().nth((count as f64 + 1.0).powf(rng.random()) as usize - 1)
+    }
+
+    /// Asks every node of the settled mesh what it holds, and about the cheats and a sample of accounts and payments.
+    pub async fn ask_last_questions(self: &Arc<Self>) {
+        let (plan, made) = (&self.mesh.plan, locked(&self.made).clone());
+        let saved = made.into_iter().filter(|made| made.is_saved).map(|made| (made.id, Some(made.payee)));
+        let payments: Arc<[_]> = self.mesh.forged.sends.iter().cloned().chain(saved).collect();
+        let (each, cheats) = (LAST_QUESTIONS / plan.nodes.len(), plan.all(|node| node.role == Role::Cheat));
+        let ask = |mesh: Arc<Mesh>, node| {
+            let (payments, owners) =
+                (payments.clone(), Vec::from_iter(cheats.iter().copied().step_by(2).chain([node, 1])));
+            async move {
+                mesh.record(node, Event::Status(mesh.status(node).await));
+                let owners = owners.into_iter().map(|owner| mesh.address(owner)).filter(|address| !address.is_empty());
+                for address in
+                    owners.chain(mesh.addresses.iter().take(each.min(60)).map(String::as_str)).collect::<Vec<_>>()
+                {
+                    mesh.account_at(node, address).await;
+                }
+                let rng = &mut ChaCha8Rng::seed_from_u64(node as u64);
+                for (id, _) in payments.choose_multiple(rng, each).collect::<Vec<_>>() {
+                    mesh.payment(node, id).await;
+                }
+                for (id, _) in
+                    payments.iter().filter(|(_, payee)| *payee == Some(node)).take(LAST_QUESTIONS).collect::<Vec<_>>()
+                {
+                    mesh.advice(node, id).await;
+                }
+            }
+        };
+        self.mesh.ask_each(plan.all(|_| true), ask).await;
     }
 
     /// Gives those who wait for "final" these seconds to see it.

@@ -92,18 +92,23 @@ pub(crate) fn replace_folder(to: &Path, from: Option<&Path>) -> Result<()> {
         Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
         _ => fs::create_dir_all(to)?,
     }
-    let mut queue: Vec<_> = from.map(|from| (from.to_owned(), to.to_owned())).into_iter().collect();
-    while let Some((from, to)) = queue.pop() {
-        for entry in fs::read_dir(&from).with_context(|| format!("copying {}", from.display()))? {
-            let entry = entry?;
-            let copy = to.join(entry.file_name());
-            if entry.file_type()?.is_dir() {
-                fs::create_dir(&copy)?;
-                queue.push((entry.path(), copy));
-            } else {
-                fs::copy(entry.path(), copy)?;
-            }
-        }
+    let Some(from) = from else { return Ok(()) };
+    for file in files_in(from)? {
+        let copy = to.join(file.strip_prefix(from)?);
+        fs::create_dir_all(copy.parent().unwrap_or(to))?;
+        fs::copy(file, copy)?;
     }
     Ok(())
+}
+
+/// Every file in a folder and below it.
+pub(crate) fn files_in(folder: &Path) -> Result<Vec<PathBuf>> {
+    let (mut files, mut folders) = (Vec::new(), vec![folder.to_owned()]);
+    while let Some(folder) = folders.pop() {
+        for entry in fs::read_dir(&folder).with_context(|| format!("listing {}", folder.display()))? {
+            let entry = entry?;
+            if entry.file_type()?.is_dir() { &mut folders } else { &mut files }.push(entry.path());
+        }
+    }
+    Ok(files)
 }

@@ -1,6 +1,7 @@
 //! The map of a mesh: every node and every link, laid out from a topology and a seed.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use rand::SeedableRng;
@@ -8,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Links, Topology};
+use crate::scenario::{Backlog, Links, Topology};
 use crate::shape::Profile;
 
 const MOST_NODES: usize = 20_000;
@@ -23,6 +24,8 @@ pub enum Role {
     Ledger,
     /// A node with an uplink.
     Gateway,
+    /// The node that mints and pays grants.
+    Agency,
     /// The only phone of its account.
     Phone,
     /// One of two phones that run one key.
@@ -64,6 +67,10 @@ pub struct Plan {
     pub accounts: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// The script that runs the ledgers' database, if that is PostgreSQL.
+    pub postgres: Option<PathBuf>,
+    /// What the valleys signed apart.
+    pub backlog: Option<Backlog>,
     joined: BTreeSet<[usize; 2]>,
 }
 
@@ -71,6 +78,10 @@ impl Node {
     /// Whether this is a phone that takes part in the load.
     pub fn is_honest_phone(&self) -> bool {
         self.role == Role::Phone
+    }
+
+    pub(crate) fn is_newcomer(&self) -> bool {
+        self.name.starts_with("newcomer")
     }
 }
 
@@ -81,8 +92,14 @@ impl Plan {
     /// Villages are rings with random chords, a valley is a ring of villages, and valleys stand in a line.
     pub fn new(topology: &Topology, links: &Links, seed: u64) -> Result<Self> {
         let &Topology { phones, gateways, cheats, valleys, bridges, .. } = topology;
-        let most =
-            phones.max(gateways).max(cheats).max(valleys).max(bridges).max(topology.neighbours).max(topology.walkers);
+        let most = phones
+            .max(gateways)
+            .max(cheats)
+            .max(valleys)
+            .max(bridges)
+            .max(topology.neighbours)
+            .max(topology.walkers)
+            .max(topology.newcomers);
         ensure!(most.max(topology.villages.unwrap_or(0)) <= MOST_NODES, "no count may pass {MOST_NODES}");
         ensure!(phones >= 2, "a mesh needs at least 2 phones");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
@@ -95,15 +112,29 @@ impl Plan {
 
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let ledger = Node { name: "ledger".into(), role: Role::Ledger, account: None, valley: None, village: None };
-        let mut plan =
-            Self { nodes: vec![ledger], links: vec![], accounts: 0, mirror: topology.mirror, joined: BTreeSet::new() };
+        let mut plan = Self {
+            nodes: vec![ledger.clone()],
+            links: vec![],
+            accounts: 0,
+            mirror: topology.mirror && topology.postgres.is_none(),
+            postgres: topology.postgres.clone(),
+            backlog: None,
+            joined: BTreeSet::new(),
+        };
         let mut villages = vec![Vec::new(); valleys * each];
         for phone in 0..phones {
             let village = phone * villages.len() / phones;
             plan.accounts += 1;
             villages[village].push(plan.add(format!("phone-{}", phone + 1), Role::Phone, village, each));
         }
-        for village in &villages {
+        if topology.line {
+            for (near, far) in (1..phones).zip(2..) {
+                let is_ridge = plan.nodes[near].valley != plan.nodes[far].valley;
+                plan.join(far, near, if is_ridge { links.ridge } else { links.village });
+            }
+        }
+        let bridges = if topology.line { 0 } else { bridges };
+        for village in villages.iter().filter(|_| !topology.line) {
             for (place, &phone) in village.iter().enumerate() {
                 plan.join(phone, village[(place + 1) % village.len()], links.village);
             }
@@ -132,8 +163,11 @@ impl Plan {
 
         let mut settle = |plan: &mut Self, name, role, village: usize| {
             let node = plan.add(name, role, village, each);
-            for &phone in villages[village].choose_multiple(rng, PHONES_A_GATEWAY_HEARS) {
+            for &phone in villages[village].choose_multiple(rng, PHONES_A_GATEWAY_HEARS).filter(|_| !topology.line) {
                 plan.join(node, phone, links.village);
+            }
+            if topology.line {
+                plan.join(node, villages[village][usize::from(village > 0 && role == Role::Cheat)], links.village);
             }
             node
         };
@@ -152,8 +186,32 @@ impl Plan {
             plan.accounts += 1;
             plan.add(format!("walker-{}", walker + 1), Role::Phone, walker % villages.len(), each);
         }
+        for (newcomer, valley) in (1..=topology.newcomers).zip((1..=valleys).cycle()) {
+            plan.accounts += 1;
+            let node = plan.add(format!("newcomer-{newcomer}"), Role::Phone, valley * each - 1, each);
+            plan.join(node, by_valley[valley - 1][by_valley[valley - 1].len() - 1], links.ridge);
+        }
+        let gateways = plan.all(|node| node.role == Role::Gateway);
+        if topology.agency {
+            plan.nodes.push(Node {
+                name: "agency".into(),
+                role: Role::Agency,
+                account: Some(0),
+                ..plan.nodes[1].clone()
+            });
+            plan.join(plan.nodes.len() - 1, gateways[0], links.village);
+        }
+        if plan.postgres.is_some() {
+            plan.nodes.push(Node { name: "ledger-2".into(), ..ledger });
+            gateways.into_iter().for_each(|gateway| plan.join(gateway, plan.nodes.len() - 1, links.uplink));
+        }
         plan.accounts += topology.idle_accounts;
         Ok(plan)
+    }
+
+    /// The numbers of the accounts that have no node.
+    pub(crate) fn idle_accounts(&self) -> impl Iterator<Item = usize> {
+        1 + self.nodes.iter().filter_map(|node| node.account).max().unwrap_or(0)..=self.accounts
     }
 
     /// A run begins and ends with every link up, and then all must agree.
@@ -191,8 +249,11 @@ impl Plan {
     }
 
     /// The nodes that a target names: one node, `phones`, `gateways`, `cheats`, `cheat-N`, `village-N`, `valley-N` or
-    /// `valley-N..M`.
+    /// `valley-N..M`; or several of those, with commas between.
     pub fn select(&self, target: &str) -> Result<Vec<usize>> {
+        if let Some((first, rest)) = target.split_once(',') {
+            return Ok([self.select(first)?, self.select(rest.trim_start())?].concat());
+        }
         let number = |prefix| target.strip_prefix(prefix).and_then(|rest: &str| rest.parse::<usize>().ok());
         let ends = target.strip_prefix("valley-").and_then(|rest| rest.split_once(".."));
         let valleys = ends.and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));

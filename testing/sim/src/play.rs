@@ -1,49 +1,66 @@
 //! One run of a scenario on a mesh that has started: settle, pay under faults, heal, settle, and ask.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result};
 
+use crate::client::sleep;
 use crate::faults::{self, Step};
-use crate::load::People;
+use crate::history::Event;
+use crate::load::Clients;
 use crate::mesh::Mesh;
 use crate::scenario::Scenario;
-use crate::{report, story};
+use crate::{aimed, report, story};
 
 /// `begin` is called as the load and the timeline start.
-pub(crate) async fn play(
-    mesh: &Arc<Mesh>,
-    scenario: &Scenario,
-    steps: Vec<Step>,
-    seed: u64,
-    begin: impl FnOnce(),
-) -> Result<()> {
-    let say = |line: &str| println!("{line}");
-    mesh.settle(scenario.settle_seconds).await.context("before the first payment")?;
-    let before = mesh.carried();
+pub(crate) async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>, begin: impl FnOnce()) -> Result<()> {
+    let ready = match scenario.backlog {
+        Some(_) => mesh.await_blocks(0, scenario.settle_seconds).await,
+        None => mesh.settle(scenario.settle_seconds).await,
+    };
+    ready.context("before the first payment")?;
+    let (before, clients) = (mesh.carried(), Clients::new(mesh));
     if scenario.story {
-        story::tell(mesh, &say).await?;
+        story::tell(mesh, &|line| println!("{line}")).await?;
     } else {
-        say(&format!("The grants are settled after {:.1} s. Paying for {} s.", mesh.history.now(), scenario.seconds));
-        let people = People::new(mesh);
+        println!("The mesh is ready after {:.1} s. Paying for {} s.", mesh.history.now(), scenario.seconds);
         begin();
-        let busy = async {
-            tokio::join!(people.pay(&scenario.load, scenario.seconds, seed), faults::inflict(mesh, steps, say))
-        };
-        let settled = async {
-            busy.await;
-            mesh.notice_deaths();
-            mesh.heal_all()?;
-            let began = mesh.history.now();
-            mesh.settle(scenario.settle_seconds).await?;
-            say(&format!("Settled {:.1} s after the last answer and the last fault.", mesh.history.now() - began));
-            anyhow::Ok(())
-        };
-        tokio::select! { outcome = settled => outcome?, () = people.clone().ask_around(seed) => {} }
-        people.finish(report::PATIENCE_SECONDS).await;
+        tokio::select! {
+            outcome = pay_and_settle(mesh, scenario, steps, &clients) => outcome?,
+            () = clients.clone().ask_around() => {}
+        }
+        clients.finish(report::PATIENCE_SECONDS).await;
     }
     mesh.record_traffic(&before);
-    mesh.ask_last_questions().await;
+    mesh.history.record("", Event::Settled);
+    clients.ask_last_questions().await;
+    Ok(())
+}
+
+async fn pay_and_settle(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>, clients: &Arc<Clients>) -> Result<()> {
+    let is_over = Arc::new(AtomicBool::new(false));
+    // People pay on until every node holds the backlog. That time comes off the limit for settling.
+    let overtime = async {
+        tokio::join!(mesh.open_links(0.3), sleep(scenario.seconds));
+        let (began, blocks) = (mesh.history.now(), scenario.backlog.as_ref().map(|_| mesh.forged.blocks));
+        let merged = async { mesh.await_blocks(blocks?, scenario.settle_seconds).await.err() }.await;
+        is_over.store(true, SeqCst);
+        merged.map_or(Ok(mesh.history.now() - began), Err)
+    };
+    let aimed = Vec::from_iter(scenario.aimed.iter().map(|aim| aim.get_ref().clone()));
+    let (overtime, missed, paid, ()) = tokio::join!(
+        overtime,
+        aimed::strike(mesh, &aimed, 0.0, mesh.seed, &is_over),
+        clients.pay(&scenario.load, scenario.seconds, &is_over),
+        faults::inflict(mesh, steps),
+    );
+    paid.and(missed)?.into_iter().for_each(|what| mesh.history.record("", Event::Trouble { what }));
+    mesh.notice_deaths();
+    mesh.heal_all()?;
+    let began = mesh.history.now();
+    mesh.settle(scenario.settle_seconds - overtime?).await?;
+    println!("Settled {:.1} s after the last answer and the last fault.", mesh.history.now() - began);
     Ok(())
 }
 

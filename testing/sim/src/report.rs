@@ -142,7 +142,7 @@ impl Report {
                 payment.saved = payment.saved.or(paid.saved.then_some(entry.t));
             }
         }
-        for seen in record.sightings().filter(|seen| seen.status.is_final) {
+        for seen in record.observations().filter(|seen| seen.status.is_final) {
             final_at.entry((seen.node, seen.id)).or_insert(seen.t);
         }
         let end = record.settled.or(record.history.last().map(|entry| entry.t)).unwrap_or(0.0);

@@ -1,5 +1,8 @@
 //! The scenario file: who is where, how good the links are, how much is paid, and what goes wrong when.
 
+use std::fmt;
+use std::path::PathBuf;
+
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -33,6 +36,10 @@ pub struct Scenario {
     /// The timeline.
     #[serde(rename = "fault")]
     pub faults: Vec<Spanned<Fault>>,
+    /// Faults that wait for a moment on a node.
+    pub aimed: Vec<Spanned<Aimed>>,
+    /// What the valleys signed apart before the run.
+    pub backlog: Option<Backlog>,
     /// The path of a contact trace, from the scenario's folder.
     pub contacts: Option<Spanned<String>>,
     /// The cuts that replay it.
@@ -48,6 +55,12 @@ pub struct Topology {
     pub phones: usize,
     /// More honest phones, whose only links are those of the contact trace.
     pub walkers: usize,
+    /// More honest phones, each with one neighbour, an empty disk and an unclaimed grant.
+    pub newcomers: usize,
+    /// Whether the agency runs a node, next to the first gateway.
+    pub agency: bool,
+    /// Whether the phones stand in one line, from the first gateway to the last valley's end.
+    pub line: bool,
     /// Nodes with an uplink to the ledger.
     pub gateways: usize,
     /// Accounts whose key runs on two more phones, in the first valley and in the last.
@@ -64,8 +77,22 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// A script that runs replicated PostgreSQL. Two ledger processes then share that database.
+    pub postgres: Option<PathBuf>,
     /// On many machines, each of these targets has one to itself.
     pub apart: Vec<String>,
+}
+
+/// Payments among the idle accounts that each valley has and the others lack. The run then begins with nothing settled.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Backlog {
+    /// How many, for each valley.
+    pub payments: Vec<usize>,
+    /// Accounts that pay a phone in every valley, and then trade in every valley.
+    pub cheats: usize,
+    /// Accounts in the last valley that are paid by a cheat, and spend the money onward.
+    pub victims: usize,
 }
 
 /// One profile for each kind of link.
@@ -91,6 +118,8 @@ pub struct Load {
     /// Payments a second, on average.
     #[serde(deserialize_with = "time_or_rate")]
     pub rate: f64,
+    /// The target that pays. All of its nodes but the cheats are paid too.
+    pub payers: String,
     /// Spells with another rate.
     pub peaks: Vec<Peak>,
     /// The cents that each account starts with.
@@ -140,6 +169,64 @@ pub struct Fault {
     /// Wipe or roll back the ledger's mirror, not its main copy.
     #[serde(default)]
     pub mirror: bool,
+    /// After a fault of the database, the seconds in which a new payment must be final.
+    pub within: Option<u32>,
+}
+
+/// Faults that strike a node one after another, each as soon as its moment is seen.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Aimed {
+    /// When to start watching.
+    #[serde(default, deserialize_with = "time_or_rate")]
+    pub at: f64,
+    /// The nodes, each of which is watched by itself.
+    pub target: String,
+    /// Only this many of them, drawn at random.
+    pub pick: Option<usize>,
+    /// In order.
+    pub strikes: Vec<Strike>,
+}
+
+/// One aimed fault.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Strike {
+    /// What to wait for.
+    pub when: Moment,
+    /// One of these is drawn.
+    #[serde(rename = "do")]
+    pub actions: Vec<Action>,
+    /// Seconds until it is undone. Unless given, 1 to 8 for a pause or a cut, and none for the others.
+    #[serde(rename = "for")]
+    pub lasts: Option<f64>,
+    /// The run fails unless this struck at least one node.
+    #[serde(default)]
+    pub needed: bool,
+}
+
+/// What a node is doing, as its status shows it.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "kebab-case")]
+pub enum Moment {
+    /// Within a second of the strike before, when it may be recovering from that.
+    Starting,
+    /// Answering, 1 to 15 s after the strike before.
+    Running,
+    /// It has caught up, and signs payments or checkpoints.
+    Signing,
+    /// Part of a large bundle has arrived.
+    Downloading,
+    /// Part of a large bundle is in its lattice.
+    Admitting,
+    /// Part of a large backlog has just turned final.
+    Settling,
+}
+
+impl fmt::Display for Moment {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&format!("{self:?}").to_lowercase())
+    }
 }
 
 /// What can go wrong.
@@ -154,6 +241,16 @@ pub enum Action {
     Wipe,
     /// Copy the disk and run on; then SIGKILL, and a restart from the copy.
     RollBack,
+    /// A wipe that takes the key too, which is then restored from its phrase.
+    Restore,
+    /// SIGKILL, then a restart with one bit flipped in one file.
+    Corrupt,
+    /// End the database's primary server, then start it again.
+    KillPrimary,
+    /// Stop it without closing its connections, then wake it.
+    FreezePrimary,
+    /// The agency pays grants to the idle accounts, while its command and its node fail.
+    PayGrants,
     /// Cut links, then heal them.
     Cut,
     /// Leave a phone with one neighbour, pay, and destroy the sender's disk the moment after "saved".
@@ -172,6 +269,16 @@ pub enum Action {
     AnchorHigher,
 }
 
+impl Action {
+    pub(crate) fn loses_a_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::RollBack | Self::Restore | Self::Corrupt)
+    }
+
+    pub(crate) fn is_on_the_database(self) -> bool {
+        matches!(self, Self::KillPrimary | Self::FreezePrimary)
+    }
+}
+
 impl Default for Scenario {
     fn default() -> Self {
         Self {
@@ -184,6 +291,8 @@ impl Default for Scenario {
             links: Links::default(),
             load: Load::default(),
             faults: Vec::new(),
+            aimed: Vec::new(),
+            backlog: None,
             contacts: None,
             partings: Vec::new(),
         }
@@ -195,6 +304,10 @@ impl Default for Topology {
         Self {
             phones: 12,
             walkers: 0,
+            newcomers: 0,
+            agency: false,
+            line: false,
+            postgres: None,
             gateways: 2,
             cheats: 0,
             idle_accounts: 0,
@@ -210,7 +323,7 @@ impl Default for Topology {
 
 impl Default for Load {
     fn default() -> Self {
-        Self { rate: 23.0, peaks: Vec::new(), grant: 5_000_000 }
+        Self { rate: 23.0, payers: "phones".into(), peaks: Vec::new(), grant: 5_000_000 }
     }
 }
 
@@ -226,7 +339,18 @@ impl Fault {
     /// A fault that happens once, to all of its target.
     pub fn once(at: f64, action: Action, target: &str, lasts: f64) -> Self {
         let target = target.to_owned();
-        Self { at, action, target, pick: None, lasts, every: 0.0, from: None, one_way: false, mirror: false }
+        Self {
+            at,
+            action,
+            target,
+            pick: None,
+            lasts,
+            every: 0.0,
+            from: None,
+            one_way: false,
+            mirror: false,
+            within: None,
+        }
     }
 }
 
@@ -238,6 +362,7 @@ impl Scenario {
         for fault in self.faults.iter_mut().map(Spanned::get_mut) {
             (fault.at, fault.lasts, fault.every) = (fault.at * factor, fault.lasts * factor, fault.every * factor);
         }
+        self.aimed.iter_mut().for_each(|aim| aim.get_mut().at *= factor);
         for peak in &mut self.load.peaks {
             (peak.at, peak.lasts) = (peak.at * factor, peak.lasts * factor);
         }

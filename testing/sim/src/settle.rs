@@ -1,4 +1,4 @@
-//! Waiting for a healed mesh to come to rest, and the last questions to it.
+//! Waiting for a healed mesh to come to rest.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -35,14 +35,18 @@ impl Mesh {
 
     async fn is_at_rest(self: &Arc<Self>) -> Result<()> {
         let before = self.agreed().await?;
-        let mut owners = self.plan.all(|node| node.account.is_some());
+        let mut owners = self.plan.all(|node| node.account.is_some() && node.role != Role::Agency);
         owners.dedup_by_key(|&mut node| self.plan.nodes[node].account);
-        let (expected, mut held) = (i128::from(self.grant) * owners.len() as i128, 0);
+        let (mut expected, mut held) = (i128::from(self.grant) * owners.len() as i128, 0);
+        for (id, _) in self.forged.sends.iter().filter(|(_, payee)| payee.is_some()) {
+            let Some(moved) = self.payment(1, id).await.and_then(|told| told.moved) else { bail!("{id} is unknown") };
+            expected += i128::from(moved);
+        }
         for (node, told) in self.ask_each(owners, |mesh, node| async move { mesh.account(node, node).await }).await {
             let Some(account) = told else { bail!("{} does not tell its own balance", self.name(node)) };
             held += i128::from(account.balance);
         }
-        ensure!(held == expected, "the wallets hold {held} cents of the {expected} that they were granted");
+        ensure!(held == expected, "the wallets hold {held} cents of the {expected} that they were granted or sent");
         ensure!(self.agreed().await? == before, "blocks are still being signed");
         Ok(())
     }
@@ -66,19 +70,21 @@ impl Mesh {
         }
     }
 
-    /// Marks the mesh as settled, and asks every node what it holds and what it makes of each cheat.
-    pub(crate) async fn ask_last_questions(self: &Arc<Self>) {
-        self.history.record("", Event::Settled);
-        let ask = |mesh: Arc<Self>, node| async move {
-            let status = mesh.status(node).await;
-            mesh.record(node, Event::Status(status));
-            if mesh.plan.nodes[node].role != Role::Ledger {
-                for owner in mesh.plan.all(|other| other.role == Role::Cheat).into_iter().step_by(2).chain([node, 1]) {
-                    mesh.account(node, owner).await;
-                }
+    /// Waits until every node answers, and holds at least so many blocks.
+    pub(crate) async fn await_blocks(self: &Arc<Self>, blocks: usize, seconds: f64) -> Result<()> {
+        let deadline = self.history.now() + seconds;
+        loop {
+            ensure!(!self.notice_deaths(), "a node ended by itself");
+            let ask = |mesh: Arc<Self>, node| async move { mesh.status(node).await.told.map(|told| told.blocks) };
+            let mut held = self.ask_each(self.plan.all(|_| true), ask).await;
+            held.retain(|_, held| *held < Some(blocks));
+            let behind: Vec<_> = held.into_iter().map(|(node, held)| (self.name(node), held)).collect();
+            if behind.is_empty() {
+                return Ok(());
             }
-        };
-        self.ask_each(self.plan.all(|_| true), ask).await;
+            ensure!(self.history.now() < deadline, "not all held {blocks} blocks in {seconds:.0} s: {behind:?}");
+            sleep(0.2).await;
+        }
     }
 
     /// Asks these nodes, many at once.

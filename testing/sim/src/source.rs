@@ -5,31 +5,21 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 
 use crate::contacts;
-use crate::plan::Plan;
-use crate::scenario::{Action, Fault, Scenario};
+use crate::plan::{Plan, Role};
+use crate::scenario::{Action, Aimed, Backlog, Fault, Scenario, Topology};
+
+macro_rules! built_in {
+    ($($name:literal)*) => { &[$(($name, include_str!(concat!("../../../scenarios/", $name, ".toml")))),*] };
+}
 
 /// The scenarios that ship inside the binary, by name.
-pub const BUILT_IN: &[(&str, &str)] = &[
-    ("story", include_str!("../../../scenarios/story.toml")),
-    ("steady", include_str!("../../../scenarios/steady.toml")),
-    ("flood", include_str!("../../../scenarios/flood.toml")),
-    ("lost-sender", include_str!("../../../scenarios/lost-sender.toml")),
-    ("lost-witness", include_str!("../../../scenarios/lost-witness.toml")),
-    ("alone", include_str!("../../../scenarios/alone.toml")),
-    ("gateway-storm", include_str!("../../../scenarios/gateway-storm.toml")),
-    ("higher-hash", include_str!("../../../scenarios/higher-hash.toml")),
-    ("forgetful", include_str!("../../../scenarios/forgetful.toml")),
-    ("hasty", include_str!("../../../scenarios/hasty.toml")),
-    ("hasty-old", include_str!("../../../scenarios/hasty-old.toml")),
-    ("hasty-lossy", include_str!("../../../scenarios/hasty-lossy.toml")),
-    ("ledger-disks", include_str!("../../../scenarios/ledger-disks.toml")),
-    ("walker", include_str!("../../../scenarios/walker.toml")),
-    ("chaos", include_str!("../../../scenarios/chaos.toml")),
-    ("chaos-far", include_str!("../../../scenarios/chaos-far.toml")),
-    ("peak", include_str!("../../../scenarios/peak.toml")),
-    ("power-cuts", include_str!("../../../scenarios/power-cuts.toml")),
-    ("whole-valley", include_str!("../../../scenarios/whole-valley.toml")),
-];
+pub const BUILT_IN: &[(&str, &str)] = built_in!(
+    "story" "steady" "flood" "walker" "chaos" "chaos-far"
+    "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy"
+    "gateway-storm" "higher-hash" "ledger-disks" "drain" "grants" "failover" "failover-bulk"
+    "merge" "merge-wipe" "returning-valley" "far" "far-bulk"
+    "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
+);
 
 /// Their contact traces, by the path that they give.
 const BUILT_IN_CONTACTS: &[(&str, &str)] =
@@ -73,6 +63,13 @@ impl Source {
         for fault in &scenario.faults {
             check(fault.get_ref(), &plan, &scenario).map_err(|error| self.blame(fault.span().start, error))?;
         }
+        for aim in &scenario.aimed {
+            check_aim(aim.get_ref(), &plan, &scenario).map_err(|error| self.blame(aim.span().start, error))?;
+        }
+        let blame = |table, error| self.blame(self.text.find(table).unwrap_or(0), error);
+        plan.select(&scenario.load.payers).map_err(|error| blame("[load]", error))?;
+        check_backlog(&scenario).map_err(|error| blame("[backlog]", error))?;
+        plan.backlog = scenario.backlog.clone();
         Ok((scenario, plan))
     }
 
@@ -91,6 +88,29 @@ impl Source {
     }
 }
 
+fn check_backlog(scenario: &Scenario) -> Result<()> {
+    let Some(Backlog { payments, cheats, victims }) = &scenario.backlog else { return Ok(()) };
+    let Topology { valleys, idle_accounts, .. } = scenario.topology;
+    ensure!(payments.len() == valleys, "`payments` needs one number for each valley");
+    ensure!(idle_accounts >= cheats + victims + 2 * valleys, "there are too few `idle_accounts` for this backlog");
+    ensure!(!scenario.story, "the story has no backlog");
+    Ok(())
+}
+
+fn check_aim(aim: &Aimed, plan: &Plan, scenario: &Scenario) -> Result<()> {
+    for strike in &aim.strikes {
+        ensure!(!strike.actions.is_empty(), "`do` needs at least one fault");
+        ensure!(
+            strike.lasts.is_none_or(|lasts| (0.0..=scenario.settle_seconds).contains(&lasts)),
+            "`for` is out of range"
+        );
+        for &action in &strike.actions {
+            check(&Fault { pick: aim.pick, ..Fault::once(aim.at, action, &aim.target, 0.0) }, plan, scenario)?;
+        }
+    }
+    Ok(())
+}
+
 fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
     let nodes = plan.select(&fault.target)?;
     fault.from.as_deref().map(|from| plan.select(from)).transpose()?;
@@ -98,15 +118,21 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
     ensure!(fault.every == 0.0 || scenario.seconds / fault.every < MOST_FAULTS, "`every` is too short");
     ensure!(fault.pick != Some(0), "`pick` must be at least 1");
     ensure!(fault.action == Action::Cut || (fault.from.is_none() && !fault.one_way), "only a cut has two sides");
-    let loses_disk = matches!(fault.action, Action::Wipe | Action::RollBack);
+    let loses_disk = fault.action.loses_a_disk();
     ensure!(!fault.mirror || (loses_disk && nodes == [Plan::LEDGER]), "only the ledger has a mirror to lose");
     let loses_ledger = loses_disk && nodes.contains(&Plan::LEDGER);
-    ensure!(!loses_ledger || scenario.topology.mirror, "a ledger without a mirror cannot outlive its disk");
+    ensure!(!loses_ledger || plan.mirror, "a ledger without a mirror cannot outlive its disk");
+    ensure!(fault.within.is_none() || fault.action.is_on_the_database(), "only a fault of the database has `within`");
     match fault.action {
         Action::DoubleSpend | Action::AnchorHigher => {
             ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
         }
+        Action::KillPrimary | Action::FreezePrimary => ensure!(plan.postgres.is_some(), "there is no `postgres`"),
+        Action::PayGrants => {
+            ensure!(nodes.iter().all(|&node| plan.nodes[node].role == Role::Agency), "the target must be the agency");
+        }
         Action::LoseSender
+        | Action::Restore
         | Action::LoseWitness
         | Action::ReturnInHaste
         | Action::RollBackInHaste
@@ -143,6 +169,8 @@ mod tests {
             ("\ncontacts = 'missing.csv'", 2, "cannot read missing.csv"),
             ("\n\n[[fault]]\nat = 1\ndo = 'melt'\ntarget = 'ledger'", 5, "unknown variant"),
             ("\n\n[[fault]]\nat = 1\ndo = 'kill'\ntarget = 'phone-99'", 3, "phone-99"),
+            ("\n[backlog]\npayments = [5, 5]", 2, "idle_accounts"),
+            ("\n[[aimed]]\ntarget = 'ledger'\nstrikes = [{ when = 'signing', do = ['restore'] }]", 2, "phones"),
             ("\n[[fault]]\nat = 1\ndo = 'double-spend'\ntarget = 'phone-1'", 2, "cheat"),
         ] {
             let source = Source { name: "a.toml".into(), text: text.into() };

@@ -49,7 +49,7 @@ pub(crate) fn times(record: &Record, end: f64) -> Vec<f64> {
             samples.insert(id.as_str(), (due, BTreeMap::new()));
         }
     }
-    for seen in record.sightings().filter(|seen| record.nodes[seen.node].role == Role::Phone) {
+    for seen in record.observations().filter(|seen| record.nodes[seen.node].role == Role::Phone) {
         if let Some((_, first_told)) = samples.get_mut(seen.id) {
             first_told.entry(seen.node).or_insert(seen.t);
         }

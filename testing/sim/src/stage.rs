@@ -9,6 +9,7 @@ use crate::client::{sleep, until};
 use crate::history::{Paid, Verdict};
 use crate::mesh::{Disk, Mesh};
 use crate::plan::{Node, Plan};
+use crate::scenario::{Action, Fault};
 
 /// How long a step may take on a link that is up.
 pub(crate) const STEP_SECONDS: f64 = 60.0;
@@ -149,6 +150,40 @@ impl Mesh {
         self.heal(cut);
         block_in_place(|| self.restart(phone))?;
         self.pay_saved(phone, witness, 2424).await.map(drop)
+    }
+
+    /// Kills or freezes the database's primary server, and brings it back as a standby.
+    pub(crate) async fn fail_primary(&self, fault: &Fault) -> Result<()> {
+        let database = self.database.as_ref().context("the ledger has no database servers")?;
+        let _turn = database.turn.lock().await;
+        let run = |verb, server: Option<&str>| block_in_place(|| database.run(verb, server));
+        let is_freeze = fault.action == Action::FreezePrimary;
+        if is_freeze {
+            // The worst case: an etcd leader that wakes can revoke the new primary's lease.
+            run("elect", Some(&run("primary", None)?))?;
+        }
+        if fault.within.is_some() {
+            self.settle_one().await?;
+            sleep(rand::random_range(3.0..5.0)).await;
+        }
+        let (primary, began) = (run("primary", None)?, self.history.now());
+        run(if is_freeze { "freeze" } else { "kill" }, Some(&primary))?;
+        let settled = if fault.within.is_some() { self.settle_one().await } else { Ok(()) };
+        let outage = self.history.now() - began;
+        sleep(fault.lasts - outage).await;
+        run("revive", Some(&primary)).and_then(|_| run("ready", None)).and(settled)?;
+        if let Some(limit) = fault.within {
+            println!("          A payment made after that fault was final in {outage:.1} s.");
+            ensure!(outage <= limit.into(), "settlement took {outage:.1} s to resume");
+        }
+        Ok(())
+    }
+
+    /// Pays, and waits until the payment is final.
+    async fn settle_one(&self) -> Result<()> {
+        let paid = self.pay_saved(1, 2, 1111).await?;
+        let is_final = || async { self.payment(1, &paid.id).await.filter(|told| told.is_final) };
+        until(2.0 * STEP_SECONDS, "a payment to be final", is_final).await.map(drop)
     }
 
     /// Cuts a phone off, and pays on it for these seconds. The check sees to it that it never says "saved".

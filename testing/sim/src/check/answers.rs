@@ -1,17 +1,19 @@
 //! The answers to questions: verdicts, balances and statuses, against how things really ended.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::record::{Record, Sighting};
+use super::funds::Funds;
+use super::record::{Observation, Record};
 use super::settlement::Balances;
 use super::{Findings, Promise};
 use crate::history::{Account, Call, Entry, Event, Verdict};
 use crate::plan::Role;
 
-pub(super) fn check(record: &Record, balances: &Balances, findings: &mut Findings) {
+pub(super) fn check(record: &Record, balances: &Balances, funds: &Funds, findings: &mut Findings) {
+    funded_payments_stand(record, funds, findings);
     final_stands(record, findings);
     final_needs_the_ledger(record, findings);
-    empty_nodes_wait(record, findings);
+    empty_nodes_wait(record, funds, findings);
     let mut digest = None;
     for entry in &record.history {
         match &entry.event {
@@ -27,6 +29,7 @@ pub(super) fn check(record: &Record, balances: &Balances, findings: &mut Finding
                     account(record, balances, entry, (address, call.sent, told), findings);
                 }
             }
+            Event::History { call, .. } => is_well_formed(record, entry, call, findings),
             Event::Status(call) => {
                 is_well_formed(record, entry, call, findings);
                 if let Some(told) = call.told.as_ref().filter(|_| record.is_late(call.sent)) {
@@ -52,30 +55,58 @@ fn is_well_formed<T>(record: &Record, entry: &Entry, call: &Call<T>, findings: &
 }
 
 /// A node that started empty says 503 about accounts until it has had all that one peer had, the forged history included.
-fn empty_nodes_wait(record: &Record, findings: &mut Findings) {
-    let enrolled: BTreeSet<_> = record.before.values().map(|block| &block.account).collect();
-    let mut wiped = BTreeMap::new();
+fn empty_nodes_wait(record: &Record, funds: &Funds, findings: &mut Findings) {
+    let (mut wiped, mut at_the_ledger) = (BTreeMap::new(), BTreeMap::new());
+    let is_only_ledger = record.nodes.values().filter(|node| node.role == Role::Ledger).count() == 1;
     for Entry { t, node, event } in &record.history {
         match event {
             Event::DiskLost { empty } => drop(wiped.insert(node, empty.then_some(*t))),
+            Event::Account { address, call } if record.nodes[node].role == Role::Ledger => {
+                // A new ledger knows only the accounts that gateways have brought to it, but those it must never deny.
+                let mut since =
+                    [Some(node), None].into_iter().filter_map(|teller| at_the_ledger.get(&(teller, address)));
+                findings.require(
+                    call.status != 404 || since.all(|since| *since >= call.sent),
+                    Promise::Contract,
+                    || format!("{node} denied at {t:.2} s that {address} is enrolled"),
+                );
+                if call.told.is_some() {
+                    at_the_ledger.entry((Some(node), address)).or_insert(*t);
+                }
+            }
             Event::Account { address, call } => {
+                let mut require = |holds, what: &str| {
+                    findings.require(holds, Promise::Contract, || format!("at {t:.2} s, of {address}, {node} {what}"));
+                };
+                require(call.status != 404 || !funds.enrolled.contains(address.as_str()), "denied that it is enrolled");
+                let Some(told) = call.told else { continue };
                 let since = wiped.get(node).copied().flatten().filter(|since| *since < call.sent);
                 let is_blind = since.is_some_and(|since| record.nodes[node].was_cut_off(since, *t));
-                findings.require(call.told.is_none() || !is_blind, Promise::Contract, || {
-                    format!("{node} told a balance at {t:.2} s, and had met nobody since it was wiped")
-                });
-                findings.require(call.status != 404 || !enrolled.contains(address), Promise::Contract, || {
-                    format!("{node} denied at {t:.2} s that {address} is enrolled")
-                });
+                require(!is_blind, "told a balance, and had met nobody since it was wiped");
+                require(funds.is_possible(address, told.balance.into()), "told a balance that leaves out the grant");
+                if told.final_balance > 0 && is_only_ledger {
+                    at_the_ledger.entry((None, address)).or_insert(*t);
+                }
             }
             _ => {}
         }
     }
 }
 
+/// No cheat can make a payment bounce if its honest payer's grant covers all that she ever sent.
+fn funded_payments_stand(record: &Record, funds: &Funds, findings: &mut Findings) {
+    for seen in record.observations().filter(|seen| seen.status.verdict > Verdict::Applied) {
+        let payer = record.ledger.get(seen.id).map(|send| &send.account);
+        let is_safe = payer.is_some_and(|payer| funds.covers(payer, 0) && !record.cheats.contains(payer));
+        findings.require(!is_safe, Promise::Balances, || {
+            format!("{} rejected {} at {:.2} s, though it was honest and funded", seen.node, seen.id, seen.t)
+        });
+    }
+}
+
 fn final_stands(record: &Record, findings: &mut Findings) {
     let mut final_since = BTreeMap::<_, (f64, f64)>::new();
-    for Sighting { node, id, sent, t, status } in record.sightings() {
+    for Observation { node, id, sent, t, status, is_history } in record.observations() {
         let last = record.ledger.get(id);
         // A loser can be final on a node before the ledger has heard of it.
         let may_be_underway = last.is_none() && status.verdict == Verdict::Lost && record.settled.is_none();
@@ -84,8 +115,8 @@ fn final_stands(record: &Record, findings: &mut Findings) {
             format!("{node} showed {id} as {status:?} at {t:.2} s, and it ended as {last:?}")
         });
         if status.is_final {
-            final_since.insert((node, id), (sent, t));
-        } else if let Some(&earlier) = final_since.get(&(node, id)) {
+            final_since.insert((node, id, is_history), (sent, t));
+        } else if let Some(&earlier) = final_since.get(&(node, id, is_history)) {
             // A checkpoint is relayed data, which a crash may take back for a while.
             findings.require(!record.nodes[node].must_remember(earlier, (sent, t)), Promise::Finality, || {
                 format!("{node} showed {id} as final at {:.2} s, and as provisional at {t:.2} s", earlier.1)
@@ -95,18 +126,9 @@ fn final_stands(record: &Record, findings: &mut Findings) {
 }
 
 fn final_needs_the_ledger(record: &Record, findings: &mut Findings) {
-    let (mut first_asked, mut ordered) = (BTreeMap::<_, f64>::new(), BTreeMap::new());
-    for (entry, pay) in record.pays() {
-        let first = first_asked.entry((&entry.node, &pay.order.key)).or_insert(pay.call.sent);
-        *first = first.min(pay.call.sent);
-    }
-    for (entry, pay) in record.pays() {
-        if let Some(paid) = &pay.call.told {
-            ordered.entry(paid.id.as_str()).or_insert(first_asked[&(&entry.node, &pay.order.key)]);
-        }
-    }
+    let ordered = record.order_times();
     let ledgers: Vec<_> = record.nodes.values().filter(|node| node.role == Role::Ledger).collect();
-    for seen in record.sightings().filter(|seen| seen.status.is_final && seen.status.verdict != Verdict::Lost) {
+    for seen in record.observations().filter(|seen| seen.status.is_final && seen.status.verdict != Verdict::Lost) {
         let Some(&asked) = ordered.get(seen.id) else { continue };
         findings.require(ledgers.iter().any(|ledger| !ledger.was_cut_off(asked, seen.t)), Promise::Finality, || {
             format!("{} showed {} as final at {:.2} s, before a ledger could know it", seen.node, seen.id, seen.t)

@@ -40,12 +40,12 @@ impl<'a> Untainted<'a> {
     /// So is every answer, and only a crash makes a node wait again for what it had decided.
     pub fn check_answers(&self, record: &Record, findings: &mut Findings) {
         let mut decided = BTreeMap::new();
-        for seen in record.sightings().filter(|seen| self.0.contains_key(seen.id)) {
+        for seen in record.observations().filter(|seen| self.0.contains_key(seen.id)) {
             let (node, id, t) = (seen.node, seen.id, seen.t);
             self.check_verdict(id, seen.status.verdict, || format!("{node} at {t:.2} s"), findings);
             if seen.status.verdict != Verdict::Waiting {
-                decided.insert((node, id), (seen.sent, t));
-            } else if let Some(&earlier) = decided.get(&(node, id)) {
+                decided.insert((node, id, seen.is_history), (seen.sent, t));
+            } else if let Some(&earlier) = decided.get(&(node, id, seen.is_history)) {
                 findings.require(
                     !record.nodes[node].must_remember(earlier, (seen.sent, t)),
                     Promise::Stability,

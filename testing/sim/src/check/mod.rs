@@ -1,9 +1,13 @@
 //! The check: holds a record against each promise of the design and the contract. It has no clock and runs nothing.
 
+mod advice;
 mod answers;
 mod cheating;
+mod crashes;
+mod dumps;
+mod funds;
+mod memory;
 mod payments;
-mod power;
 pub mod record;
 mod rule;
 mod settlement;
@@ -36,13 +40,15 @@ pub enum Promise {
     Losses,
     /// The contract's terms for `POST /v1/payments`.
     Contract,
+    /// What a payee's page tells her.
+    Advice,
     /// A wallet catches up before it signs.
     NoFork,
     /// The run itself.
     Running,
 }
 
-const PROMISES: [(Promise, &str); 10] = [
+const PROMISES: [(Promise, &str); 11] = [
     (Promise::Saved, "A saved payment is on two devices, and is never lost"),
     (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
     (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
@@ -50,7 +56,8 @@ const PROMISES: [(Promise, &str); 10] = [
     (Promise::Finality, "What was shown as final never changes"),
     (Promise::Stability, "Where nobody cheated, a verdict only ever changes from waiting"),
     (Promise::Losses, "A bounce enriches nobody, and costs others no more than the cheats failed to pay"),
-    (Promise::Contract, "One key signs at most one block, and a refusal signs nothing"),
+    (Promise::Contract, "One key or grant signs at most one block, and a refusal signs nothing"),
+    (Promise::Advice, "A payee is told to hand over the goods only when that is safe"),
     (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
     (Promise::Running, "No process dies, and the healed mesh settles"),
 ];
@@ -83,12 +90,14 @@ pub fn check(record: &Record) -> Findings {
     findings.require(record.settled.is_some(), Promise::Running, || "the record never says `settled`".into());
     let outcomes = rule::check(record::DUMP, &record.ledger, &mut findings);
     let balances = settlement::check(record, &outcomes, &mut findings);
-    payments::check(record, &mut findings);
-    power::check(record, &mut findings);
-    answers::check(record, &balances, &mut findings);
-    let untainted = cheating::Untainted::of(record);
+    let (funds, untainted) = (funds::Funds::of(record), cheating::Untainted::of(record));
+    let holdings = dumps::check(record, &untainted, &mut findings);
+    crashes::check(record, &holdings, &mut findings);
+    payments::check(record, &funds, &mut findings);
+    answers::check(record, &balances, &funds, &mut findings);
+    memory::check(record, &mut findings);
+    advice::check(record, &mut findings);
     untainted.check_answers(record, &mut findings);
-    record.dumps.iter().for_each(|(file, dump)| untainted.check_dump(file, dump, &mut findings));
     if record.settled.is_some() {
         cheating::losses_are_bounded(record, &balances, &mut findings);
     }

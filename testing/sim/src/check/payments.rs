@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{Block, Kind, Life, Record};
-use super::{Findings, Promise, rule};
+use super::funds::Funds;
+use super::record::{Block, Kind, NodeLog, Record};
+use super::{Findings, Promise};
 use crate::history::{Event, Order, Pay, Reach, Verdict};
 use crate::plan::Role;
 
@@ -13,35 +14,27 @@ const CATCH_UP_SECONDS: f64 = 10.0;
 /// The tries with one idempotency key on one disk of one node, each with the time of its answer.
 struct Key<'a> {
     node: &'a str,
-    life: &'a Life,
+    log: &'a NodeLog,
     disk: usize,
     tries: Vec<(f64, &'a Pay)>,
 }
 
-/// What is known of the accounts before and after the run.
-struct Facts<'a> {
-    enrolled: BTreeSet<&'a str>,
-    all_money: i128,
-    /// What an account surely had at every moment: its grant, less all that it ever tried to send.
-    least_balance: BTreeMap<&'a str, i128>,
-}
-
-pub(super) fn check(record: &Record, findings: &mut Findings) {
+pub(super) fn check(record: &Record, funds: &Funds, findings: &mut Findings) {
     let mut keys = BTreeMap::new();
     for (entry, pay) in record.pays() {
-        let (node, life) = (entry.node.as_str(), &record.nodes[&entry.node]);
-        let disk = life.disk_at(pay.call.sent);
-        let key = keys.entry((node, disk, &pay.order.key)).or_insert(Key { node, life, disk, tries: Vec::new() });
+        let (node, log) = (entry.node.as_str(), &record.nodes[&entry.node]);
+        let disk = log.disk_at(pay.call.sent);
+        let key = keys.entry((node, disk, &pay.order.key)).or_insert(Key { node, log, disk, tries: Vec::new() });
         key.tries.push((entry.t, pay));
     }
-    let (keys, facts): (Vec<_>, _) = (keys.into_values().collect(), Facts::of(record));
+    let keys: Vec<_> = keys.into_values().collect();
     for key in &keys {
         saved_is_kept(record, key, findings);
         one_block(record, key, findings);
-        refusals_are_right(record, key, &facts, findings);
+        refusals_are_right(record, key, funds, findings);
     }
     nothing_else_is_signed(record, &keys, findings);
-    senders_remember(record, &keys, findings);
+    grants_are_paid_once(record, findings);
     honest_wallets_do_not_fork(record, &keys, findings);
 }
 
@@ -59,27 +52,6 @@ impl<'a> Key<'a> {
     }
 }
 
-impl<'a> Facts<'a> {
-    fn of(record: &'a Record) -> Self {
-        let mut least_balance = BTreeMap::new();
-        for (id, outcome) in rule::decide(&record.before) {
-            let Some(block) = record.before.get(id) else { continue };
-            let change = if block.kind == Kind::Send { -outcome.moved } else { outcome.moved };
-            *least_balance.entry(block.account.as_str()).or_default() += change;
-        }
-        for send in new_sends(record) {
-            *least_balance.entry(&send.account).or_default() -= i128::from(send.amount.unwrap_or(0));
-        }
-        let mints = record.ledger.values().filter(|block| block.kind == Kind::Mint);
-        let all_money = mints.filter_map(|mint| mint.amount).map(i128::from).sum();
-        Self {
-            enrolled: record.before.values().map(|block| block.account.as_str()).collect(),
-            all_money,
-            least_balance,
-        }
-    }
-}
-
 fn new_sends(record: &Record) -> impl Iterator<Item = &Block> {
     record.ledger.values().filter(|block| block.kind == Kind::Send && !record.before.contains_key(&block.id))
 }
@@ -91,14 +63,14 @@ fn saved_is_kept(record: &Record, key: &Key, findings: &mut Findings) {
         findings.require(status == if paid.saved { 201 } else { 202 }, Promise::Contract, || {
             format!("{node} answered {status} with saved={} for {id}", paid.saved)
         });
-        findings.require(!paid.saved || !key.life.was_cut_off(key.first_sent(), *t), Promise::Saved, || {
+        findings.require(!paid.saved || !key.log.was_cut_off(key.first_sent(), *t), Promise::Saved, || {
             format!("{node} said at {t:.2} s that {id} was saved, and had been alone since before it was asked")
         });
         let is_lost = record.settled.is_some() && !record.ledger.contains_key(id);
         findings.require(!is_lost || !paid.saved, Promise::Saved, || {
             format!("{node} said at {t:.2} s that {id} was saved, and the ledger never got it")
         });
-        let kept_its_disk = key.life.disks_lost.len() == key.disk;
+        let kept_its_disk = key.log.disks_lost.len() == key.disk;
         findings.require(!is_lost || paid.saved || !kept_its_disk, Promise::Balances, || {
             format!("{node} signed {id} at {t:.2} s and kept its disk, and the ledger never got it")
         });
@@ -110,7 +82,7 @@ fn one_block(record: &Record, key: &Key, findings: &mut Findings) {
     findings.require(ids.len() <= 1, Promise::Contract, || format!("{} signed {ids:?}", key.name()));
     for (_, Pay { order, call }) in &key.tries {
         if let Some(block) = call.told.as_ref().and_then(|paid| record.ledger.get(&paid.id)) {
-            findings.require(terms(block) == wanted(key.life, order), Promise::Contract, || {
+            findings.require(terms(block) == wanted(key.log, order), Promise::Contract, || {
                 format!("{} asked for {order:?}, and was answered with {block:?}", key.name())
             });
         }
@@ -124,11 +96,11 @@ fn terms(send: &Block) -> Terms<'_> {
     (&send.account, send.to.as_deref(), send.amount)
 }
 
-fn wanted<'a>(payer: &'a Life, order: &'a Order) -> Terms<'a> {
+fn wanted<'a>(payer: &'a NodeLog, order: &'a Order) -> Terms<'a> {
     (&payer.address, Some(&order.to), Some(order.amount))
 }
 
-fn refusals_are_right(record: &Record, key: &Key, facts: &Facts, findings: &mut Findings) {
+fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut Findings) {
     let is_same = |a: &Order, b: &Order| (&a.to, a.amount) == (&b.to, b.amount);
     for (t, Pay { order, call }) in &key.tries {
         let mut require = |holds, what| {
@@ -137,7 +109,7 @@ fn refusals_are_right(record: &Record, key: &Key, facts: &Facts, findings: &mut 
             findings.require(holds, Promise::Contract, said);
         };
         let amount = i128::from(order.amount);
-        let is_payable = (1..=facts.all_money).contains(&amount) && facts.enrolled.contains(order.to.as_str());
+        let is_payable = (1..=funds.all_money).contains(&amount) && funds.enrolled.contains(order.to.as_str());
         require(is_payable || call.told.is_none(), "which cannot be paid");
         // 401 is a token that a restart has replaced.
         let is_known = call.told.is_some() || [0, 401, 422, 503].contains(&call.status);
@@ -148,8 +120,8 @@ fn refusals_are_right(record: &Record, key: &Key, facts: &Facts, findings: &mut 
             };
             require(!key.tries.iter().any(signed), "which it had already signed");
             let is_reused = key.tries.iter().any(|(_, pay)| !is_same(&pay.order, order));
-            let is_funded = facts.least_balance.get(key.life.address.as_str()).is_some_and(|least| amount <= *least);
-            let is_plain = !record.forked.contains(&key.life.address) && order.to != key.life.address;
+            let is_funded = funds.covers(&key.log.address, amount);
+            let is_plain = !record.forked.contains(&key.log.address) && order.to != key.log.address;
             require(!(is_payable && is_funded && is_plain) || is_reused, "which was a good payment");
         }
     }
@@ -162,7 +134,7 @@ fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings
         let ids = key.ids();
         if ids.is_empty() {
             let open = key.tries.iter().filter(|(_, pay)| ![401, 422, 503].contains(&pay.call.status));
-            for terms in open.map(|(_, pay)| wanted(key.life, &pay.order)).collect::<BTreeSet<_>>() {
+            for terms in open.map(|(_, pay)| wanted(key.log, &pay.order)).collect::<BTreeSet<_>>() {
                 *unanswered.entry(terms).or_default() += 1;
             }
         }
@@ -172,7 +144,8 @@ fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings
             findings.require(!is_shared, Promise::Contract, || format!("{} and another key share {id}", key.name()));
         }
     }
-    let wallets: BTreeSet<_> = record.nodes.values().map(|node| &node.address).collect();
+    let wallets: BTreeSet<_> =
+        record.nodes.values().filter(|node| node.role != Role::Agency).map(|node| &node.address).collect();
     for send in new_sends(record).filter(|send| wallets.contains(&send.account) && !told.contains_key(&*send.id)) {
         let left = unanswered.entry(terms(send)).or_default();
         findings.require(*left > 0, Promise::Contract, || format!("no request accounts for {send:?}"));
@@ -180,39 +153,43 @@ fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings
     }
 }
 
-/// A block is durable on its sender before anyone hears of it, so no crash makes the sender forget it.
-fn senders_remember(record: &Record, keys: &[Key], findings: &mut Findings) {
-    let mut signed = BTreeMap::new();
-    for key in keys {
-        for (t, paid) in key.tries.iter().filter_map(|(t, pay)| Some((*t, pay.call.told.as_ref()?))) {
-            signed.entry((key.node, key.disk, &paid.id)).or_insert(t);
+/// The agency paid each row of its file once, and nothing else.
+fn grants_are_paid_once(record: &Record, findings: &mut Findings) {
+    let mut times = BTreeMap::<Terms, (usize, usize)>::new();
+    for entry in &record.history {
+        if let Event::Grant { to, amount } = &entry.event {
+            times.entry((&record.nodes[&entry.node].address, Some(to), Some(*amount))).or_default().0 += 1;
         }
     }
-    for entry in &record.history {
-        let Event::Payment { id, call } = &entry.event else { continue };
-        let known = signed.get(&(&*entry.node, record.nodes[&entry.node].disk_at(entry.t), id));
-        findings.require(call.status != 404 || known.is_none_or(|t| *t >= call.sent), Promise::Saved, || {
-            format!("{} signed {id}, kept its disk, and did not know it at {:.2} s", entry.node, entry.t)
+    for agency in record.nodes.values().filter(|node| node.role == Role::Agency) {
+        for send in new_sends(record).filter(|send| send.account == agency.address) {
+            times.entry(terms(send)).or_default().1 += 1;
+        }
+    }
+    for (terms, (due, paid)) in times {
+        findings.require(paid == due || paid < due && record.settled.is_none(), Promise::Contract, || {
+            format!("the grant {terms:?} was paid {paid} times")
         });
     }
 }
 
 fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Findings) {
-    for (node, life) in record.nodes.iter().filter(|(_, life)| life.role != Role::Cheat) {
-        if !record.forked.contains(&life.address) {
+    for (node, log) in record.nodes.iter().filter(|(_, log)| log.role != Role::Cheat) {
+        if !record.forked.contains(&log.address) {
             continue;
         }
-        let is_excused = (1..).zip(&life.disks_lost).any(|(disk, &lost)| {
-            let tries = keys.iter().filter(|key| key.node == node && key.disk == disk).flat_map(|key| &key.tries);
-            let signed =
-                tries.filter(|(_, pay)| pay.call.told.is_some()).map(|(t, _)| *t).fold(f64::INFINITY, f64::min);
-            missed_a_neighbour(life, lost, signed)
-        });
+        let is_excused = log.has_excuse
+            && (1..).zip(&log.disks_lost).any(|(disk, &lost)| {
+                let tries = keys.iter().filter(|key| key.node == node && key.disk == disk).flat_map(|key| &key.tries);
+                let signed =
+                    tries.filter(|(_, pay)| pay.call.told.is_some()).map(|(t, _)| *t).fold(f64::INFINITY, f64::min);
+                missed_a_neighbour(log, lost, signed)
+            });
         findings.excused_forks += usize::from(is_excused);
         findings.require(is_excused, Promise::NoFork, || {
-            let own = record.ledger.values().filter(|block| block.account == life.address);
+            let own = record.ledger.values().filter(|block| block.account == log.address);
             let first = own.filter(|block| block.verdict == Verdict::Lost).min_by_key(|block| block.seq);
-            format!("{node} forked; it lost disks at {:?} s; its first loser is {first:?}", life.disks_lost)
+            format!("{node} forked; it lost disks at {:?} s; its first loser is {first:?}", log.disks_lost)
         });
     }
     if record.cheats.is_empty() {
@@ -224,7 +201,7 @@ fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Find
 }
 
 /// Whether, between losing a disk and signing again, a node met only some of its neighbours: perhaps none that knew better.
-fn missed_a_neighbour(life: &Life, lost: f64, signed: f64) -> bool {
-    let back = life.reach.iter().find(|(t, reach)| *t >= lost && *reach > Reach::Alone).map_or(lost, |(t, _)| *t);
-    signed >= back && life.reaches(back, signed.min(back + CATCH_UP_SECONDS)).any(|reach| reach == Reach::Some)
+fn missed_a_neighbour(log: &NodeLog, lost: f64, signed: f64) -> bool {
+    let back = log.reach.iter().find(|(t, reach)| *t >= lost && *reach > Reach::Alone).map_or(lost, |(t, _)| *t);
+    signed >= back && log.reaches(back, signed.min(back + CATCH_UP_SECONDS)).any(|reach| reach == Reach::Some)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::history::{self, BlockStatus, Entry, Event, Pay, Reach, Verdict};
 use crate::plan::Role;
 
-/// The dump of the forged history that every node started from.
+/// Every forged block that some node started with.
 pub const BEFORE: &str = "before.csv";
 /// The ledger's last dump.
 pub const DUMP: &str = "dump.csv";
@@ -66,21 +66,25 @@ pub(crate) struct Posting {
 }
 
 /// What happened to one node, in order of time.
-pub(crate) struct Life {
+pub(crate) struct NodeLog {
     pub role: Role,
     pub address: String,
     pub crashes: Vec<f64>,
     pub disks_lost: Vec<f64>,
     pub reach: Vec<(f64, Reach)>,
+    /// False if the driver kept its neighbours in reach whenever it lost its disk.
+    pub has_excuse: bool,
 }
 
-/// A node's word on how a block stands.
-pub(crate) struct Sighting<'a> {
+/// A node's answer on how a block stands.
+pub(crate) struct Observation<'a> {
     pub node: &'a str,
     pub id: &'a str,
     pub sent: f64,
     pub t: f64,
     pub status: BlockStatus,
+    /// Whether it came from the owner's history, which may lag a moment behind the other calls.
+    pub is_history: bool,
 }
 
 /// All the evidence of one run.
@@ -89,9 +93,8 @@ pub struct Record {
     pub(crate) before: Dump,
     pub(crate) ledger: Dump,
     pub(crate) postings: Vec<Posting>,
-    /// The other dumps, by file.
-    pub(crate) dumps: BTreeMap<String, Dump>,
-    pub(crate) nodes: BTreeMap<String, Life>,
+    folder: PathBuf,
+    pub(crate) nodes: BTreeMap<String, NodeLog>,
     /// The accounts for which the ledger holds two blocks with one sequence number.
     pub(crate) forked: BTreeSet<String>,
     /// Those, and the accounts that signed two receives of one send.
@@ -103,11 +106,12 @@ impl Record {
     /// Reads the record in a folder. Fails only if it is malformed.
     pub fn read(folder: &Path) -> Result<Self> {
         let (history, ledger) = (history::read(folder)?, dump(&folder.join(DUMP))?);
-        let (mut nodes, mut dumps, mut settled) = (BTreeMap::new(), BTreeMap::new(), None);
+        let (mut nodes, mut settled) = (BTreeMap::new(), None);
         for entry in &history {
             if let Event::Node { role, address } = entry.event.clone() {
-                let life = Life { role, address, crashes: vec![], disks_lost: vec![], reach: vec![] };
-                nodes.insert(entry.node.clone(), life);
+                let log =
+                    NodeLog { role, address, crashes: vec![], disks_lost: vec![], reach: vec![], has_excuse: true };
+                nodes.insert(entry.node.clone(), log);
             }
         }
         for Entry { t, node, event } in &history {
@@ -115,14 +119,12 @@ impl Record {
                 Event::Settled => settled = Some(*t),
                 Event::Traffic { .. } | Event::Trouble { .. } | Event::Note { .. } => {}
                 _ => {
-                    let life = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
+                    let log = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {
-                        Event::Crash => life.crashes.push(*t),
-                        Event::DiskLost { .. } => life.disks_lost.push(*t),
-                        Event::Reach { reach } => life.reach.push((*t, *reach)),
-                        Event::Dump { file, .. } if file != DUMP && !dumps.contains_key(file) => {
-                            dumps.insert(file.clone(), dump(&folder.join(file))?);
-                        }
+                        Event::Crash => log.crashes.push(*t),
+                        Event::DiskLost { .. } => log.disks_lost.push(*t),
+                        Event::Reach { reach } => log.reach.push((*t, *reach)),
+                        Event::NoExcuse => log.has_excuse = false,
                         _ => {}
                     }
                 }
@@ -136,7 +138,7 @@ impl Record {
             ledger.values().filter(|block| block.source.is_some() && !claims.insert((&block.account, &block.source)));
         let cheats = repeats.map(|block| block.account.clone()).chain(forked.iter().cloned()).collect();
         let (before, postings) = (dump(&folder.join(BEFORE))?, rows(&folder.join(POSTINGS))?);
-        Ok(Self { history, before, ledger, postings, dumps, nodes, forked, cheats, settled })
+        Ok(Self { history, before, ledger, postings, folder: folder.to_owned(), nodes, forked, cheats, settled })
     }
 
     pub(crate) fn pays(&self) -> impl Iterator<Item = (&Entry, &Pay)> {
@@ -145,15 +147,49 @@ impl Record {
             .filter_map(|entry| if let Event::Pay(pay) = &entry.event { Some((entry, pay)) } else { None })
     }
 
-    pub(crate) fn sightings(&self) -> impl Iterator<Item = Sighting<'_>> {
+    pub(crate) fn observations(&self) -> impl Iterator<Item = Observation<'_>> {
         self.history.iter().filter_map(|Entry { t, node, event }| {
             let (id, sent, status) = match event {
                 Event::Pay(pay) => pay.call.told.as_ref().map(|paid| (&paid.id, pay.call.sent, paid.status))?,
                 Event::Payment { id, call } => (id, call.sent, call.told?),
+                Event::History { id, call } => (id, call.sent, call.told.as_ref()?.status()),
                 _ => return None,
             };
-            Some(Sighting { node, id, sent, t: *t, status })
+            Some(Observation { node, id, sent, t: *t, status, is_history: matches!(event, Event::History { .. }) })
         })
+    }
+
+    /// The node, the time and the payment of each answer which means that the node's own disk has that payment.
+    pub(crate) fn confirmations(&self) -> impl Iterator<Item = (&str, f64, &str)> {
+        self.history.iter().filter_map(|Entry { t, node, event }| {
+            let id = match event {
+                Event::Pay(pay) => &pay.call.told.as_ref()?.id,
+                Event::History { id, call } if call.told.as_ref()?.is_confirmed() => id,
+                _ => return None,
+            };
+            Some((node.as_str(), *t, id.as_str()))
+        })
+    }
+
+    /// For each payment, when its key was first sent.
+    pub(crate) fn order_times(&self) -> BTreeMap<&str, f64> {
+        let mut first_asked = BTreeMap::<_, f64>::new();
+        for (entry, pay) in self.pays() {
+            let first = first_asked.entry((&entry.node, &pay.order.key)).or_insert(pay.call.sent);
+            *first = first.min(pay.call.sent);
+        }
+        let mut times = BTreeMap::new();
+        for (entry, pay) in self.pays() {
+            if let Some(paid) = &pay.call.told {
+                times.entry(paid.id.as_str()).or_insert(first_asked[&(&entry.node, &pay.order.key)]);
+            }
+        }
+        times
+    }
+
+    /// Reads one of the dumps that the history names.
+    pub(crate) fn dump(&self, file: &str) -> Result<Dump> {
+        dump(&self.folder.join(file))
     }
 
     /// Whether a request left after the mesh had settled.
@@ -184,7 +220,7 @@ impl fmt::Display for Outcome {
     }
 }
 
-impl Life {
+impl NodeLog {
     /// Every reach that the node had from one time to another.
     pub fn reaches(&self, from: f64, to: f64) -> impl Iterator<Item = Reach> {
         let (earlier, later) = self.reach.split_at(self.reach.partition_point(|(t, _)| *t <= from));
@@ -199,7 +235,8 @@ impl Life {
 
     /// Whether one call ended before another began, with no crash during either or between them. A call is a pair of times.
     pub fn must_remember(&self, earlier: (f64, f64), later: (f64, f64)) -> bool {
-        earlier.1 < later.0 && !self.crashes.iter().any(|crash| (earlier.0..later.1).contains(crash))
+        earlier.1 < later.0
+            && !self.crashes.iter().chain(&self.disks_lost).any(|crash| (earlier.0..later.1).contains(crash))
     }
 
     /// How many disks the node had lost by this time.
@@ -213,7 +250,7 @@ pub(crate) fn place(id: &str) -> &str {
     id.rsplit_once('.').map_or("", |(place, _)| place)
 }
 
-fn dump(path: &Path) -> Result<Dump> {
+pub(crate) fn dump(path: &Path) -> Result<Dump> {
     let mut blocks = Dump::new();
     for block in rows::<Block>(path)? {
         ensure!(!blocks.contains_key(&block.id), "{} lists {} twice", path.display(), block.id);

@@ -1,24 +1,21 @@
-//! The disks: the ledger posted each winner once and in order, and every other dump fits the ledger's.
+//! The ledger: it posted each winner once and in order, and in the end all is final and claimed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{Block, DUMP, Kind, Record};
-use super::rule::{self, Outcomes};
+use super::record::{Kind, Record};
+use super::rule::Outcomes;
 use super::{Findings, Promise};
-use crate::history::Event;
 
 /// Each account's settled balance after each checkpoint that touched it.
 pub(super) type Balances<'a> = BTreeMap<&'a str, BTreeMap<u64, i128>>;
 
 pub(super) fn check<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings) -> Balances<'a> {
-    anchors_stand(record, findings);
     for id in record.before.keys() {
         findings.require(record.ledger.contains_key(id), Promise::Balances, || format!("the forged {id} is gone"));
     }
     // A run that did not settle is reported as such, and not once more for each block that it left behind.
     if record.settled.is_some() {
         all_is_settled(record, findings);
-        last_dumps_agree(record, findings);
     }
     postings(record, outcomes, findings)
 }
@@ -62,21 +59,6 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
     balances
 }
 
-/// Each other dump follows the rule, and its checkpoints are the ledger's: so no number was used twice.
-fn anchors_stand(record: &Record, findings: &mut Findings) {
-    for (file, dump) in &record.dumps {
-        rule::check(file, dump, findings);
-        for block in dump.values().filter(|block| block.is_final == 1 || block.anchored.is_some()) {
-            let last = record.ledger.get(&block.id);
-            // A loser may not have reached the ledger yet; that it does in the end is checked with the last dumps.
-            // An anchored receive whose source is not final keeps its checkpoint, and may yet change its verdict.
-            let is_same = |last: &Block| last == block || block.is_final == 0 && last.anchored == block.anchored;
-            let stands = last.map_or(block.anchored.is_none(), is_same);
-            findings.require(stands, Promise::Settlement, || format!("{file} has {block:?}, the ledger {last:?}"));
-        }
-    }
-}
-
 fn all_is_settled(record: &Record, findings: &mut Findings) {
     let moved_money = || record.ledger.values().filter(|block| block.moved > 0);
     let claimed: BTreeSet<_> = moved_money().filter_map(|block| block.source.as_ref()).collect();
@@ -88,28 +70,5 @@ fn all_is_settled(record: &Record, findings: &mut Findings) {
     }
     for block in record.ledger.values() {
         findings.require(block.is_final == 1, Promise::Settlement, || format!("{} never turned final", block.id));
-    }
-}
-
-fn last_dumps_agree(record: &Record, findings: &mut Findings) {
-    let mut files = BTreeMap::new();
-    for entry in &record.history {
-        if let Event::Dump { file, last: true, .. } = &entry.event {
-            files.insert(&entry.node, file);
-        }
-    }
-    // Thousands of nodes may share one file, so each file is compared once.
-    let mut differences = BTreeMap::new();
-    for node in record.nodes.keys() {
-        let file = files.get(node);
-        findings.require(file.is_some(), Promise::Agreement, || format!("{node} left no last dump"));
-        if let Some(file) = file.filter(|file| **file != DUMP) {
-            let dump = &record.dumps[*file];
-            let differs = || dump.keys().chain(record.ledger.keys()).find(|id| dump.get(*id) != record.ledger.get(*id));
-            if let Some(id) = *differences.entry(file).or_insert_with(differs) {
-                let (own, ledger) = (dump.get(id), record.ledger.get(id));
-                findings.breaches.push((Promise::Agreement, format!("{node} has {own:?}, the ledger {ledger:?}")));
-            }
-        }
     }
 }

@@ -65,6 +65,7 @@ const HISTORY: &str = "\
 {'t':6,'node':'c2','event':'pay','key':'k4','to':'B','amount':100,'sent':5,'status':201,'told':{'id':'C.2.a','saved':true,'verdict':'applied','final':false}}
 {'t':8,'node':'b','event':'pay','key':'k5','to':'A','amount':50,'sent':7,'status':202,'told':{'id':'B.3.a','saved':false,'verdict':'applied','final':false}}
 {'t':9,'node':'b','event':'account','address':'B','sent':8,'status':200,'told':{'balance':60,'final_balance':10,'forked':false}}
+{'t':11,'node':'b','event':'history','id':'A.2.a','sent':10,'status':200,'told':{'with':'A','amount':10,'verdict':'applied','can_flip':true,'saved':true,'payer_forked':false,'advice':'accept'}}
 {'t':20,'event':'settled'}
 {'t':22,'node':'a','event':'account','address':'A','sent':21,'status':200,'told':{'balance':200,'final_balance':200,'forked':false}}
 {'t':22,'node':'a','event':'status','sent':21,'status':200,'told':{'blocks':17,'provisional':0,'digest':'d'}}
@@ -126,7 +127,7 @@ fn a_saved_payment_must_be_on_two_devices_and_stay() {
 }
 
 #[test]
-fn a_power_cut_must_leave_what_was_confirmed() {
+fn a_crash_must_leave_what_was_confirmed() {
     let cut = [
         "{'t':30,'node':'a','event':'dump','file':'dump.csv','last':false,'down_at':10}",
         "{'t':30,'node':'b','event':'dump','file':'dump.csv','last':false,'down_at':10}",
@@ -146,6 +147,16 @@ fn a_power_cut_must_leave_what_was_confirmed() {
     let with = |forgetful: &[Edit]| [&cut, forgetful].concat();
     breaks(Promise::Saved, &[("off its disk", &with(&[a])), ("A.2.a on no other disk", &with(&[b, c2, l]))]);
     breaks(Promise::Finality, &[("took its anchor", &with(&[l]))]);
+    let shown_as_saved = (
+        "history",
+        "'t':11,'node':'b','event':'history','id':'A.2.a','sent':10",
+        "'t':7,'node':'b','event':'history','id':'A.2.a','sent':6",
+    );
+    breaks(Promise::Saved, &[("b confirmed A.2.a", &with(&[b, shown_as_saved]))]);
+    // A ledger with a new disk is excused only until it anchors a newer payment.
+    let wiped = |line| with(&[l, ("history", "", line)]);
+    assert_eq!(judge(&wiped("{'t':9,'node':'l','event':'disk-lost'}")).breaches, []);
+    breaks(Promise::Finality, &[("took its anchor", &wiped("{'t':0.5,'node':'l','event':'disk-lost'}"))]);
 }
 
 #[test]
@@ -320,6 +331,8 @@ fn an_honest_fork_is_excused_only_by_a_lost_disk_and_a_missing_neighbour() {
     let missing_later = ("history", "", "{'t':7,'node':'c1','event':'reach','reach':'some'}");
     let back = ("history", "", "{'t':2,'node':'c1','event':'reach','reach':'all'}");
     breaks(Promise::NoFork, &[("c1 forked", &[honest, wiped, back, signed_first, missing_later])]);
+    let no_excuse = ("history", "", "{'t':1,'node':'c1','event':'no-excuse'}");
+    breaks(Promise::NoFork, &[("c1 forked", &[honest, wiped, missing, no_excuse])]);
     let findings = judge(&[honest, wiped, missing]);
     assert_eq!((findings.breaches, findings.excused_forks), (vec![], 1));
 }
@@ -329,8 +342,82 @@ fn an_empty_node_must_not_answer_before_it_has_met_a_peer() {
     let wiped = ("history", "", "{'t':7.5,'node':'b','event':'disk-lost','empty':true}");
     let alone = ("history", "", "{'t':7.4,'node':'b','event':'reach','reach':'alone'}");
     let denied = ("history", "", "{'t':9,'node':'b','event':'account','address':'A','sent':8,'status':404}");
-    breaks(Promise::Contract, &[("had met nobody", &[wiped, alone]), ("denied", &[denied])]);
+    breaks(Promise::Contract, &[("had met nobody", &[wiped, alone]), ("denied that", &[denied])]);
     assert_eq!(judge(&[wiped]).breaches, []);
+}
+
+#[test]
+fn a_balance_must_include_the_shared_history_and_a_ledger_must_not_deny_an_account_that_it_has() {
+    let early = "{'t':9,'node':'b','event':'account','address':'A','sent':8,'status':200,'told':{'balance':0,'final_balance':0,'forked':false}}";
+    let denied = ("history", "", "{'t':12,'node':'l','event':'account','address':'B','sent':11,'status':404}");
+    breaks(Promise::Contract, &[("leaves out the grant", &[("history", "", early)]), ("l denied", &[denied])]);
+    assert_eq!(judge(&[denied, ("history", "'final_balance':10,", "'final_balance':0,")]).breaches, []);
+}
+
+#[test]
+fn between_two_crashes_nothing_may_be_forgotten() {
+    let payment = [
+        (
+            "history",
+            "",
+            "{'t':7,'node':'c1','event':'payment','id':'A.2.a','sent':6,'status':200,'told':{'moved':10,'verdict':'applied','final':false}}",
+        ),
+        ("history", "", "{'t':9,'node':'c1','event':'payment','id':'A.2.a','sent':8,'status':404}"),
+    ];
+    let fork = [
+        (
+            "history",
+            "",
+            "{'t':7,'node':'c1','event':'account','address':'C','sent':6,'status':200,'told':{'balance':0,'final_balance':0,'forked':true}}",
+        ),
+        (
+            "history",
+            "",
+            "{'t':9,'node':'c1','event':'account','address':'C','sent':8,'status':200,'told':{'balance':0,'final_balance':0,'forked':false}}",
+        ),
+    ];
+    breaks(Promise::Balances, &[("knew the payment", &payment), ("knew the fork", &fork)]);
+    let crash = [("history", "", "{'t':7.5,'node':'c1','event':'crash'}")];
+    assert_eq!(judge(&[&payment[..], &fork, &crash].concat()).breaches, []);
+}
+
+#[test]
+fn a_payee_must_be_told_the_truth() {
+    breaks(
+        Promise::Advice,
+        &[
+            ("not what was paid", &[("history", "'with':'A','amount':10", "'with':'A','amount':7")]),
+            ("not what was paid", &[("history", "'with':'A'", "'with':'C'")]),
+            ("must mean rejected", &[("history", "'accept'", "'refuse'")]),
+            ("must mean rejected", &[("history", "'applied','can_flip'", "'lost','can_flip'")]),
+            ("not safe", &[("history", "'applied','can_flip'", "'waiting','can_flip'")]),
+            ("not safe", &[("history", "'payer_forked':false", "'payer_forked':true")]),
+            ("not safe", &[("history", "'can_flip':true,'saved':true", "'can_flip':true,'saved':false")]),
+        ],
+    );
+    let forgot = "{'t':13,'node':'b','event':'history','id':'A.2.a','sent':12,'status':404}";
+    let unknown = ("history", "'history','id':'A.2.a'", "'history','id':'A.2.b'");
+    breaks(Promise::Saved, &[("never got it", &[unknown]), ("did not know it", &[("history", "", forgot)])]);
+    let wrong = ("history", "'applied','can_flip':true", "'unfunded','can_flip':false");
+    breaks(Promise::Finality, &[("and it ended as", &[wrong])]);
+    breaks(Promise::Balances, &[("honest and funded", &[wrong])]);
+}
+
+#[test]
+fn a_grant_must_be_paid_once() {
+    let agency = ("history", "", "{'t':0,'node':'g','event':'node','role':'agency','address':'G'}");
+    let grant = ("history", "", "{'t':1,'node':'g','event':'grant','to':'B','amount':5}");
+    let first = ("dump", "", "G.4.a,G,4,G.3.a,send,B,5,,,unfunded,0,0");
+    let second = ("dump", "", "G.5.a,G,5,G.4.a,send,B,5,,,unfunded,0,0");
+    breaks(
+        Promise::Contract,
+        &[
+            ("paid 0 times", &[agency, grant]),
+            ("paid 1 times", &[agency, first]),
+            ("paid 2 times", &[agency, grant, first, second]),
+        ],
+    );
+    assert!(judge(&[agency, grant, first]).breaches.iter().all(|(promise, _)| *promise != Promise::Contract));
 }
 
 #[test]

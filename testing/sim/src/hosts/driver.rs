@@ -28,16 +28,10 @@ const COLLECT_WITHIN: Duration = Duration::from_secs(900);
 const CUT_MARGIN_SECONDS: f64 = 0.5;
 
 /// Plays the scenario against the shares, and leaves a whole record in the mesh's folder.
-pub(super) fn run(
-    mesh: Mesh,
-    hosts: Vec<Host>,
-    run: &str,
-    scenario: &Scenario,
-    mut steps: Vec<Step>,
-    seed: u64,
-) -> Result<()> {
+pub(super) fn run(mesh: Mesh, hosts: Vec<Host>, run: &str, scenario: &Scenario, mut steps: Vec<Step>) -> Result<()> {
     println!(
-        "Seed {seed}: {} processes and {} links on {} hosts.",
+        "Seed {}: {} processes and {} links on {} hosts.",
+        mesh.seed,
         mesh.plan.nodes.len(),
         mesh.plan.links.len(),
         hosts.len()
@@ -60,7 +54,7 @@ pub(super) fn run(
     };
     let played = clients.block_on(async {
         tokio::select! {
-            outcome = crate::play::play(&mesh, scenario, steps, seed, begin) => Ok(outcome),
+            outcome = crate::play::play(&mesh, scenario, steps, begin) => Ok(outcome),
             Some(ended) = watchers.join_next() => ended?.map(Ok),
         }
     })?;

@@ -14,11 +14,14 @@ use crate::shape::Profile;
 
 const SETTLE_SECONDS: f64 = 600.0;
 
-/// Forges the plan's network, and has a tiny mesh on fast links settle the grants.
+/// Forges the plan's network, and has a tiny mesh on fast links settle the grants, unless there is a backlog.
 ///
 /// Ten thousand enrolments take minutes to cross the real uplinks, while a hall of machines would wait.
-pub(super) fn settled(binary: &Path, folder: &Path, plan: &Plan, grant: u64) -> Result<()> {
-    mesh::forge(binary, folder, plan, grant)?;
+pub(super) fn settled(binary: &Path, folder: &Path, plan: &Plan, grant: u64, seed: u64) -> Result<()> {
+    mesh::forge(binary, folder, plan, grant, seed)?;
+    if plan.backlog.is_some() {
+        return Ok(());
+    }
     let fast = Profile { rate: NonZeroU32::MAX, delay_ms: 1.0, loss: 0.0, burst: 1.0 };
     let idle_accounts = plan.accounts - 3;
     let tiny = Topology { phones: 2, gateways: 1, valleys: 1, idle_accounts, mirror: false, ..Topology::default() };

@@ -97,12 +97,15 @@ pub(crate) fn run(args: &crate::Args, binary: &Path, scenario: Scenario, plan: P
     let (many, grant) = (&args.hosts, scenario.load.grant.into());
     let steps = faults::timeline(&scenario, &plan, seed)?;
     let is_possible = |step: &Step| matches!(step.fault.action, Action::Cut | Action::DoubleSpend);
+    let aimed = Vec::from_iter(scenario.aimed.iter().map(|aim| aim.get_ref().clone()));
+    let only_pauses = aimed.iter().flat_map(|aim| &aim.strikes).all(|strike| strike.actions == [Action::Pause]);
+    ensure!(plan.postgres.is_none(), "`postgres` runs on one machine only");
     ensure!(
-        !scenario.story && steps.iter().all(is_possible),
-        "on many machines the timeline may only `cut` and `double-spend`: other faults are done to the machines"
+        !scenario.story && steps.iter().all(is_possible) && only_pauses,
+        "on many machines the timeline may only `cut` and `double-spend`, and aimed faults `pause`: other faults are done to the machines"
     );
     if let Some(folder) = &many.forge {
-        return forge::settled(binary, folder, &plan, grant);
+        return forge::settled(binary, folder, &plan, grant, seed);
     }
     let (forged, folder) = many.forged.clone().zip(args.out.as_ref()).context("--forged and --out are needed")?;
     let hosts = deal(&many.hosts, &plan, &scenario.topology.apart)?;
@@ -119,11 +122,11 @@ pub(crate) fn run(args: &crate::Args, binary: &Path, scenario: Scenario, plan: P
     let site = Site { forged, sockets, here };
     let lay_out = || Mesh::lay_out(binary, folder, plan, grant, seed, &site);
     if let Some(host) = own {
-        return share::run(folder, lay_out, host.address, run, steps);
+        return share::run(folder, lay_out, host.address, run, steps, aimed);
     }
     crate::machine::empty_folder(folder)?;
     std::fs::copy(site.forged.join(crate::check::record::BEFORE), folder.join(crate::check::record::BEFORE))?;
-    driver::run(lay_out()?, hosts, &run, &scenario, steps, seed)?;
+    driver::run(lay_out()?, hosts, &run, &scenario, steps)?;
     crate::report::judge(folder, args.json)
 }
 

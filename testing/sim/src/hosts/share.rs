@@ -4,6 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -19,13 +20,15 @@ use super::{News, Stage, Tick, hash_of};
 use crate::client::sleep;
 use crate::faults::{self, Step};
 use crate::history::{self, Entry, Event};
-use crate::mesh::{Disk, MOST_WRECKS, Mesh, Wreck};
-use crate::scenario::{Action, Fault};
+use crate::mesh::{Disk, DiskImage, Mesh};
+use crate::scenario::{Action, Aimed, Fault};
 use crate::{locked, machine};
 
 /// Written once the nodes' disks are whole and durable.
 const INSTALLED: &str = "installed";
-const WRECKS: &str = "wrecks";
+/// After a power cut, so many of the nodes' disks are kept for the check.
+const MOST_IMAGES: usize = 24;
+const IMAGES: &str = "images";
 
 struct Share {
     mesh: Arc<Mesh>,
@@ -51,6 +54,7 @@ pub(super) fn run(
     address: SocketAddr,
     run: String,
     steps: Vec<Step>,
+    aimed: Vec<Aimed>,
 ) -> Result<()> {
     let runtime = crate::play::runtime()?;
     // This comes first, so that a second copy of a share stops before it has touched the first one's files.
@@ -68,7 +72,7 @@ pub(super) fn run(
     let routes = Router::new().route("/tick", post(news)).route("/files/{*file}", get(file)).with_state(share.clone());
     runtime.spawn(axum::serve(listener, routes).into_future());
     runtime.block_on(async {
-        let played = share.play(steps).await;
+        let played = share.play(steps, &aimed).await;
         if let Err(error) = played.and(block_in_place(|| share.stop())) {
             share.mesh.history.record("", Event::Trouble { what: format!("{address}: {error:#}") });
         }
@@ -84,7 +88,7 @@ impl Share {
         tick.context("the driver has said nothing")
     }
 
-    async fn play(&self, steps: Vec<Step>) -> Result<()> {
+    async fn play(&self, steps: Vec<Step>, aimed: &[Aimed]) -> Result<()> {
         let (mesh, first) = (&self.mesh, self.until(|_| true).await?);
         block_in_place(|| self.prepare_disks(&first))?;
         let start_nodes = || block_in_place(|| mesh.here().into_par_iter().try_for_each(|node| mesh.restart(node)));
@@ -104,7 +108,19 @@ impl Share {
             if first.stage != Stage::Starting {
                 start_nodes()?;
             }
-            self.until(|stage| stage == Stage::Over).await?;
+            // A paused node waits for the power cut, which cannot be timed. A share that returns aims afresh.
+            let (is_over, elapsed) = (
+                Arc::<AtomicBool>::default(),
+                if let Stage::Paying(began) = tick.stage { tick.now - began } else { 0.0 },
+            );
+            let over = async {
+                let over = self.until(|stage| stage == Stage::Over).await;
+                is_over.store(true, SeqCst);
+                over
+            };
+            let strikes = crate::aimed::strike(mesh, aimed, elapsed, mesh.seed, &is_over);
+            let (over, struck, ()) = tokio::join!(over, strikes, mesh.open_links(1.0));
+            over.and(struck)?;
             mesh.record_traffic(&before);
             Ok(())
         };
@@ -115,18 +131,18 @@ impl Share {
     fn prepare_disks(&self, tick: &Tick) -> Result<()> {
         let (mesh, folder) = (&self.mesh, &self.mesh.folder);
         if !self.is_new {
-            let copies = folder.join("wreck-underway");
-            for node in mesh.here().into_iter().take(MOST_WRECKS) {
+            let copies = folder.join("image-underway");
+            for node in mesh.here().into_iter().take(MOST_IMAGES) {
                 machine::replace_folder(&copies.join(node.to_string()), Some(&mesh.disk(node, Disk::Main)))?;
             }
             rustix::fs::sync();
-            fs::rename(copies, folder.join(WRECKS).join(tick.now.to_string()))?;
+            fs::rename(copies, folder.join(IMAGES).join(tick.now.to_string()))?;
         } else {
             mesh.here().into_par_iter().try_for_each(|node| match tick.stage {
                 Stage::Starting => mesh.install(node),
                 _ => machine::replace_folder(&mesh.disk(node, Disk::Main), None),
             })?;
-            fs::create_dir_all(folder.join(WRECKS))?;
+            fs::create_dir_all(folder.join(IMAGES))?;
             rustix::fs::sync();
             fs::write(folder.join(INSTALLED), &self.run)?;
         }
@@ -150,11 +166,11 @@ impl Share {
     }
 
     fn stop(&self) -> Result<()> {
-        for cut in fs::read_dir(self.mesh.folder.join(WRECKS))? {
+        for cut in fs::read_dir(self.mesh.folder.join(IMAGES))? {
             let cut = cut?;
             let down_at = Some(cut.file_name().to_string_lossy().parse()?);
-            for node in self.mesh.here().into_iter().take(MOST_WRECKS) {
-                locked(&self.mesh.wrecks).push(Wreck { node, disk: cut.path().join(node.to_string()), down_at });
+            for node in self.mesh.here().into_iter().take(MOST_IMAGES) {
+                locked(&self.mesh.images).push(DiskImage { node, disk: cut.path().join(node.to_string()), down_at });
             }
         }
         self.mesh.stop()

@@ -1,20 +1,21 @@
 //! The nodes' disks: copies of them, and their loss.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
+use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
 use super::Mesh;
 use super::processes::signal;
 use crate::history::{Event, Reach};
-use crate::plan::Plan;
 use crate::{locked, machine};
 
 /// The disks that the first crashes leave are kept, and checked at the end.
-pub(crate) const MOST_WRECKS: usize = 24;
+pub(crate) const MOST_IMAGES: usize = 64;
 
 /// Which of a node's disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,10 +27,10 @@ pub(crate) enum Disk {
 }
 
 /// A copy of the disk that a crash left.
-pub(crate) struct Wreck {
+pub(crate) struct DiskImage {
     pub node: usize,
     pub disk: PathBuf,
-    /// After a power cut, a time when the node was still down.
+    /// After a crash, a time when the node was still down.
     pub down_at: Option<f64>,
 }
 
@@ -40,8 +41,29 @@ impl Mesh {
 
     /// Gives the node the forged history.
     pub(crate) fn install(&self, node: usize) -> Result<()> {
-        let forged = self.forged.join(if node == Plan::LEDGER { "ledger" } else { "all" });
-        machine::replace_folder(&self.disk(node, Disk::Main), Some(&forged))
+        machine::replace_folder(&self.disk(node, Disk::Main), self.first_disk(node).as_deref())
+    }
+
+    fn first_disk(&self, node: usize) -> Option<PathBuf> {
+        let planned = &self.plan.nodes[node];
+        let side = match planned.valley {
+            None => self.database.is_none().then(|| "ledger".to_owned())?,
+            Some(_) if planned.is_newcomer() => return None,
+            Some(valley) if self.plan.backlog.is_some() => format!("valley-{valley}"),
+            Some(_) => "all".to_owned(),
+        };
+        Some(self.forge_folder.join(side))
+    }
+
+    /// The disk that the node started with, and those that its crashes left.
+    pub(crate) fn earlier_disks(&self, node: usize) -> Vec<PathBuf> {
+        let images = locked(&self.images);
+        images
+            .iter()
+            .filter(|image| image.node == node)
+            .map(|image| image.disk.clone())
+            .chain(self.first_disk(node))
+            .collect()
     }
 
     /// Copies a disk as it is at one instant, for [`Self::replace_disk`].
@@ -62,6 +84,34 @@ impl Mesh {
         self.crash(node, process)?;
         self.note_lost_disk(node, old.is_none());
         machine::replace_folder(&self.disk(node, disk), old)
+    }
+
+    /// Kills the node, and flips one bit in one of its files.
+    pub(crate) fn flip_a_bit(&self, node: usize) -> Result<()> {
+        let process = &mut *locked(&self.devices[node].process);
+        self.crash(node, process)?;
+        self.note_lost_disk(node, false);
+        let mut files = machine::files_in(&self.disk(node, Disk::Main))?;
+        files.retain(|file| !file.ends_with("api-token") && file.metadata().is_ok_and(|file| file.len() > 0));
+        let Some(file) = files.choose(&mut rand::rng()) else { return Ok(()) };
+        let mut bytes = fs::read(file)?;
+        let bit = rand::random_range(0..8 * bytes.len());
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        self.record(node, Event::Note { what: format!("bit {bit} of {} is flipped", file.display()) });
+        Ok(fs::write(file, bytes)?)
+    }
+
+    /// Destroys a stopped node's key, and makes it again from its phrase and a neighbour's copy of its voucher.
+    pub(crate) fn restore_key(&self, node: usize) -> Result<()> {
+        let (key, phrase) = (self.key_file(node), self.folder.join(format!("{}.phrase", self.name(node))));
+        fs::write(&phrase, machine::output(self.launcher.command("key").args(["phrase", "--key"]).arg(&key))?)?;
+        fs::remove_file(&key)?;
+        let mut restore = self.launcher.command("key");
+        restore.args(["restore", "--key"]).arg(key).arg("--network").arg(self.network_file());
+        for neighbour in self.plan.neighbours(node) {
+            restore.arg("--peer").arg(self.api(neighbour).to_string());
+        }
+        machine::output(restore.stdin(fs::File::open(phrase)?)).map(drop)
     }
 
     pub(crate) fn note_lost_disk(&self, node: usize, empty: bool) {

@@ -8,29 +8,38 @@ use std::sync::Mutex;
 use anyhow::Result;
 use rayon::prelude::*;
 
-use super::{Disk, Mesh, Wreck};
+use super::{Disk, DiskImage, Mesh};
 use crate::check::record::{DUMP, POSTINGS};
 use crate::history::Event;
 use crate::plan::Plan;
 use crate::{locked, machine};
 
+const DUMPS_AT_ONCE: usize = 16;
+
 impl Mesh {
     pub(super) fn export(&self) -> Result<()> {
-        let print = |what, data: &Path| machine::output(self.launcher.command(what).arg("--data").arg(data));
+        let print = |what, node, data: &Path| {
+            let mut command = self.launcher.command(what);
+            if what == "dump" || self.database.is_none() {
+                command.arg("--data").arg(data);
+            }
+            machine::output(command.args(self.database_flag(node)))
+        };
         // A thousand equal dumps would fill the disk, so each different one is kept once.
         let files = Mutex::new(BTreeMap::new());
         if self.devices[Plan::LEDGER].is_here {
             let ledger = self.disk(Plan::LEDGER, Disk::Main);
-            fs::write(self.folder.join(POSTINGS), print("postings", &ledger)?)?;
-            let dump = print("dump", &ledger)?;
+            fs::write(self.folder.join(POSTINGS), print("postings", Plan::LEDGER, &ledger)?)?;
+            let dump = print("dump", Plan::LEDGER, &ledger)?;
             fs::write(self.folder.join(DUMP), &dump)?;
             locked(&files).insert(fingerprint(&dump), DUMP.to_owned());
         }
-        let last = |node| (Wreck { node, disk: self.disk(node, Disk::Main), down_at: None }, true);
+        let last = |node| (DiskImage { node, disk: self.disk(node, Disk::Main), down_at: None }, true);
         let mut disks: Vec<_> = self.here().into_iter().map(last).collect();
-        disks.extend(locked(&self.wrecks).drain(..).map(|wreck| (wreck, false)));
-        disks.into_par_iter().try_for_each(|(Wreck { node, disk, down_at }, last)| {
-            let event = match print("dump", &disk) {
+        disks.extend(locked(&self.images).drain(..).map(|image| (image, false)));
+        let each = disks.len().div_ceil(DUMPS_AT_ONCE);
+        disks.into_par_iter().with_min_len(each).try_for_each(|(DiskImage { node, disk, down_at }, last)| {
+            let event = match print("dump", node, &disk) {
                 Ok(dump) => {
                     let (print, mut is_new) = (fingerprint(&dump), false);
                     let name = || {

@@ -1,12 +1,12 @@
 //! A running mesh of real processes, and all that can be done to it.
 
+mod database;
 mod disks;
 mod export;
 mod forge;
 mod network;
 mod processes;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -17,8 +17,9 @@ use std::sync::atomic::AtomicUsize;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-pub(crate) use self::disks::{Disk, MOST_WRECKS, Wreck};
-pub(crate) use self::forge::forge;
+use self::database::Database;
+pub(crate) use self::disks::{Disk, DiskImage, MOST_IMAGES};
+pub(crate) use self::forge::{Forged, forge};
 pub use self::network::Cut;
 use self::network::Network;
 use crate::history::{Event, Recorder};
@@ -40,13 +41,21 @@ pub struct Mesh {
     pub(crate) http: reqwest::Client,
     pub(crate) keys_used: AtomicUsize,
     pub(crate) folder: PathBuf,
-    forged: PathBuf,
+    pub(crate) seed: u64,
+    /// By account number.
+    pub(crate) addresses: Vec<String>,
+    pub(crate) forged: Forged,
+    /// What `kestrel forge` wrote.
+    forge_folder: PathBuf,
+    /// With a backlog, every link is down until the load begins.
+    first_cut: Option<Cut>,
     devices: Vec<Device>,
     network: Mutex<Network>,
-    pub(crate) wrecks: Mutex<Vec<Wreck>>,
+    pub(crate) images: Mutex<Vec<DiskImage>>,
     copies: AtomicUsize,
     relays: Relays,
-    launcher: Launcher,
+    pub(crate) launcher: Launcher,
+    pub(crate) database: Option<Database>,
 }
 
 /// Where the nodes of a mesh are, seen from one machine.
@@ -72,10 +81,15 @@ struct Device {
 impl Mesh {
     /// Forges a network in an empty folder, with a grant for each account, and starts every process.
     pub fn start(binary: &Path, folder: &Path, plan: Plan, grant: u64, seed: u64) -> Result<Self> {
-        forge(binary, folder, &plan, grant)?;
+        forge(binary, folder, &plan, grant, seed)?;
         let sockets = machine::free_addresses(plan.nodes.len())?;
         let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
-        let mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
+        let mut mesh = Self::lay_out(binary, folder, plan, grant, seed, &site)?;
+        mesh.database = mesh.plan.postgres.as_deref().map(Database::start).transpose()?;
+        if let Some(database) = &mesh.database {
+            let mut create = mesh.launcher.command("create-ledger");
+            machine::output(create.arg("--network").arg(mesh.network_file()).args(["--database", &database.url]))?;
+        }
         mesh.here().into_par_iter().try_for_each(|node| mesh.install(node).and_then(|()| mesh.restart(node)))?;
         Ok(mesh)
     }
@@ -94,14 +108,13 @@ impl Mesh {
             fs::create_dir_all(folder.join(part))?;
         }
         let (Site { sockets, here, .. }, forged) = (site, site.forged.join("forged"));
-        let addresses: BTreeMap<usize, String> =
-            csv::Reader::from_path(forged.join("accounts.csv"))?.deserialize().collect::<Result<_, _>>()?;
+        let addresses = forge::addresses(&forged)?;
         ensure!(addresses.len() == plan.accounts + 1, "{} was forged for another scenario", forged.display());
         let dials = |link: &Link| here[link.ends[0]].then(|| (sockets[link.ends[1]], link.profile));
         let links: Vec<_> = plan.links.iter().map(dials).collect();
         let own = sockets[here.iter().position(|&is_here| is_here).unwrap_or(0)].ip();
         let devices = plan.nodes.iter().zip(sockets).zip(here).map(|((node, &socket), &is_here)| Device {
-            address: node.account.and_then(|number| addresses.get(&number)).cloned().unwrap_or_default(),
+            address: node.account.and_then(|number| addresses.get(number)).cloned().unwrap_or_default(),
             socket,
             is_here,
             token: Mutex::new(None),
@@ -110,16 +123,21 @@ impl Mesh {
         });
         // Each kept connection is an open file, and a process may have few more than it has nodes.
         let idle = if sockets.len() > 4000 { 1 } else { 2 };
-        let mesh = Self {
+        let mut mesh = Self {
             history: Recorder::create(folder)?,
             grant,
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(idle).build()?,
             keys_used: AtomicUsize::new(0),
             folder: folder.to_owned(),
-            forged,
+            seed,
             devices: devices.collect(),
+            addresses,
+            forged: Forged::read(&site.forged)?,
+            forge_folder: forged,
+            first_cut: None,
+            database: None,
             network: Mutex::new(Network::whole(sockets.len())),
-            wrecks: Mutex::default(),
+            images: Mutex::default(),
             copies: AtomicUsize::new(0),
             relays: Relays::start(own, &links, seed)?,
             launcher: Launcher::new(binary, plan.nodes.len())?,
@@ -127,7 +145,12 @@ impl Mesh {
         };
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {
             mesh.record(node, Event::Node { role: planned.role, address: mesh.address(node).to_owned() });
+            if planned.is_newcomer() {
+                mesh.note_lost_disk(node, true);
+                mesh.record(node, Event::NoExcuse);
+            }
         }
+        mesh.first_cut = mesh.plan.backlog.is_some().then(|| mesh.cut(|_, _| true));
         Ok(mesh)
     }
 
@@ -157,6 +180,21 @@ impl Mesh {
             return locked(&self.devices[node].token).clone();
         }
         Some(fs::read_to_string(self.disk(node, Disk::Main).join("api-token")).ok()?.trim().to_owned())
+    }
+
+    fn network_file(&self) -> PathBuf {
+        self.forge_folder.join("network.json")
+    }
+
+    fn key_file(&self, node: usize) -> PathBuf {
+        let name = self.plan.nodes[node].account.map_or("ledger.key".into(), |number| format!("{number}.key"));
+        self.forge_folder.join("keys").join(name)
+    }
+
+    /// The flag that names the ledgers' database, if this node is one of them.
+    fn database_flag(&self, node: usize) -> impl Iterator<Item = &str> {
+        let database = self.database.as_ref().filter(|_| self.plan.nodes[node].account.is_none());
+        database.into_iter().flat_map(|database| ["--database", &database.url])
     }
 
     pub(crate) fn record(&self, node: usize, event: Event) {

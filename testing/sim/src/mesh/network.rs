@@ -56,6 +56,12 @@ impl Mesh {
         self.switch(network);
     }
 
+    /// Brings up the links of a mesh with a backlog, after a wait in which the timeline makes its first cuts.
+    pub(crate) async fn open_links(&self, seconds: f64) {
+        crate::client::sleep(seconds).await;
+        self.first_cut.into_iter().for_each(|cut| self.heal(cut));
+    }
+
     /// Heals every cut, wakes every paused node, and starts every stopped one.
     pub fn heal_all(&self) -> Result<()> {
         let cuts: Vec<_> = locked(&self.network).cuts.keys().copied().collect();

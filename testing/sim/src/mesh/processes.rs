@@ -1,6 +1,6 @@
 //! Starting, pausing, killing and stopping the nodes' processes.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::path::PathBuf;
 use std::process::Child;
 use std::sync::atomic::Ordering::SeqCst;
@@ -9,11 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::{Disk, MOST_WRECKS, Mesh, Wreck};
+use super::{Disk, DiskImage, MOST_IMAGES, Mesh};
 use crate::history::Event;
 use crate::locked;
-use crate::plan::Plan;
+use crate::plan::{Plan, Role};
 
+/// A ledger makes good what its database has lost, so only its log shows that.
+const ALARMING_WORDS: [&str; 3] = ["ALARM", "panicked", "the books lack"];
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 
 impl Mesh {
@@ -24,19 +26,19 @@ impl Mesh {
         if let Some(child) = process {
             return signal(child, Signal::CONT);
         }
-        let (forged, socket) = (&self.forged, self.api(node).to_string());
-        let account = self.plan.nodes[node].account;
-        let key = account.map_or("ledger.key".into(), |number| format!("{number}.key"));
-        let mut command = self.launcher.command(if account.is_some() { "node" } else { "ledger" });
-        command.arg("--network").arg(forged.join("network.json")).arg("--key").arg(forged.join("keys").join(key));
+        let is_ledger = |node: usize| self.plan.nodes[node].role == Role::Ledger;
+        let (mut command, socket) =
+            (self.launcher.command(if is_ledger(node) { "ledger" } else { "node" }), self.api(node).to_string());
+        command.arg("--network").arg(self.network_file()).arg("--key").arg(self.key_file(node));
+        command.args(self.database_flag(node));
         command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
         }
         for (link, wire) in self.plan.links.iter().zip(&self.relays.wires).filter(|(link, _)| link.ends[0] == node) {
-            command.arg(if link.ends[1] == Plan::LEDGER { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
+            command.arg(if is_ledger(link.ends[1]) { "--ledger" } else { "--peer" }).arg(wire.address.to_string());
         }
-        let log = OpenOptions::new().create(true).append(true).open(self.log(node))?;
+        let log = self.open_log(self.name(node))?;
         let child = command.stdout(log.try_clone()?).stderr(log).spawn();
         *process = Some(child.with_context(|| format!("starting {}", self.name(node)))?);
         Ok(())
@@ -64,9 +66,13 @@ impl Mesh {
         self.record(node, Event::Crash);
         self.set_running(node, false);
         // A node that has not yet written its token may have been killed before it had a store to dump.
-        if node != Plan::LEDGER && self.token(node).is_some() && locked(&self.wrecks).len() < MOST_WRECKS {
-            let wreck = self.copy(node, Disk::Main)?;
-            locked(&self.wrecks).push(Wreck { node, disk: wreck, down_at: None });
+        if self.database_flag(node).next().is_none()
+            && self.token(node).is_some()
+            && locked(&self.images).len() < MOST_IMAGES
+        {
+            let down_at = Some(self.history.now());
+            let image = self.copy(node, Disk::Main)?;
+            locked(&self.images).push(DiskImage { node, disk: image, down_at });
         }
         Ok(())
     }
@@ -80,7 +86,7 @@ impl Mesh {
     fn notice_death(&self, node: usize, process: &mut Option<Child>) -> bool {
         let Some(Ok(Some(status))) = process.as_mut().map(Child::try_wait) else { return false };
         *process = None;
-        let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+        let log = fs::read_to_string(self.log(self.name(node))).unwrap_or_default();
         let last: Vec<_> = log.lines().rev().take(3).collect();
         self.record(
             node,
@@ -108,6 +114,12 @@ impl Mesh {
                 self.record(node, Event::Trouble { what: format!("SIGTERM did not stop it cleanly ({status})") });
             }
         }
+        for node in self.here() {
+            let log = String::from_utf8_lossy(&fs::read(self.log(self.name(node))).unwrap_or_default()).into_owned();
+            if let Some(line) = log.lines().find(|line| ALARMING_WORDS.iter().any(|words| line.contains(words))) {
+                self.record(node, Event::Trouble { what: format!("logged: {line}") });
+            }
+        }
         if self.relays.wires.iter().any(|wire| wire.saw_oversize.load(SeqCst)) {
             self.history.record("", Event::Trouble { what: "a datagram did not fit a 1,500-byte MTU".into() });
         }
@@ -115,8 +127,12 @@ impl Mesh {
         self.history.finish()
     }
 
-    fn log(&self, node: usize) -> PathBuf {
-        self.folder.join("logs").join(format!("{}.log", self.name(node)))
+    pub(crate) fn open_log(&self, name: &str) -> Result<File> {
+        Ok(OpenOptions::new().create(true).append(true).open(self.log(name))?)
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.folder.join("logs").join(format!("{name}.log"))
     }
 }
 

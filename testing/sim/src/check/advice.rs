@@ -1,0 +1,25 @@
+//! What payees were told: the payment's terms, whether it is saved, and whether to hand over the goods.
+
+use super::record::Record;
+use super::{Findings, Promise};
+use crate::history::{Entry, Event, Verdict};
+
+pub(super) fn check(record: &Record, findings: &mut Findings) {
+    for Entry { t, node, event } in &record.history {
+        let Event::History { id, call } = event else { continue };
+        let Some(told) = &call.told else { continue };
+        let mut require = |holds, promise, what| {
+            findings.require(holds, promise, || format!("{node} told its owner {told:?} of {id} at {t:.2} s, {what}"));
+        };
+        let (block, advice) = (record.ledger.get(id), told.advice.as_deref());
+        let is_lost = block.is_none() && record.settled.is_some();
+        require(!is_lost || !told.is_confirmed(), Promise::Saved, "and the ledger never got it");
+        let is_paid = block.is_none_or(|block| (&block.account, block.amount) == (&told.with, Some(told.amount)));
+        require(is_paid, Promise::Advice, "which is not what was paid");
+        let is_rejected = matches!(told.verdict, Verdict::Lost | Verdict::Unfunded);
+        require((advice == Some("refuse")) == is_rejected, Promise::Advice, "but `refuse` must mean rejected");
+        let is_safe =
+            told.verdict == Verdict::Applied && (!told.can_flip || told.saved == Some(true) && !told.payer_forked);
+        require(advice != Some("accept") || is_safe, Promise::Advice, "though it was not safe");
+    }
+}
