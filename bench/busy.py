@@ -12,6 +12,7 @@ kill-b    b0 is
 takeover  a0 is killed half way for good, and a1 dials b0
 stranger  the same, but a1 was out of a0's range
 alone     only a0 and b0, so that each payment's witness is across the busy link
+idle      nothing differs: a0 and b0 have only the shared history. The bytes each way, after 10 s and after 60 s
 
 Prints one line of JSON a case; exits 1 on a wrong answer.
 """
@@ -33,7 +34,7 @@ import rule
 DELAY_S = 0.15
 LISTEN_S = 7  # a wallet listens for its neighbours after each start, before it signs
 NEAR = {"rate": 1_000_000, "delay_s": 0.005}  # inside a valley
-CASES = ("plain", "kill-a", "kill-b", "takeover", "stranger", "alone")
+CASES = ("plain", "kill-a", "kill-b", "takeover", "stranger", "alone", "idle")
 
 
 def cast(trace):
@@ -99,10 +100,10 @@ class Run:
     def __init__(self, args, case, forged, people, cheats, addresses):
         self.args, self.case, self.cheats = args, case, [addresses[who] for who in cheats]
         self.folder, self.figures = Path(tempfile.mkdtemp(dir=forged)), {"case": case}
-        names = {"alone": "a0 b0", "plain": "a0 b0 a1 b1 b2"}.get(case, "a0 b0 a1 b1").split()
+        names = {"alone": "a0 b0", "idle": "a0 b0", "plain": "a0 b0 a1 b1 b2"}.get(case, "a0 b0 a1 b1").split()
         self.nodes, self.near, self.payers = {}, {}, []
         for name in names:
-            data = shutil.copytree(forged / name[0], self.folder / name)
+            data = shutil.copytree(forged / ("all" if case == "idle" else name[0]), self.folder / name)
             node = self.nodes[name] = rig.Node(args.kestrel, forged, data, people[name[0]][int(name[1])])
             if name[1] != "0":
                 self.near[name] = rig.Link(self.nodes[name[0] + "0"], **NEAR)
@@ -158,6 +159,8 @@ class Run:
         held = max(rig.wait_for(node.status, 600, "start")["blocks"] for node in self.nodes.values())
         time.sleep(LISTEN_S)
         self.began, self.slow[0].up = time.monotonic(), True
+        if self.case == "idle":
+            return self.stay_idle()
         for thread in [*self.payers, threading.Thread(target=self.watch_forks, daemon=True)]:
             thread.start()
 
@@ -185,6 +188,12 @@ class Run:
             self.figures |= {f"bytes_to_{name}": self.near[name].bytes[self.near[name].near] for name in ("b1", "b2")}
         print(json.dumps(self.figures), "(not checked yet)", file=sys.stderr, flush=True)
         self.check()
+
+    def stay_idle(self):
+        for seconds in (10, 60):
+            time.sleep(seconds - self.seconds())
+            self.figures[f"bytes_in_{seconds}_s"] = list(self.slow[0].bytes.values())
+            rule.require(all(node.status()["peers"] == 1 and node.status()["caught_up"] for node in self.live), "no contact")
 
     def catch_up_while_paying(self):
         """The merge has really ended once payments made since the big bundle came are everywhere."""
@@ -223,7 +232,7 @@ def main(args, forged):
         shutil.rmtree(run.folder)
         if case == "plain":
             plain = run.figures
-        elif plain:
+        elif plain and case != "idle":
             # A stranger has none of what a0 had received, so only the way to b can be expected to resume.
             ways = ["bytes_to_b"] if case == "stranger" else ["bytes_to_a", "bytes_to_b"]
             ratios = (run.figures[way] / plain[way] for way in ways)

@@ -3,7 +3,7 @@
 
     crowd.py KESTREL SCENARIO [FLAGS OF sim]
 
-Prints one line of JSON: the report of `sim`, the phones' memory once the grants have settled, and for each half minute
+Prints one line of JSON: the report of `sim`, the phones' memory once the mesh is ready, and for each half minute
 of the load the cores that the whole machine kept busy and the datagrams that it carried. Use an otherwise quiet machine.
 """
 import json

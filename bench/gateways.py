@@ -23,11 +23,11 @@ import rig
 DOWN_S = 3  # how long a crashed gateway stays dead
 
 
-class Office(http.server.ThreadingHTTPServer):
+class Coordinator(http.server.ThreadingHTTPServer):
     """settle.py's end: it serves the forged folder, collects reports, and answers each with the run's phase."""
 
     def __init__(self, address, forged):
-        super().__init__(address, functools.partial(Clerk, directory=forged))
+        super().__init__(address, functools.partial(Handler, directory=forged))
         self.phase, self.plan, self.reports = "starting", None, {}
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -37,7 +37,7 @@ class Office(http.server.ThreadingHTTPServer):
         return all(value is not None for value in values) and values
 
 
-class Clerk(http.server.SimpleHTTPRequestHandler):
+class Handler(http.server.SimpleHTTPRequestHandler):
     def do_POST(self):
         report = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.reports[report["share"]] = report
@@ -55,8 +55,8 @@ def fingerprint(lines):
 
 
 class Share:
-    def __init__(self, binary, office, share, folder):
-        self.binary, self.url, self.folder, self.nodes = binary, f"http://{office}/", folder, []
+    def __init__(self, binary, coordinator, share, folder):
+        self.binary, self.url, self.folder, self.nodes = binary, f"http://{coordinator}/", folder, []
         self.report = {"share": share, "crashes": 0, "heap_mb": 0}
 
     def tell(self, **news):

@@ -35,7 +35,7 @@ import busy
 import economy
 import rig
 import rule
-from gateways import Office, Share, fingerprint
+from gateways import Coordinator, Share, fingerprint
 
 QUICK = {"rate": 2_000_000, "delay_s": 0.005}
 RESIDENTS, BACKLOG, PAYMENTS_A_SECOND = 400_000, 6_000_000, 23
@@ -115,9 +115,9 @@ class Run:
         node.start()
         return node
 
-    def star(self, name, books, sides, shape):
+    def star(self, name, folder, sides, shape):
         """A ledger and its gateways, all started, and their uplinks, which are down."""
-        ledger = self.start(name, books, "ledger", "ledger")
+        ledger = self.start(name, folder, "ledger", "ledger")
         links = [rig.Link(ledger, **shape, seed=self.args.seed + i) for i, _ in enumerate(sides)]
         gateways = [
             self.start(f"{name}-gateway-{i}", self.forged / side, key, flags=["--ledger", link.address])
@@ -137,9 +137,9 @@ class Run:
             rig.wait_for(lambda: rig.is_settled(node.status(), blocks), self.args.limit, "settlement")
         return {"all_final_s": round(time.monotonic() - began, 1), "up": carried(links, "far"), "down": carried(links, "near")}
 
-    def settle(self, name, books, side):
+    def settle(self, name, folder, side):
         """One gateway and a quick link. Returns the stopped ledger, how many blocks it holds, and the bytes up."""
-        ledger, gateways, links = self.star(name, books, [side], QUICK)
+        ledger, gateways, links = self.star(name, folder, [side], QUICK)
         blocks = gateways[0].status()["blocks"]
         up = self.drain(ledger, gateways, links, blocks)["up"]
         for node in (ledger, *gateways):
@@ -147,13 +147,13 @@ class Run:
         shutil.rmtree(gateways[0].data)
         return ledger, blocks, up
 
-    def books_of(self, side):
-        """A ledger's folder with this side's log, from which it fills its books."""
-        books = shutil.copytree(self.forged / "ledger", self.folder / "books")
-        return shutil.copytree(self.forged / side, books, dirs_exist_ok=True)
+    def ledger_folder(self, side):
+        """A ledger's folder with this side's log, from which it fills its database."""
+        folder = shutil.copytree(self.forged / "ledger", self.folder / "filled-ledger")
+        return shutil.copytree(self.forged / side, folder, dirs_exist_ok=True)
 
     def relay(self):
-        """Makes the side `relayed`: the whole backlog as a gateway has it after merges, with seals and no signatures."""
+        """Makes the side `relayed`: the whole backlog as a gateway has it after merges, with aggregate signatures only."""
         giver = self.start("giver", self.forged / "whole", self.keys[0])
         getter = self.start("getter", self.forged / "all", self.keys[1], flags=["--peer", f"{rig.HOST}:{giver.port}"])
         rig.wait_for(lambda: rig.agreed([giver, getter]), self.args.limit, "merge")
@@ -167,46 +167,46 @@ class Run:
     def backlog(self):
         if self.sides == ["relayed"] and not (self.forged / "relayed").exists():
             self.relay()
-        args, (host, port) = self.args, self.args.office.split(":")
+        args, (host, port) = self.args, self.args.coordinator.split(":")
         before, blocks, _ = self.settle("before", self.forged / "ledger", "all")
-        ledger, office = self.start("ledger", before.data, "ledger", "ledger"), Office((host, int(port)), self.forged)
+        ledger, coordinator = self.start("ledger", before.data, "ledger", "ledger"), Coordinator((host, int(port)), self.forged)
         links = [rig.Link(ledger, **self.uplink, seed=args.seed + i, host=host) for i in range(args.gateways)]
-        office.plan = {
+        coordinator.plan = {
             "gateways": [(self.sides[i * len(self.sides) // len(links)], self.keys[i], link.address) for i, link in enumerate(links)],
             "files": [file.name for file in (self.forged / "all").iterdir()],
             "listen": rig.HOST if host == rig.HOST else "0.0.0.0",
             "blocks": blocks + self.new_blocks,
         } | {"shares": args.shares or 1, "seed": args.seed, "crash_every": args.crash_every}
         if not args.shares:
-            share = Share(args.kestrel, "%s:%d" % office.server_address, 0, self.folder / "gateways")
+            share = Share(args.kestrel, "%s:%d" % coordinator.server_address, 0, self.folder / "gateways")
             share.nodes = self.gateways
             threading.Thread(target=share.run, daemon=True).start()
-        rig.wait_for(lambda: office.all("started"), args.limit, "start")
+        rig.wait_for(lambda: coordinator.all("started"), args.limit, "start")
         rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", 600, "signing ledger")
-        figures = self.watch(ledger, office, links, until=lambda status: rig.is_settled(status, office.plan["blocks"]))
+        figures = self.watch(ledger, coordinator, links, until=lambda status: rig.is_settled(status, coordinator.plan["blocks"]))
         lone = ThreadPoolExecutor().submit(self.settle, "lone", before.data, self.whole)
-        figures |= self.watch(ledger, office, links, until=lambda _: office.all("digest"))
-        rule.require(set(office.all("digest")) == {ledger.status()["digest"]}, "the digests differ")
-        office.phase = "over"
-        dumps, one_copy = rig.wait_for(lambda: office.all("dump"), args.limit, "dumps"), lone.result()[2]
+        figures |= self.watch(ledger, coordinator, links, until=lambda _: coordinator.all("digest"))
+        rule.require(set(coordinator.all("digest")) == {ledger.status()["digest"]}, "the digests differ")
+        coordinator.phase = "over"
+        dumps, one_copy = rig.wait_for(lambda: coordinator.all("dump"), args.limit, "dumps"), lone.result()[2]
         for way in ("up", "up_when_drained"):
             figures[f"copies_{way}"] = round(figures[way] / one_copy, 2)
-        figures |= {"crashes": sum(office.all("crashes")), "gateway_heap_mb": max(office.all("heap_mb"))}
+        figures |= {"crashes": sum(coordinator.all("crashes")), "gateway_heap_mb": max(coordinator.all("heap_mb"))}
         return ledger, dumps, figures | {"one_copy": one_copy}
 
-    def watch(self, ledger, office, links, until):
+    def watch(self, ledger, coordinator, links, until):
         """Takes a backlog's run into its next phase, and to the end of that."""
-        if office.phase == "starting":
-            office.phase, self.began, self.heap_mb = "draining", time.monotonic(), 0
+        if coordinator.phase == "starting":
+            coordinator.phase, self.began, self.heap_mb = "draining", time.monotonic(), 0
             for link in links:
                 link.up = True
         else:
-            office.phase = "drained"
+            coordinator.phase = "drained"
         shown_at = 0
         while not until(status := ledger.status()) or not status:
             now, self.heap_mb = time.monotonic() - self.began, max(self.heap_mb, ledger.heap_mb())
             rule.require(now < self.args.limit, f"no settlement in {now:.0f} s")
-            has_died = any(report.get("died") for report in list(office.reports.values()))
+            has_died = any(report.get("died") for report in list(coordinator.reports.values()))
             rule.require(ledger.process.poll() is None and not has_died, "a node died")
             if self.args.watch and status and now >= shown_at:
                 shown_at, held = now + 10, [status[key] for key in ("blocks", "provisional", "heard_bytes")]
@@ -214,7 +214,7 @@ class Run:
                 print(round(now), *held, carried(links, "far"), packets, carried(links, "near"), file=sys.stderr, flush=True)
             time.sleep(0.1)
         took, up = round(time.monotonic() - self.began, 1), carried(links, "far")
-        if office.phase == "draining":
+        if coordinator.phase == "draining":
             return {"drained_s": took, "up_when_drained": up}
         figures = {"all_final_s": took, "up": up, "down": carried(links, "near"), "ledger_heard": status["heard_bytes"]}
         return figures | {"ledger_heap_mb": round(self.heap_mb), "ledger_cpu_s": round(ledger.cpu_s(), 1)}
@@ -227,13 +227,13 @@ class Run:
         return [fingerprint(gateways[-1].export("dump"))]
 
     def history(self):
-        ledger, gateways, links = self.star("ledger", self.books_of("whole"), ["all"], self.uplink)
+        ledger, gateways, links = self.star("ledger", self.ledger_folder("whole"), ["all"], self.uplink)
         figures = self.drain(ledger, gateways, links, ledger.status()["blocks"])
         return ledger, self.close(ledger, gateways), figures
 
     def peak(self):
         sides, loss = ["all"] * self.args.gateways, {"loss": self.args.loss}
-        ledger, gateways, links = self.star("ledger", self.books_of("all"), sides, self.uplink)
+        ledger, gateways, links = self.star("ledger", self.ledger_folder("all"), sides, self.uplink)
         radios = [rig.Link(gateway, **RADIO, **loss, seed=i) for i, gateway in enumerate(gateways)]
         phones = [
             self.start(f"phone-{key}", self.forged / "all", key, flags=["--peer", radio.address])
@@ -338,7 +338,7 @@ if __name__ == "__main__":
     cli.add_argument("--keep", type=Path, help="leave the folders and logs here, and forge only if that was not done")
     cli.add_argument("--forge-only", action="store_true", help="with --keep")
     cli.add_argument("--shares", type=int, help="the backlog's gateways are on so many machines, which run gateways.py")
-    cli.add_argument("--office", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
+    cli.add_argument("--coordinator", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
     args = cli.parse_args()
     args.accounts = max(240, int(RESIDENTS * args.scale))
     for case in args.cases:

@@ -1,22 +1,9 @@
-#!/usr/bin/env python3
-"""Write a payment trace of an economy that is not economy.py's (format: ../docs/contract.md).
-
-    unlike.py CASE OUT.csv [--scale F] [--seed N]
-
-forks    two sides, and 10,000 accounts that sign on both
-five     five sides; a few accounts sign on several
-noise    any payer, any payee, and amounts that do not compress
-seldom   400,000 people, most of whom pay once or never
-hamlets  a thousand small communities, with rents, bursts and quiet nights
-market   no communities; a few huge sellers, each with hundreds of prices
-grants   the agency pays everyone, within minutes, on one side
-chain    each payee pays the next, all within one minute
-clique   twenty accounts that pay one another thousands of times a minute
-"""
+"""The cases of economy.py that are unlike the Kestrel Valley, so that no code is fitted to one generator."""
 import itertools
 import random
 
-from economy import AGENCY, DAY, main
+AGENCY = 0
+DAY = 86_400
 
 
 def skewed(rng, choices, power):
@@ -72,10 +59,10 @@ def hamlets(rng, people, count):
 
 
 def market(rng, people, count):
-    seller_of, shelf, prices = skewed(rng, people[: len(people) // 100 + 2], 1.3), skewed(rng, range(500), 0.7), {}
+    seller_of, article, prices = skewed(rng, people[: len(people) // 100 + 2], 1.3), skewed(rng, range(500), 0.7), {}
     for time in times(rng, count, DAY):
         seller = seller_of()
-        yield time, rng.choice(people), seller, prices.setdefault((seller, shelf()), rng.randint(1, 99_999))
+        yield time, rng.choice(people), seller, prices.setdefault((seller, article()), rng.randint(1, 99_999))
 
 
 def grants(rng, people, count):
@@ -132,7 +119,3 @@ def write(case, out, scale, seed):
     out.writerow(("time", "side", "payer", "payee", "amount", "received"))
     out.writerows((0, "all", AGENCY, who, needs.get(who, 0) + 1, 1) for who in sorted(everyone))
     out.writerows(rows)
-
-
-if __name__ == "__main__":
-    main(__doc__, CASES, write)

@@ -87,9 +87,9 @@ Build the three programs as `bench/compare.py --help` says. Then:
 ```sh
 K=target/release/kestrel
 bench/economy.py ridge t.csv --seed 582204 && bench/merge.py $K t.csv --loss 0.2     # any full-size row
-bench/unlike.py forks t.csv --scale 0.2 --seed 582402 && bench/merge.py $K t.csv && bench/floor.py t.csv
+bench/economy.py forks t.csv --scale 0.2 --seed 582402 && bench/merge.py $K t.csv && bench/floor.py t.csv
 bench/economy.py ridge t.csv --scale 0.3 --seed 582407 && bench/busy.py $K t.csv plain kill-a kill-b takeover stranger
 bench/compare.py kestrel=$K baseline=out/baseline/$K negentropy=target/release/examples/negentropy \
     --on trickle:0.01 ridge:0.001 ridge:0.01 halves:0.005 --seed 582301 --repeats 3  # about 17 minutes
-bench/plot.py journal/time-to-agree.csv > docs/time-to-agree.svg
+bench/compare.py --plot journal/time-to-agree.csv > docs/time-to-agree.svg
 ```

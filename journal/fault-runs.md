@@ -1,0 +1,146 @@
+# Past runs of the fault tests
+
+[The promises](../docs/promises.md) say what each run checks.
+
+# Under the first rule
+These runs had pruning, and a second fault driver, `bench/storm.py`. Both are gone: [one-fault-driver](one-fault-driver.md) says
+where each case went. Commit `aa378f8` has all that the commands below name.
+
+These runs were made while phones still pruned, so some name cases and seeds that [have since gone](pruning-removed.md).
+
+## On one machine
+`bench/promises.py target/release/kestrel` runs all of these on fresh seeds, in about eight minutes on 32 cores. It needs
+Patroni and etcd, or the right to install them.
+
+This run was at `eeb7bbe`, the last fix, on a busy machine. The last `hoard` rows are seeds that had failed before.
+
+| Command | Payments saved | Took | Result |
+|---|---|---|---|
+| `bench/storm.py kestrel bulk --seed 1262063109` | 5525 | 211 s | held |
+| `bench/storm.py kestrel drain --seed 3137513449` | 3315 | 166 s | held |
+| `bench/storm.py kestrel failover --seed 3893631689` | 6670 | 210 s | held |
+| `bench/storm.py kestrel far --seed 2203898603` | 4371 | 104 s | held |
+| `bench/storm.py kestrel grants --seed 2717745955` |  | 47 s | held |
+| `bench/storm.py kestrel hoard --seed 1792916100` | 9939 | 196 s | held |
+| `bench/storm.py kestrel merge --seed 2964173064` | 532 | 91 s | held |
+| `bench/storm.py kestrel mixed --seed 2906400388` | 2995 | 69 s | held |
+| `bench/storm.py kestrel prune --seed 2218109443` | 2808 | 69 s | held |
+| `bench/storm.py kestrel strays --seed 1062276167` | 3579 | 74 s | held |
+| `bench/storm.py kestrel whole --seed 1551584622` | 3468 | 70 s | held |
+| `bench/storm.py kestrel wipe --seed 3256562505` | 860 | 87 s | held |
+| `cargo run -qp kestrel-seeded -- sweep --from 1001843750 --seeds 400 --threads 4` |  | 61 s | held |
+| `cargo run -qp kestrel-seeded -- sweep --from 84684699 --seeds 400 --threads 4` |  | 50 s | held |
+| `deploy/postgres/failover.py kestrel` | 23399 | 148 s | held |
+| `kestrel sim alone --seed 2317373677` | 221 | 20 s | held |
+| `kestrel sim chaos --seed 1215164396` | 391 | 48 s | held |
+| `kestrel sim chaos-pruning --seed 2472472177` | 2349 | 100 s | held |
+| `kestrel sim flood --seed 3153777846` | 601 | 94 s | held |
+| `kestrel sim forgetful --seed 3998345701` | 589 | 35 s | held |
+| `kestrel sim gateway-storm --seed 636544643` | 145 | 33 s | held |
+| `kestrel sim hasty --seed 2305504943` | 260 | 30 s | held |
+| `kestrel sim hasty-lossy --seed 4237909771` | 33 | 39 s | held |
+| `kestrel sim hasty-old --seed 3732912531` | 256 | 24 s | held |
+| `kestrel sim higher-hash --seed 517515618` | 224 | 20 s | held |
+| `kestrel sim ledger-disks --seed 3352858944` | 599 | 35 s | held |
+| `kestrel sim lost-sender --seed 2367485515` | 211 | 26 s | held |
+| `kestrel sim lost-witness --seed 3603882578` | 202 | 25 s | held |
+| `kestrel sim steady --seed 4188717351` | 674 | 65 s | held |
+| `kestrel sim story --seed 2575992748` |  | 33 s | held |
+| `kestrel sim walker --seed 3185231651` | 791 | 173 s | held |
+| `bench/storm.py kestrel hoard --seed 28110391` | 11227 | 185 s | held |
+| `bench/storm.py kestrel hoard --seed 583828243` | 15810 | 287 s | held |
+
+Another 3,000 pruning seeds held. One fix earlier, at `dd6cbfd`, all 31 held too, as did storm seeds 28110391, 583828243,
+4245499469, 2784619496, 4056142094 and 345721936. A storm's seed fixes the trace and the faults, but not the timing.
+
+A client gives up after 10 s, and a wallet that has just started listens for 6 or 12 s before it signs. So faults
+cost some payments their time. None that was told "saved" was lost.
+
+These broke earlier. Each time the system was fixed, and the case was left as it was.
+
+| Case | What broke | More |
+|---|---|---|
+| `hasty-lossy` | An honest wallet forked, in 2 runs of 10. | [independent-check](independent-check.md) |
+| `failover.py` | A released checkpoint was lost, in one run of three. | [ledger](ledger.md) |
+| `strays`, `mixed`, `prune` (seed 538956043) | A returning valley dropped 245 losers. A phone that kept everything was stuck behind pruned ones. | [doubts](doubts.md) |
+| `far` (292822714, 262826005) | An owner's losing payments were called *pruned*, and were in no dump, until the ledger had ruled. | [independent-check](independent-check.md#a-third-check-far-from-the-gateway) |
+| `hoard` (28110391, 134319249) | Under load, stale phones did not catch up in 300 s. One forgot a fork until the ruling. | the same |
+| `strays` (2784619496) | After a snapshot, payments to the owner were in her history, but *pruned* in the API and in no dump. | [the last check](independent-check.md#the-last-check) |
+| Pruning seed 1070000601, one of 3,000 | A phone waited for ever for a key that it already had, and stopped merging. | the same |
+
+In these the storm itself was wrong. Its judge and its limit of 300 s were left as they were.
+
+| Case | What was wrong |
+|---|---|
+| `hoard` (583828243, 4245499469) | It took the mesh for settled while losers were still on their way. In the second, a cheat's budget held two back. |
+| `failover` (4056142094) | It killed one node from two threads at once. |
+| `merge` (345721936), `failover` (4056142094) | A paused node died of SIGHUP when the shell that had launched the storms ended. Nothing was changed. |
+
+## On many machines
+A machine that runs no node was every client, and kept the record ([how](../docs/scenarios.md#on-many-machines),
+[the journal](many-machines.md)). The machines were virtual, and their speeds differ by up to two times.
+
+`power-cuts` has 27 processes and 27 accounts on five machines, at 230 payments a second. Six true power cuts hit some
+phones, a gateway, the ledger, all phones, and twice everything: 90 crashes. The disks that they left are judged too,
+before any peer can mend them: each must hold what had been confirmed. A miss is a payment not saved in 10 s.
+
+| Commit | Seed | Payments saved | Misses | Settled after | Result |
+|---|---|---|---|---|---|
+| `ad41487` | 1101 | 33,939 of 34,122 | 424 | 177 s | **Broken:** one saved block was in its sender's diary, but not in its dump. None was lost. Fixed. |
+| `3323f08`, with no fsync | 1101 | 32,770 of 34,122 | 1,703 | never | Broken 81,633 times, as it should be. |
+| `e2ff939` | 1101 | 34,119 of 34,122 | 103 | 47 s | held |
+| `021f201` | 58213 | 34,595 of 34,595 | 18 | 41 s | held |
+| `b52f0fd`, the fourth cut hitting everything too | 60417 | 34,316 of 34,334 | 59 | 28 s | held |
+| `052bda1` | 4398 | 34,568 of 34,579 | 444 | 23 s | held |
+| `707df53`, as `power-cuts-pruning` | 14703 | 34,176 of 34,466 | 1,274 | 26 s | held |
+| The same, at "Wait a little for a neighbour that lags before pruning past it" | 31500 | 34,187 of 34,481 | 1,000 | 22 s | held |
+| The same, at `98076c4` | 6200 | 34,502 of 34,542 | 341 | 24 s | held |
+| The same, at `dd6cbfd` but without `ff3e1fb` | 28577 | 33,733 of 34,394 | 1,667 | 22 s | held |
+| The same, at `dd6cbfd` | 25022 | 34,228 of 34,388 | 779 | 21 s | held |
+| The same, with the last fix (`eeb7bbe`) | 15744 | 34,710 of 34,724 | 546 | 19 s | held |
+
+The last seven rows had hosts of two cores and three cuts of everything. In the first two of them the driver ran up to 0.7 s
+late. Phones that prune missed more payments; why was not looked into.
+
+`bench/storm.py KESTREL power --seed N --record DIR --disks DIR` aims power cuts. It runs `bulk`'s twelve nodes on one
+machine, and freezes a node at its delicate moment, so that the next cut finds it there. Cut the power of the disks about
+every 25 s, and run the same command again; the record's folder must outlive the cuts whole. After ten it settles and judges.
+
+| Commit | Seed | Payments saved | Nodes caught admitting, in doubt, sweeping, fetching | Result |
+|---|---|---|---|---|
+| `052bda1` | 4398 | 5,023 | 6, 9, 6, 3 | held |
+| The same, with no fsync, three cuts | 5 | 5,797 | | Broken 13,969 times, as it should be. |
+| "Wait a little for a neighbour that lags before pruning past it" | 31500 | 4,513 | 7, 9, 11, 7 | held |
+| `98076c4` | 6200 | 3,628 | 4, 8, 10, 5 | held |
+| `dd6cbfd` | 25022 | 8,009 | 7, 8, 5, 4 | held |
+
+`whole-valley` ran twice, each time with **10,065 live processes** and 10,063 accounts. It went through a partition, a heal,
+two double spends, and the loss of a machine at the peak of 230 a second. Every promise held both times, and
+`bench/rule.py` accepts both ledgers. No phone pruned. The second run had half the machines, and ran them out of processor
+time after the heal. **It missed the aim of 1 s for the p99 to saved.**
+
+| Figure | `8efae4c`, seed 1103 | `20b6ae9`, seed 41207 |
+|---|---|---|
+| Machines of 8 cores for phones and gateways; nodes on each | 80; 126 | 40; 252 |
+| Payments saved | 28,624 of 28,761 | 28,670 of 28,913 |
+| Misses (with a neighbour in range) | 137 (6) | 243 (30), all on the lost machine |
+| Pay to saved: median, p99 | 0.084 s, 0.178 s | 0.10 s, 4.3 s |
+| p99 to saved in the worst minute, in range | 0.156 s | **4.0 s** |
+| The same with the destroyed phones, whose misses count until the end | 405 s | 170 s |
+| Pay to final on the payer's phone: median, p99 | 10 s, 112 s | 11 s, 168 s |
+| The slowest empty phone caught up after | about 380 s | 153 s |
+| Settled after, of the 420 s allowed | 359 s | 121 s |
+| Copies of a block; bytes of messages a payment, to a phone | 1.23; 74 | 1.15; 36 |
+
+The whole of `peak` ran five times on one 32-core machine, with **1,065 live processes** and 1,063 accounts.
+At `f83d47b`, two shorter runs of three had lost processes, most likely for lack of threads. The fourth seed is one of those.
+The first four rows are at `052bda1`. The last is after the last fix, and **misses the aim of 1 s**.
+[The journal](thousand-phones.md) has the figures.
+
+| Seed | Payments saved | p99 to saved in the worst minute, in range | Settled after | Result |
+|---|---|---|---|---|
+| 1024016443 | 31,793 of 31,815 | 0.80 s | 12 s | held |
+| 2805692180 | 31,719 of 31,741 | 0.88 s | 12 s | held |
+| 3330740457 | 31,511 of 31,521 | 0.61 s | 11 s | held |
+| 2054997844 | 31,820 of 31,836 | 0.65 s | 15 s | held |
+| 1193314450 | 31,824 of 31,835 | **1.14 s** | 13 s | held |
