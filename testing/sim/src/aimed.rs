@@ -30,7 +30,7 @@ struct Aims {
 }
 
 /// The promises bind only if a node that has lost its disk can reach its neighbours. So it is struck only while no
-/// other is, and no other is struck until it has caught up.
+/// other is, and until it has caught up no neighbour is struck and no other disk is lost.
 #[derive(Default)]
 struct Turns {
     struck: BTreeSet<usize>,
@@ -139,7 +139,9 @@ impl Aims {
             return true;
         }
         let (mesh, turns) = (&self.mesh, &mut *self.turns.lock().await);
-        if let Some(other) = turns.recovering.filter(|other| *other != node) {
+        let may_harm =
+            |other: &usize| *other != node && (action.loses_a_disk() || mesh.plan.neighbours(node).contains(other));
+        if let Some(other) = turns.recovering.filter(may_harm) {
             if turns.struck.contains(&other) || !mesh.status(other).await.told.is_some_and(|told| told.is_signing()) {
                 return false;
             }

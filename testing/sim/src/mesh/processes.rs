@@ -15,7 +15,7 @@ use crate::locked;
 use crate::plan::{Plan, Role};
 
 /// A ledger makes good what its database has lost, so only its log shows that.
-const ALARMING_WORDS: [&str; 3] = ["ALARM", "panicked", "the books lack"];
+const ALARMING_WORDS: [&str; 3] = ["ALARM", "panicked", "the database lacks"];
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 
 impl Mesh {
