@@ -4,10 +4,10 @@
 
 mod door;
 mod issuing;
-mod merging;
 mod message;
 mod paying;
 mod recall;
+mod sessions;
 mod settlement;
 mod uplink;
 mod versions;
@@ -21,8 +21,8 @@ use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
 use kestrel_store::{Diary, Disk, Log};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
-use kestrel_sync::session::{Job, Merge};
-use kestrel_sync::{Clock, Meter, Peer, Role};
+use kestrel_sync::session::{Job, Output, Sessions};
+use kestrel_sync::{Budgets, Clock, Config, Meter, Peer, Role};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
 pub use settlement::{SettlementReport, SettlementState};
@@ -51,7 +51,11 @@ pub struct Device<D: Disk> {
     refused: versions::Refused,
     gossip: Gossip,
     feed: Feed,
-    merge: Merge<D::Depot>,
+    sessions: Sessions<D::Pieces>,
+    /// What the sessions have asked for since the last flush.
+    outputs: Vec<Output>,
+    budgets: Budgets,
+    config: Config,
     jobs: Vec<Job>,
     /// The latest time that it was told, and when it next wants waking.
     clock: Clock,
@@ -88,7 +92,7 @@ struct Neighbour {
     key: PublicKey,
     recall: recall::Conversation,
     witness: witness::Conversation,
-    uplink: uplink::Conversation,
+    heard_at: Option<Duration>,
 }
 
 impl<D: Disk> Device<D> {
@@ -100,7 +104,7 @@ impl<D: Disk> Device<D> {
         seed: [u8; 32],
     ) -> Result<Self, kestrel_store::Error> {
         let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
-        merging::resume(&mut lattice);
+        sessions::resume(&mut lattice);
         let (mut owner, mut must_sync) = (None, false);
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
@@ -118,7 +122,10 @@ impl<D: Disk> Device<D> {
         let ledger = (identity.key.public() == *network.ledger()).then(settlement::Ledger::new);
         let role = Role::of(network, &identity.address());
         Ok(Self {
-            merge: Merge::open(&lattice, disk.depot(), identity.key.clone(), identity.enrolment.clone(), &seed),
+            outputs: Vec::new(),
+            budgets: Budgets::default(),
+            config: Config::DEFAULT,
+            sessions: Sessions::open(&lattice, disk.pieces(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(role),
             identity,
             lattice,
@@ -142,19 +149,22 @@ impl<D: Disk> Device<D> {
         })
     }
 
+    /// Tells it the time. After a sleep, call this before anything else.
+    pub fn set_time(&mut self, now: Duration) {
+        self.clock.advance(now);
+    }
+
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
         self.refused.remove(&key.address());
         if !self.lets_in(&key) {
             return self.actions.push(Action::Close(peer));
         }
-        self.neighbours.insert(
-            peer,
-            Neighbour { key, recall: Default::default(), witness: Default::default(), uplink: Default::default() },
-        );
+        self.neighbours
+            .insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default(), heard_at: None });
         self.gossip.link_up(peer, Role::of(self.lattice.network(), &key.address()));
         self.feed.link_up(peer);
-        self.merge.link_up(self.clock.now(), peer, key.address());
+        self.sessions.link_up(&self.clock, &self.lattice, peer, key.address());
     }
 
     /// A link has gone down.
@@ -162,14 +172,14 @@ impl<D: Disk> Device<D> {
         self.neighbours.remove(&peer);
         self.gossip.link_down(peer);
         self.feed.link_down(peer);
-        self.merge.link_down(self.clock.now(), peer);
+        self.sessions.link_down(&self.clock, peer);
     }
 
     /// Handles a peer's bytes.
     pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
         self.clock.advance(now);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        neighbour.uplink.heard_at = Some(now);
+        neighbour.heard_at = Some(now);
         let key = neighbour.key;
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
@@ -186,12 +196,11 @@ impl<D: Disk> Device<D> {
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.clock.advance(now);
-        self.keep_up();
+        self.poll_sessions();
         self.recall(now);
         self.claim();
         self.seek_witnesses(now);
         self.watch_for_equivocation();
-        self.report_backlog(now);
 
         self.commit();
         if !self.storage_full && (std::mem::take(&mut self.must_sync) || !self.promises.is_empty()) {
@@ -203,7 +212,7 @@ impl<D: Disk> Device<D> {
         for (peer, message) in self.feed.poll(now, &self.lattice, |at| self.gossip.withholds(at)) {
             self.send(peer, Message::Feed(message));
         }
-        self.feed.take_left_behind().into_iter().for_each(|peer| self.merge.owe(peer));
+        self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
         for (peer, message) in self.gossip.poll(now, &self.lattice, self.feed.upstream(now)) {
             self.send(peer, Message::Gossip(message));
         }
@@ -258,11 +267,11 @@ impl<D: Disk> Device<D> {
             return self.dispatch(peer, message, now);
         }
         let (key, known) = (self.neighbours[&peer].key.address(), self.lattice.len());
-        if !self.merge.budgets().has_some(self.clock.now(), &key) {
+        if !self.budgets.has_some(self.clock.now(), &key) {
             return Ok(());
         }
         let handled = self.dispatch(peer, message, now);
-        self.merge.budgets().charge(self.clock.now(), &self.lattice, key, known);
+        self.budgets.charge(self.clock.now(), &self.lattice, key, known);
         handled
     }
 
@@ -278,19 +287,13 @@ impl<D: Disk> Device<D> {
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
             Message::WantVoucher => self.return_voucher(peer),
             Message::Voucher(_) => {}
-            Message::Backlog(blocks) => {
-                _ = self.neighbours.entry(peer).and_modify(|it| it.uplink.backlog = Some(blocks))
-            }
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
             }
             Message::Gossip(message) => self.gossip.receive(now, &mut self.lattice, peer, message)?,
             Message::Feed(message) => self.feed.receive(now, &mut self.lattice, peer, message),
-            Message::Session(message) => {
-                let handled = self.merge.receive(self.clock.now(), &mut self.lattice, &mut self.gossip, peer, message);
-                handled.map_err(gossip::Offence::Run)?;
-            }
+            Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! All that one device can say to another. Any of it may be lost, repeated or overtaken.
+//! All that one device can say to another. `docs/protocol.md` has the table.
 
 use kestrel_lattice::{Checkpoint, Enrolment, PublicKey};
 use kestrel_sync::gossip::{self, Item};
@@ -44,8 +44,6 @@ pub enum Message {
     Feed(feed::Message),
     /// Catching up in bulk.
     Session(session::Message),
-    /// From a gateway to the ledger: I hold this many blocks that are not final.
-    Backlog(u32),
 }
 
 /// Shows a wallet that it signed a block which it has forgotten.
@@ -89,8 +87,8 @@ impl Message {
             Self::Gossip(_) => "runs",
             Self::Optional { .. } => "skipped",
             Self::Feed(_) => "feed",
-            Self::Session(session::Message::Swarm(_)) => "swarm",
-            Self::Session(_) => "rounds",
+            Self::Session(session::Message::Transfer(_)) => "transfer",
+            Self::Session(_) => "session",
             _ => "wallet",
         }
     }
@@ -109,7 +107,7 @@ impl Message {
             self,
             Self::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_))
                 | Self::Feed(feed::Message::Counted(_))
-                | Self::Session(session::Message::Pulse(_))
+                | Self::Session(session::Message::Status(_))
         )
     }
 
@@ -119,15 +117,15 @@ impl Message {
             Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
                 Lane::Urgent
             }
-            Self::WantVoucher | Self::Voucher(_) | Self::Backlog(_) => Lane::Urgent,
+            Self::WantVoucher | Self::Voucher(_) => Lane::Urgent,
             Self::Optional { .. } => Lane::Bulk,
             Self::Feed(feed::Message::Settled(_)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
-            Self::Session(session::Message::Swarm(transfer::Message::Ask(..))) => Lane::Urgent,
-            Self::Session(session::Message::Swarm(transfer::Message::Piece(..))) => Lane::Bulk,
+            Self::Session(session::Message::Transfer(transfer::Message::Want(..))) => Lane::Urgent,
+            Self::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Lane::Bulk,
             // They go before their bundle's pieces, and what is said about that bundle goes past them.
             Self::Session(session::Message::Forks(_)) => Lane::Bulk,
-            // On a full link these pile up, and the round that would put an end to that must not wait behind them.
+            // On a full link these pile up, and the session that would put an end to that must not wait behind them.
             Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Session(_) => Lane::News,
         }

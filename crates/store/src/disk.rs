@@ -4,17 +4,17 @@
 
 use std::io;
 
-use kestrel_sync::transfer::Depot;
+use kestrel_sync::transfer::PieceStore;
 
 /// A flat folder of append-only files.
 pub trait Disk {
     /// An open file.
     type File: File;
     /// Where large bundles are kept.
-    type Depot: Depot;
+    type Pieces: PieceStore;
 
     /// The large bundles on this disk.
-    fn depot(&self) -> Self::Depot;
+    fn pieces(&self) -> Self::Pieces;
 
     /// Opens a file, which is created if it is missing. Its name is durable once its content is.
     fn open(&mut self, name: &str) -> io::Result<Self::File>;

@@ -41,9 +41,9 @@ impl Folder {
 
 impl Disk for Folder {
     type File = MappedFile;
-    type Depot = BundleFolder;
+    type Pieces = BundleFolder;
 
-    fn depot(&self) -> BundleFolder {
+    fn pieces(&self) -> BundleFolder {
         BundleFolder(self.path.join("bundles"))
     }
 

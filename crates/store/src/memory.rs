@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
 
-use kestrel_sync::transfer::{Depot, Name};
+use kestrel_sync::transfer::{BundleId, PieceStore};
 
 use crate::{Disk, File};
 
@@ -73,9 +73,9 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     type File = MemoryFile;
-    type Depot = Self;
+    type Pieces = Self;
 
-    fn depot(&self) -> Self {
+    fn pieces(&self) -> Self {
         self.clone()
     }
 
@@ -93,17 +93,17 @@ impl Disk for MemoryDisk {
 }
 
 /// Each bundle is a file that is never synced.
-impl Depot for MemoryDisk {
-    fn names(&self) -> Vec<Name> {
+impl PieceStore for MemoryDisk {
+    fn ids(&self) -> Vec<BundleId> {
         let platter = self.0.borrow();
-        platter.files.keys().filter_map(|file| hex::FromHex::from_hex(file).ok().map(Name)).collect()
+        platter.files.keys().filter_map(|file| hex::FromHex::from_hex(file).ok().map(BundleId)).collect()
     }
 
-    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>> {
+    fn read(&self, name: BundleId, offset: usize, length: usize) -> Option<Vec<u8>> {
         Some(self.0.borrow().files.get(&hex::encode(name.0))?.bytes.get(offset..offset + length)?.to_vec())
     }
 
-    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool {
+    fn write(&mut self, name: BundleId, offset: usize, bytes: &[u8]) -> bool {
         let platter = &mut *self.0.borrow_mut();
         if platter.room.is_some_and(|room| room < bytes.len()) {
             return false;
@@ -115,7 +115,7 @@ impl Depot for MemoryDisk {
         true
     }
 
-    fn remove(&mut self, name: Name) {
+    fn remove(&mut self, name: BundleId) {
         self.0.borrow_mut().files.remove(&hex::encode(name.0));
     }
 }

@@ -3,6 +3,8 @@
 
 use kestrel_lattice::{Address, Network};
 
+use crate::Timer;
+
 /// The sizes at which the protocol changes its ways. Each device chooses for itself, and peers need not know.
 ///
 /// Tests choose small ones, so that a few dozen blocks take the paths of millions.
@@ -90,8 +92,8 @@ impl Role {
     }
 
     /// How soon a piece may be asked of a second link.
-    pub fn second_ask(self) -> std::time::Duration {
-        std::time::Duration::from_secs(if self == Self::Mesh { 2 } else { 15 })
+    pub fn second_request(self) -> Timer {
+        if self == Self::Mesh { Timer::SecondRequest } else { Timer::PieceRequest }
     }
 
     /// How many large bundles it knows of.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Acct, Ref};
 
 /// What a peer is missing of the blocks that were held here at some mark.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct MissingSet {
     /// The peer holds every block below this that is not listed, in `blocks` or in `deferred`.
     pub mark: u32,

@@ -33,6 +33,8 @@ timers! {
     FollowUp = 100,
     /// A peer with no version in common is reported for this long. It dials again every 30 s while it is near.
     IncompatiblePeer = 120_000,
+    /// Work that waits for room on the disk, or for a budget to refill, is tried again this often.
+    Retry = 1_000,
 
     // Witnesses and recall.
 
@@ -42,10 +44,79 @@ timers! {
 
     // Sessions.
 
+    /// A peer is sent our status at most this often, unless its backpressure flags have changed.
+    Status = 1_000,
+    /// While checkpoints flow, the status shares a datagram with the news of the next one, or else waits this long.
+    FedStatus = 1_500,
+    /// An uplink is sent the status this often even if it has not changed, so that the console sees the gateway.
+    UplinkHeartbeat = 10_000,
+    /// Between phones, two digests that differ call for a session once neither has moved for this long.
+    StillDigests = 2_000,
+    /// The same on an uplink, where a payment takes four seconds to come back anchored.
+    StillUplink = 6_000,
+    /// Between phones, so do two that have not met for this long. Sooner would mostly find what is on its way.
+    DivergedDigests = 45_000,
+    /// On an uplink, so does a block that is not final after this long.
+    OverdueBlock = 20_000,
+    /// A session starts this often in any case. A cheat can make digests collide, but not a reconciliation's keyed ones.
+    PeriodicSession = 600_000,
+    /// The least time between sessions with one peer, and as much again for each 80,000 accounts. Each failure doubles it,
+    SessionBackoff = 500,
+    /// up to this.
+    LongestBackoff = 60_000,
+    /// When both ends have the same reason for a session, the one with the higher address waits this long.
+    Yield = 1_500,
+    /// A peer has this long to send the next frame of a session, unless it says that it is busy.
+    Frame = 120_000,
+    /// One peer's answer is waited for this long before another is asked for about as many blocks.
+    OtherAnswer = 15_000,
+    /// The other peers take this long to hear of a large bundle, and to say that they have its blocks.
+    OtherHolders = 1_500,
+    /// After admitting a large bundle, a device waits this long for a peer that is still fetching one.
+    SlowPeer = 120_000,
+    /// A peer that asks for a large bundle again waits this long for each 1,000 blocks of the last.
+    Repack = 30,
+    /// A peer has this long to answer a repair request.
+    RepairRequest = 10_000,
+    /// A bundle that cannot be repaired is given up after this long, if it is small or holds up other work,
+    ShortRepair = 25_000,
+    /// and otherwise after this long. Fetching it again would take longer.
+    LongRepair = 180_000,
+    /// The hold that the ledger earns with each `Config::large_blocks` admitted: 150 µs a block.
+    LedgerHold = 600,
+    /// The ledger's reconciliations start this far apart for each 100,000 accounts, so that it keeps signing.
+    LedgerSessionGap = 75,
+
     // Transfers.
 
     /// A peer has this long to send a piece that it was asked for.
     PieceRequest = 15_000,
+    /// A phone asks a second link for a piece after this long at the earliest.
+    SecondRequest = 2_000,
+    /// A link is asked for as many pieces as it has delivered in this long,
+    PieceWindow = 3_000,
+    /// or in up to this long over a satellite.
+    LongestPieceWindow = 8_000,
+    /// A bundle arrives steadily while a piece comes this often on average (8 KB/s),
+    SteadyPiece = 2_000,
+    /// with this much to spare.
+    SteadySlack = 10_000,
+    /// A peer takes this long to learn of a bundle, and to say what that is to it.
+    Introduction = 3_000,
+    /// A neighbour has this long to show that it can copy a bundle quickly.
+    SpareTrial = 3_000,
+    /// The bundles are judged against the lattice at most this often.
+    TransferReview = 1_000,
+    /// New neighbours hear of a bundle until this long after it last moved.
+    BundleTopical = 300_000,
+    /// A bundle that nobody uses, or that has failed, is remembered this long.
+    BundleMemory = 600_000,
+    /// Pieces are kept this long after any last moved.
+    BundleKept = 86_400_000,
+    /// After a bundle has failed, the next of its packer waits this long, so that there is time for other work.
+    FailedPacker = 10_000,
+    /// After a bundle was over its packer's budget, that key's manifests are ignored for this long.
+    DeclinedPacker = 60_000,
 }
 
 /// The time since a device started, and the earliest later moment that anybody has asked about.
@@ -82,6 +153,11 @@ impl Clock {
             self.wake_at.set(Some(self.wake_at.get().map_or(moment, |earlier| earlier.min(moment))));
         }
         self.now >= moment
+    }
+
+    /// Books a wake-up for when this timer would run out if it started now.
+    pub fn wake_after(&self, timer: Timer) {
+        self.expired(timer, self.now);
     }
 
     /// The earliest wake-up that is booked.

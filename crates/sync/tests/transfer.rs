@@ -1,13 +1,12 @@
-//! Swarms on simulated links. The bundles are noise, with the samples of real blocks.
+//! Transfers on simulated links. The bundles are noise, with the sketches of real blocks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, Lattice, MemoryStore, Ref};
-use kestrel_sync::transfer::{Message, Name, PIECE, Parcel, Sample, Swarm};
-use kestrel_sync::{Peer, Role};
+use kestrel_sync::transfer::{BundleId, Fate, Message, PIECE, SignedBundle, Sketch, Transfers};
+use kestrel_sync::{Clock, Peer, Role};
 
 const SLOW: (f64, f64) = (20_000.0, 0.15);
 const FAST: (f64, f64) = (20_000_000.0, 0.001);
@@ -17,8 +16,8 @@ const ALONE: f64 = (PIECES * PIECE) as f64 / SLOW.0;
 
 struct Phone {
     lattice: Lattice<MemoryStore>,
-    swarm: Swarm<BTreeMap<Name, Vec<u8>>>,
-    unpacked: Vec<Name>,
+    transfers: Transfers<BTreeMap<BundleId, Vec<u8>>>,
+    unpacked: Vec<BundleId>,
 }
 
 struct Wire {
@@ -40,7 +39,7 @@ struct Mesh {
     sent: usize,
     now: Duration,
     /// How many payments each sound bundle brings.
-    contents: BTreeMap<Name, u64>,
+    contents: BTreeMap<BundleId, u64>,
     /// Sees who sends what, may change it, and says whether it goes.
     meddler: Meddler,
 }
@@ -51,7 +50,7 @@ impl Mesh {
         let phone = |seed| {
             let lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
             Phone {
-                swarm: Swarm::open(Duration::ZERO, &lattice, BTreeMap::new(), seed, Role::Mesh),
+                transfers: Transfers::open(&Clock::default(), &lattice, BTreeMap::new(), seed, Role::Mesh),
                 lattice,
                 unpacked: Vec::new(),
             }
@@ -77,46 +76,54 @@ impl Mesh {
         let link = Peer(self.wires.len() as u64);
         self.wires.push(Wire { ends: [a, b], profile, busy_until: [0.0; 2], bytes: 0, up: true });
         for (near, far) in [(a, b), (b, a)] {
-            self.phones[near].swarm.link_up(self.now, link, self.fixture.address(10 + far as u64));
+            self.phones[near].transfers.link_up(&Clock::at(self.now), link, self.fixture.address(10 + far as u64));
         }
         link
     }
 
     fn cut(&mut self, link: Peer) {
         self.wires[link.0 as usize].up = false;
-        self.wires[link.0 as usize].ends.iter().for_each(|end| self.phones[*end].swarm.link_down(self.now, link));
+        self.wires[link.0 as usize]
+            .ends
+            .iter()
+            .for_each(|end| self.phones[*end].transfers.link_down(&Clock::at(self.now), link));
     }
 
     /// Packs the first `payments`. Only a bundle of `noise` 0 unpacks.
-    fn pack(&mut self, phone: usize, link: Peer, payments: u64, noise: u64) -> Name {
+    fn pack(&mut self, phone: usize, link: Peer, payments: u64, noise: u64) -> BundleId {
         self.give(phone, payments);
         let mut bytes = vec![0; PIECES * PIECE - 7];
         blake3::Hasher::new().update(&(payments << 32 | noise).to_le_bytes()).finalize_xof().fill(&mut bytes);
-        let sample = Sample::of(&self.phones[phone].lattice, &(1..=payments as u32).map(Ref).collect::<Vec<_>>());
+        let sketch = Sketch::of(&self.phones[phone].lattice, &(1..=payments as u32).map(Ref).collect::<Vec<_>>(), None);
         let (fixture, key) = (&self.fixture, 10 + phone as u64);
-        let parcel =
-            Parcel::wrap(&fixture.network, &fixture.key(key), Some(fixture.enrolment(key)), sample, bytes, PIECE);
-        let parcel = parcel.expect("it is not too large");
-        assert!(self.phones[phone].swarm.add(self.now, link, &parcel));
-        self.contents.extend((noise == 0).then_some((parcel.name(), payments)));
-        parcel.name()
+        let bundle =
+            SignedBundle::new(&fixture.network, &fixture.key(key), Some(fixture.enrolment(key)), sketch, bytes, PIECE);
+        let bundle = bundle.expect("it is not too large");
+        self.phones[phone].transfers.add(&Clock::at(self.now), &bundle, payments as usize);
+        assert!(self.phones[phone].transfers.offer(&Clock::at(self.now), link, bundle.id()).is_some());
+        self.contents.extend((noise == 0).then_some((bundle.id(), payments)));
+        bundle.id()
     }
 
-    /// Packs a bundle of one piece. Phone 0 must hold its blocks.
-    fn wrap(&self, packer: u64, blocks: RangeInclusive<u32>, after: Option<(Name, u32)>, end: Option<u32>) -> Parcel {
-        let (fixture, lattice) = (&self.fixture, &self.phones[0].lattice);
-        let sample = Sample::of(lattice, &blocks.map(Ref).collect::<Vec<_>>());
-        let sample = sample.between(lattice, after.map(|(name, last)| (name, Ref(last))), end.map(Ref).as_slice());
+    /// Packs a bundle of one block and one piece. Phone 0 must hold that block.
+    fn tiny(&self, packer: u64, block: u32) -> SignedBundle {
+        let (fixture, sketch) = (&self.fixture, Sketch::of(&self.phones[0].lattice, &[Ref(block)], None));
         let (key, enrolment) = (fixture.key(packer), Some(fixture.enrolment(packer)));
-        Parcel::wrap(&fixture.network, &key, enrolment, sample, vec![0; 10], PIECE).expect("it is small")
+        SignedBundle::new(&fixture.network, &key, enrolment, sketch, vec![0; 10], PIECE).expect("it is small")
     }
 
     fn restart(&mut self, index: usize, damage: impl Fn(&mut Vec<u8>)) {
-        let Phone { lattice, swarm, unpacked } = self.phones.remove(index);
-        let mut depot = swarm.close();
-        depot.values_mut().for_each(damage);
-        self.phones
-            .insert(index, Phone { swarm: Swarm::open(self.now, &lattice, depot, 99, Role::Mesh), lattice, unpacked });
+        let Phone { lattice, transfers, unpacked } = self.phones.remove(index);
+        let mut store = transfers.close();
+        store.values_mut().for_each(damage);
+        self.phones.insert(
+            index,
+            Phone {
+                transfers: Transfers::open(&Clock::at(self.now), &lattice, store, 99, Role::Mesh),
+                lattice,
+                unpacked,
+            },
+        );
     }
 
     /// Runs until every phone has the news, or for `seconds`. Returns how long it ran.
@@ -130,28 +137,28 @@ impl Mesh {
                 self.now = self.now.max(Duration::from_micros(at));
                 let phone = &mut self.phones[to];
                 if self.wires[link.0 as usize].up {
-                    phone.swarm.receive(self.now, &phone.lattice, link, message);
+                    phone.transfers.receive(&Clock::at(self.now), &phone.lattice, link, message);
                 }
             } else {
                 self.now = tick;
-                self.phones.iter_mut().for_each(|phone| phone.swarm.tick(tick, &phone.lattice));
             }
         }
         (self.now - began).as_secs_f64()
     }
 
     fn flush(&mut self, from: usize) {
-        if let Some((name, ..)) = self.phones[from].swarm.ripe(self.now, |_| true) {
+        if let Some((name, ..)) = self.phones[from].transfers.next_complete(&Clock::at(self.now), |_| true) {
             let payments = self.contents.get(&name).copied();
             self.give(from, payments.unwrap_or(0));
-            let Phone { lattice, swarm, unpacked } = &mut self.phones[from];
+            let Phone { lattice, transfers, unpacked } = &mut self.phones[from];
             unpacked.push(name);
             match payments {
-                Some(_) => swarm.admitted(self.now, lattice, name),
-                None => swarm.failed(self.now, lattice, name),
+                Some(blocks) => transfers.admitted(&Clock::at(self.now), lattice, name, blocks as usize),
+                None => transfers.failed(&Clock::at(self.now), lattice, name),
             }
         }
-        for (link, mut message) in self.phones[from].swarm.take_messages() {
+        let Phone { lattice, transfers, .. } = &mut self.phones[from];
+        for (link, mut message) in transfers.poll(&Clock::at(self.now), lattice) {
             if !(self.meddler)(from, &mut message) {
                 continue;
             }
@@ -243,7 +250,7 @@ fn requests_that_are_lost_after_a_long_sleep_are_soon_made_again() {
     mesh.run(30.0);
     // The pieces on their way now seem to have taken an hour.
     mesh.now += Duration::from_secs(3600);
-    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Ask(..)));
+    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Want(..)));
     mesh.run(5.0);
     mesh.meddler = Box::new(|_, _| true);
     at_most(mesh.run(999.0), ALONE + 120.0);
@@ -274,7 +281,7 @@ fn a_spare_copy_does_not_take_up_a_slow_link() {
 }
 
 #[test]
-fn lost_messages_cost_only_time() {
+fn links_that_lose_messages_and_then_end_cost_only_time() {
     let (mut mesh, slow) = Mesh::valleys();
     let mut count = 0u32;
     mesh.meddler = Box::new(move |_, _| {
@@ -282,7 +289,15 @@ fn lost_messages_cost_only_time() {
         blake3::hash(&count.to_le_bytes()).as_bytes()[0] > 25
     });
     mesh.pack(0, slow[0], 1000, 0);
-    at_most(mesh.run(9999.0), 9000.0);
+    let mut took = 0.0;
+    while mesh.phones.iter().any(|phone| phone.lattice.len() < 900) {
+        took += mesh.run(60.0);
+        at_most(took, 9000.0);
+        for link in (0..mesh.wires.len()).filter(|link| mesh.wires[*link].up).collect::<Vec<_>>() {
+            mesh.cut(Peer(link as u64));
+            mesh.join(mesh.wires[link].ends[0], mesh.wires[link].ends[1], mesh.wires[link].profile);
+        }
+    }
 }
 
 /// Phone 0 is hostile and gets a head start; phone 1 is honest; phone 2 needs the news.
@@ -324,13 +339,14 @@ fn a_flood_of_manifests_is_bounded_and_displaces_nobody_elses() {
         took += mesh.run(1.0);
     }
     at_most((took + mesh.run(999.0)) / ALONE, 1.1);
-    assert!(mesh.phones.remove(2).swarm.close().len() <= 32);
+    assert!(mesh.phones.remove(2).transfers.close().len() <= 32);
 }
 
 #[test]
-fn a_thrifty_swarm_takes_each_piece_once_over_sixty_links() {
+fn the_ledger_takes_each_piece_once_over_sixty_links() {
     let mut mesh = Mesh::new(61);
-    mesh.phones[0].swarm = Swarm::open(Duration::ZERO, &mesh.phones[0].lattice, BTreeMap::new(), 0, Role::Ledger);
+    mesh.phones[0].transfers =
+        Transfers::open(&Clock::default(), &mesh.phones[0].lattice, BTreeMap::new(), 0, Role::Ledger);
     for gateway in 1..=60 {
         let link = mesh.join(gateway, 0, (10_000.0, 0.7));
         mesh.pack(gateway, link, 1010, 0);
@@ -354,90 +370,23 @@ fn a_piece_that_was_coming_to_a_relay_is_asked_of_it_as_soon_as_it_has_all() {
 }
 
 #[test]
-fn the_answer_to_a_round_is_not_pushed_out_by_its_sequels_before_its_pieces_come() {
-    let (mut mesh, link) = (Mesh::new(2), Peer(0));
+fn an_answer_is_pushed_out_at_neither_end_by_other_bundles_of_its_packer() {
+    let mut mesh = Mesh::new(2);
+    let (link, clock) = (mesh.join(0, 1, FAST), Clock::default());
     mesh.give(0, 50);
-    let parcels: Vec<Parcel> = (1..=50).map(|block| mesh.wrap(3, block..=block, None, None)).collect();
-    let Mesh { fixture, phones, .. } = &mut mesh;
-    let [giver, getter] = &mut phones[..] else { unreachable!() };
-    giver.swarm.link_up(Duration::ZERO, link, fixture.address(4));
-    getter.swarm.link_up(Duration::ZERO, link, fixture.address(3));
-    let mut answer = None;
-    for (moment, parcel) in (1..).zip(parcels) {
-        let now = Duration::from_millis(moment);
-        giver.swarm.add(now, link, &parcel);
-        let offers = giver.swarm.take_messages().into_iter().filter(|(_, said)| matches!(said, Message::Offer(..)));
-        offers.for_each(|(_, offer)| getter.swarm.receive(now, &getter.lattice, link, offer));
-        if answer.is_none() {
-            getter.swarm.insist(now, &getter.lattice, link, *answer.insert(parcel.name()), 1);
-        }
+    let bundles: Vec<SignedBundle> = (1..=50).map(|block| mesh.tiny(10, block)).collect();
+    let [giver, getter] = &mut mesh.phones[..] else { unreachable!() };
+    giver.transfers.add(&clock, &bundles[0], 1);
+    let manifest = giver.transfers.offer(&clock, link, bundles[0].id()).expect("it is all here");
+    getter.transfers.fetch(&clock, &getter.lattice, link, &manifest, Some(1));
+    for (moment, bundle) in (1..).zip(&bundles[1..]) {
+        let clock = Clock::at(Duration::from_millis(moment));
+        giver.transfers.add(&clock, bundle, 1);
+        giver.transfers.receive(&clock, &giver.lattice, link, Message::WantManifest(bundle.id()));
+        let said = giver.transfers.poll(&clock, &giver.lattice).into_iter().map(|(_, said)| said);
+        let manifests = said.filter(|said| matches!(said, Message::Manifest(..)));
+        manifests.for_each(|said| getter.transfers.receive(&clock, &getter.lattice, link, said));
     }
-    let said = getter.swarm.take_messages();
-    let gone: Vec<Name> =
-        said.iter().filter_map(|(_, said)| if let Message::Gone(name) = said { Some(*name) } else { None }).collect();
-    assert!(!gone.is_empty() && gone.iter().all(|name| Some(*name) != answer));
-}
-
-#[test]
-fn a_giver_with_no_place_free_keeps_its_answer_and_packs_sequels_no_faster_than_they_are_taken() {
-    let mut mesh = Mesh::new(2);
-    let (link, absent) = (mesh.join(0, 1, FAST), Peer(9));
-    mesh.give(0, 100);
-    for block in 1..=32 {
-        let stale = mesh.wrap(20 + u64::from(block), 0..=0, Some((Name([0; 16]), block)), None);
-        mesh.phones[0].swarm.add(Duration::ZERO, absent, &stale);
-    }
-    let mut series = Vec::new();
-    while mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link) {
-        let block = series.len() as u32 + 1;
-        let parcel = mesh.wrap(10, block..=block, series.last().map(|before| (*before, block - 1)), Some(100));
-        mesh.now += Duration::from_millis(1);
-        mesh.phones[0].swarm.add(mesh.now, link, &parcel);
-        mesh.contents.insert(parcel.name(), block.into());
-        series.push(parcel.name());
-        assert!(series.iter().all(|name| mesh.phones[0].swarm.is_admitted(*name)), "at {block}");
-    }
-    mesh.run(30.0);
-    assert_eq!(mesh.phones[1].unpacked, series);
-    assert!(series.len() > 1 && mesh.phones[0].swarm.has_room_for_sequel(mesh.now, link));
-}
-
-#[test]
-fn the_sequels_of_an_admitted_answer_are_all_fetched_whatever_their_samples_show() {
-    let mut mesh = Mesh::new(2);
-    let link = mesh.join(0, 1, FAST);
-    mesh.give(0, 20);
-    // Of the second little is lacked. The third is offered late, and has no new block, but it might have checkpoints.
-    let first = mesh.wrap(10, 1..=10, None, Some(10));
-    let second = mesh.wrap(10, 1..=12, Some((first.name(), 10)), Some(10));
-    let third = mesh.wrap(10, 1..=5, Some((second.name(), 10)), None);
-    let names = [&first, &second, &third].map(Parcel::name);
-    mesh.contents.extend(names.into_iter().zip([10, 12, 5]));
-    let is_whole = |mesh: &Mesh| mesh.phones[1].swarm.is_admitted_with_sequels(link, names[0]);
-    [first, second].iter().for_each(|parcel| assert!(mesh.phones[0].swarm.add(mesh.now, link, parcel)));
-    mesh.run(5.0);
-    assert!(mesh.phones[1].unpacked == names[..1] && !is_whole(&mesh));
-
-    let Phone { lattice, swarm, .. } = &mut mesh.phones[1];
-    swarm.insist(mesh.now, lattice, link, names[0], lattice.len());
-    mesh.run(5.0);
-    assert!(mesh.phones[1].unpacked == names[..2] && !is_whole(&mesh));
-    mesh.phones[0].swarm.add(mesh.now, link, &third);
-    mesh.run(5.0);
-    assert!(mesh.phones[1].unpacked == names && is_whole(&mesh));
-}
-
-#[test]
-fn sequels_that_are_never_taken_hold_back_neither_another_peer_nor_the_next_answer() {
-    let mut mesh = Mesh::new(3);
-    let (idle, keen) = (mesh.join(0, 1, FAST), mesh.join(0, 2, FAST));
-    mesh.give(0, 20);
-    for block in 1..=20 {
-        let parcel = mesh.wrap(10, block..=block, None, None);
-        mesh.phones[0].swarm.add(mesh.now, if block < 20 { idle } else { keen }, &parcel);
-    }
-    let giver = &mut mesh.phones[0].swarm;
-    assert!(giver.has_room_for_sequel(mesh.now, keen) && !giver.has_room_for_sequel(mesh.now, idle));
-    giver.release(idle);
-    assert!(giver.has_room_for_sequel(mesh.now, idle));
+    let fates = |phone: &Phone| [0, 1].map(|index| phone.transfers.fate(link, bundles[index].id()));
+    assert_eq!([fates(giver), fates(getter)], [[Fate::Admitted(1), Fate::Dropped], [Fate::Pending, Fate::Dropped]]);
 }

@@ -10,8 +10,8 @@ use kestrel_lattice::{
 use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_sync::bundle::Draft;
-use kestrel_sync::transfer::{PIECE, Parcel, Sample, Swarm};
-use kestrel_sync::{MissingSet, Peer, Role, session};
+use kestrel_sync::transfer::{PIECE, SignedBundle, Sketch, Transfers};
+use kestrel_sync::{Clock, MissingSet, Peer, Role, session};
 
 use crate::cluster::Member;
 
@@ -101,31 +101,35 @@ impl Bomb {
 
     /// Offers `bundle` to a node, and serves it for as long as `goes_on`. False if it is too large to offer.
     pub fn deliver(&self, bundle: Vec<u8>, member: Member, victim: &str, mut goes_on: impl FnMut() -> bool) -> bool {
-        let (lattice, identity, sample) = (&self.0, &member.identity, Sample::of(&self.0, &self.forgeries()));
-        let parcel = Parcel::wrap(&member.network, &identity.key, identity.enrolment.clone(), sample, bundle, PIECE);
-        let Some(parcel) = parcel else { return false };
-        let (mut swarm, began) = (Swarm::open(Duration::ZERO, lattice, BTreeMap::new(), 0, Role::Mesh), Instant::now());
+        let (lattice, identity, sketch) = (&self.0, &member.identity, Sketch::of(&self.0, &self.forgeries(), None));
+        let signed =
+            SignedBundle::new(&member.network, &identity.key, identity.enrolment.clone(), sketch, bundle, PIECE);
+        let Some(signed) = signed else { return false };
+        let (mut transfers, began) =
+            (Transfers::open(&Clock::default(), lattice, BTreeMap::new(), 0, Role::Mesh), Instant::now());
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let (links, mut events) = Links::start(([127, 0, 0, 1], 0).into(), member).unwrap();
             links.dial(victim.to_owned());
             while goes_on() {
+                let clock = Clock::at(began.elapsed());
                 while let Ok(event) = events.try_recv() {
                     match event {
                         Event::Up { link, peer, .. } => {
-                            swarm.link_up(began.elapsed(), Peer(link.0), peer.address());
-                            swarm.add(began.elapsed(), Peer(link.0), &parcel);
+                            transfers.link_up(&clock, Peer(link.0), peer.address());
+                            transfers.add(&clock, &signed, 0);
                         }
                         Event::Message { link, bytes } => {
-                            if let Some(Message::Session(session::Message::Swarm(message))) = Message::decode(&bytes) {
-                                swarm.receive(began.elapsed(), lattice, Peer(link.0), message);
+                            if let Some(Message::Session(session::Message::Transfer(message))) = Message::decode(&bytes)
+                            {
+                                transfers.receive(&clock, lattice, Peer(link.0), message);
                             }
                         }
                         Event::Incompatible { .. } => unreachable!("every node is of this build"),
-                        Event::Down { link } => swarm.link_down(began.elapsed(), Peer(link.0)),
+                        Event::Down { link } => transfers.link_down(&clock, Peer(link.0)),
                     }
                 }
-                for (peer, message) in swarm.take_messages() {
-                    let message = Message::Session(session::Message::Swarm(message));
+                for (peer, message) in transfers.poll(&clock, lattice) {
+                    let message = Message::Session(session::Message::Transfer(message));
                     links.send(LinkId(peer.0), kestrel_node::lane(&message), message.encode());
                 }
                 tokio::time::sleep(Duration::from_millis(1)).await;

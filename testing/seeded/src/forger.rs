@@ -4,7 +4,7 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, Checkpoint, StoredProof};
 use kestrel_node::Message;
-use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::transfer;
 
 use crate::world::World;
@@ -38,11 +38,10 @@ impl World {
     pub fn mangle(&mut self, message: &Message, bytes: &mut Vec<u8>) {
         let mut message = message.clone();
         let cargo = match &mut message {
-            Message::Session(session::Message::Word {
-                word: Word::Answer { bundle: Delivery::Inline(cargo), .. },
-                ..
-            }) => Some((cargo, Seen::BadBundle)),
-            Message::Session(session::Message::Swarm(transfer::Message::Piece(_, _, cargo))) => {
+            Message::Session(session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(cargo), .. })) => {
+                Some((cargo, Seen::BadBundle))
+            }
+            Message::Session(session::Message::Transfer(transfer::Message::Piece(_, _, cargo))) => {
                 Some((cargo, Seen::BadPiece))
             }
             _ => None,

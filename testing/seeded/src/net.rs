@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use kestrel_node::{Lane, Message};
-use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Peer, feed, transfer};
 
 use crate::dice::Dice;
@@ -202,12 +202,13 @@ fn path_of(message: &Message) -> Option<Seen> {
         return matches!(message, Message::Feed(feed::Message::Settled(_))).then_some(Seen::Pushed);
     };
     match message {
-        session::Message::Word { word: Word::Answer { bundle: Delivery::Inline(_), .. }, .. } => Some(Seen::Inline),
-        session::Message::Swarm(transfer::Message::Offer(..)) => Some(Seen::Offer),
-        session::Message::Swarm(transfer::Message::Piece(..)) => Some(Seen::Piece),
-        session::Message::Again(..) => Some(Seen::Again),
+        session::Message::Frame(_, Frame::Answer { has_more: true, .. }) => Some(Seen::Continued),
+        session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(_), .. }) => Some(Seen::Inline),
+        session::Message::Transfer(transfer::Message::Manifest(..)) => Some(Seen::Offer),
+        session::Message::Transfer(transfer::Message::Piece(..)) => Some(Seen::Piece),
+        session::Message::Frame(_, Frame::Abort) => Some(Seen::Abort),
         session::Message::Forks(_) => Some(Seen::ForksFirst),
-        session::Message::RepairRequest(..) => Some(Seen::RepairRequest),
+        session::Message::WantRepair(..) => Some(Seen::RepairRequest),
         session::Message::Repair(_, Some(_)) => Some(Seen::Repair),
         _ => None,
     }

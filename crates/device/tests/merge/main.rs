@@ -13,7 +13,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref};
-use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
 use rig::{FAST, History, Mesh, PEOPLE, SLOW};
 
@@ -150,7 +150,7 @@ fn part_of_a_bundle_is_dropped_if_the_disk_has_spoiled_the_rest() {
 }
 
 #[test]
-fn lost_repeated_and_overtaken_messages_cost_only_time() {
+fn links_that_lose_repeat_and_reorder_messages_leave_nothing_that_stops_the_next() {
     let [a, b] = VALLEYS.each_ref().map(Some);
     let mut mesh = Mesh::new(&[a, b, None]);
     let (mut count, mut late) = (0u32, [None, None, None]);
@@ -165,7 +165,30 @@ fn lost_repeated_and_overtaken_messages_cost_only_time() {
     });
     mesh.join(0, 1, FAST);
     mesh.join(1, 2, FAST);
-    mesh.until(|mesh| mesh.agrees() && mesh.phones[2].may_sign());
+    mesh.until(|mesh| mesh.now.as_secs() > 600);
+    mesh.meddler = Box::new(|_, message| vec![message]);
+    mesh.cut_off(1);
+    mesh.join(0, 1, FAST);
+    mesh.join(1, 2, FAST);
+    assert!(mesh.until(|mesh| mesh.agrees() && mesh.phones[2].may_sign()) < 630.0);
+}
+
+#[test]
+fn links_that_end_at_any_moment_cost_only_time() {
+    let [a, b] = VALLEYS.each_ref().map(Some);
+    let mut mesh = Mesh::new(&[a, b, None]);
+    let (mut contacts, mut ends_at) = (0, Duration::ZERO);
+    mesh.until(|mesh| {
+        // Each contact lasts one step longer than the last, so that one ends at every point of a session.
+        if mesh.now >= ends_at {
+            contacts += 1;
+            ends_at = mesh.now + Duration::from_millis(50) * contacts;
+            mesh.cut_off(1);
+            mesh.join(0, 1, SLOW);
+            mesh.join(1, 2, SLOW);
+        }
+        mesh.agrees() && mesh.phones[2].may_sign()
+    });
 }
 
 #[test]
@@ -260,8 +283,8 @@ fn a_peer_that_spoils_or_withholds_its_answers_does_not_stop_an_honest_one() {
         let flag = meddled.clone();
         mesh.meddler = Box::new(move |from, mut message| {
             if let (1, Message::Session(merge)) = (from, &mut message)
-                && let session::Message::Word { word: Word::Answer { bundle: Delivery::Inline(bytes), .. }, .. }
-                | session::Message::Swarm(transfer::Message::Piece(_, 1.., bytes)) = merge
+                && let session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(bytes), .. })
+                | session::Message::Transfer(transfer::Message::Piece(_, 1.., bytes)) = merge
             {
                 let middle = bytes.len() / 2;
                 bytes[middle] ^= 1;

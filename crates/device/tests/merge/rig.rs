@@ -146,6 +146,7 @@ impl Mesh {
     pub fn join(&mut self, a: usize, b: usize, rate: usize) {
         for (near, far) in [(a, b), (b, a)] {
             let key = self.phones[far].identity().key.public();
+            self.phones[near].set_time(AWAKE + self.now);
             self.phones[near].link_up(Peer(self.wires.len() as u64), key);
         }
         self.wires.push(Wire { ends: [a, b], rate, ways: Default::default() });
@@ -158,7 +159,7 @@ impl Mesh {
         self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
     }
 
-    fn cut_off(&mut self, phone: usize) {
+    pub fn cut_off(&mut self, phone: usize) {
         for (wire, peer) in self.wires.iter_mut().zip((0..).map(Peer)).filter(|(wire, _)| wire.ends.contains(&phone)) {
             wire.ends.iter().for_each(|end| self.phones[*end].link_down(peer));
             wire.ways = wire.ways.each_ref().map(|way| Way { bytes: way.bytes, ..Way::default() });

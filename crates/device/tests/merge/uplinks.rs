@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use kestrel_device::{Message, SettlementState};
 use kestrel_lattice::Checkpoint;
-use kestrel_sync::session::{self, Delivery, Word};
+use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
 
 use crate::SHARED;
@@ -48,13 +48,13 @@ fn a_backlog_goes_up_once_and_comes_down_in_one_bundle_that_a_valley_shares() {
     let (up, down) = (pieces_up.clone(), names_down.clone());
     mesh.meddler = Box::new(move |from, message| {
         match &message {
-            Message::Session(session::Message::Swarm(transfer::Message::Piece(.., bytes))) if from != LEDGER => {
+            Message::Session(session::Message::Transfer(transfer::Message::Piece(.., bytes))) if from != LEDGER => {
                 up.set(up.get() + bytes.len())
             }
-            Message::Session(session::Message::Word {
-                word: Word::Answer { bundle: Delivery::Swarm(name), .. },
-                ..
-            }) if from == LEDGER => down.set([down.take(), vec![*name]].concat()),
+            Message::Session(session::Message::Frame(
+                _,
+                Frame::Answer { bundle: Delivery::Transfer(manifest), .. },
+            )) if from == LEDGER => down.set([down.take(), vec![manifest.id()]].concat()),
             _ => {}
         }
         vec![message]
@@ -73,60 +73,59 @@ fn a_backlog_goes_up_once_and_comes_down_in_one_bundle_that_a_valley_shares() {
 }
 
 #[test]
-fn what_does_not_fit_one_bundle_follows_with_no_round_in_between() {
-    let talks = [Config::DEFAULT.bundle_blocks, 5000].map(|bundle| {
-        let (mut mesh, talks) = (star(bundle), Rc::new(Cell::new(0)));
-        let counter = talks.clone();
+fn what_does_not_fit_one_bundle_follows_with_no_reconciliation_in_between() {
+    let sessions = [Config::DEFAULT.bundle_blocks, 5000].map(|bundle| {
+        let (mut mesh, sessions) = (star(bundle), Rc::new(Cell::new(0)));
+        let counter = sessions.clone();
         mesh.meddler = Box::new(move |_, message| {
-            let is_answer =
-                matches!(message, Message::Session(session::Message::Word { word: Word::Answer { .. }, .. }));
-            counter.set(counter.get() + usize::from(is_answer));
+            let is_last =
+                matches!(message, Message::Session(session::Message::Frame(_, Frame::Answer { has_more: false, .. })));
+            counter.set(counter.get() + usize::from(is_last));
             vec![message]
         });
         mesh.until(|mesh| {
             anchor(mesh);
             mesh.agrees() && mesh.phones[LEDGER].lattice().provisional() == 0
         });
-        talks.get()
+        sessions.get()
     });
     // Each gateway gives and gets seven or eight bundles in all.
-    assert!(talks[1] <= talks[0] + 4, "{talks:?}");
+    assert!(sessions[1] <= sessions[0] + 4, "{sessions:?}");
 }
 
 #[test]
-fn a_gateway_that_crashes_while_its_bundle_is_on_its_way_begins_no_round() {
-    let (mut mesh, is_stalled, words) =
+fn a_gateway_that_crashes_while_its_bundle_is_on_its_way_starts_no_session() {
+    let (mut mesh, is_stalled, frames) =
         (star(Config::DEFAULT.bundle_blocks), Rc::new(Cell::new(true)), Rc::new(Cell::new(0)));
-    let (stalls, counter) = (is_stalled.clone(), words.clone());
+    let (stalls, counter) = (is_stalled.clone(), frames.clone());
     mesh.meddler = Box::new(move |from, message| {
         counter.set(
-            counter.get()
-                + usize::from(from == 1 && matches!(message, Message::Session(session::Message::Word { .. }))),
+            counter.get() + usize::from(from == 1 && matches!(message, Message::Session(session::Message::Frame(..)))),
         );
         let is_piece =
-            matches!(message, Message::Session(session::Message::Swarm(transfer::Message::Piece(_, 1.., _))));
+            matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Piece(_, 1.., _))));
         if is_piece && stalls.get() { vec![] } else { vec![message] }
     });
     mesh.until(|mesh| mesh.now.as_secs() > 10);
     mesh.restart(1);
     mesh.join(LEDGER, 1, SLOW);
-    words.set(0);
+    frames.set(0);
     mesh.until(|mesh| mesh.now.as_secs() > 20);
-    assert_eq!(words.get(), 0);
+    assert_eq!(frames.get(), 0);
     is_stalled.set(false);
     mesh.until(|mesh| mesh.agrees());
 }
 
 #[test]
-fn on_a_busy_uplink_a_round_begins_only_when_a_block_does_not_become_final() {
+fn on_a_busy_uplink_a_session_starts_only_when_a_block_does_not_become_final() {
     let mut mesh = Mesh::new(&[Some(&*SHARED); 3]);
     mesh.make_ledger(LEDGER);
     mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
     (1..=2).for_each(|gateway| mesh.join(LEDGER, gateway, SLOW));
-    let (is_lossy, words) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
-    let (loses, counter) = (is_lossy.clone(), words.clone());
+    let (is_lossy, frames) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(0)));
+    let (loses, counter) = (is_lossy.clone(), frames.clone());
     mesh.meddler = Box::new(move |from, message| {
-        counter.set(counter.get() + usize::from(matches!(message, Message::Session(session::Message::Word { .. }))));
+        counter.set(counter.get() + usize::from(matches!(message, Message::Session(session::Message::Frame(..)))));
         if from == 2 && loses.get() && matches!(message, Message::Gossip(_) | Message::Keep(_)) {
             vec![]
         } else {
@@ -143,12 +142,12 @@ fn on_a_busy_uplink_a_round_begins_only_when_a_block_does_not_become_final() {
         })
     };
     mesh.until(|mesh| mesh.now.as_secs() >= 5);
-    assert_eq!(words.get(), 0, "all three were level when the links came up");
+    assert_eq!(frames.get(), 0, "all three were level when the links came up");
     // The first checkpoint has all the enrolments, which is too much for the feed.
     busy_until(&mut mesh, 20);
-    words.set(0);
+    frames.set(0);
     busy_until(&mut mesh, 130);
-    assert_eq!(words.get(), 0);
+    assert_eq!(frames.get(), 0);
 
     is_lossy.set(true);
     let id = mesh.pay(2).unwrap();
@@ -168,9 +167,9 @@ fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
     let packed = Rc::new(Cell::new(0));
     let counter = packed.clone();
     mesh.meddler = Box::new(move |_, message| {
-        if let Message::Session(session::Message::Word { word: Word::Answer { bundle, .. }, .. }) = &message {
+        if let Message::Session(session::Message::Frame(_, Frame::Answer { bundle, .. })) = &message {
             assert!(!matches!(bundle, Delivery::Inline(_)), "that was packed on the spot, for one gateway");
-            counter.set(counter.get() + usize::from(matches!(bundle, Delivery::Swarm(_))));
+            counter.set(counter.get() + usize::from(matches!(bundle, Delivery::Transfer(_))));
         }
         vec![message]
     });
@@ -180,7 +179,7 @@ fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
 }
 
 #[test]
-fn gateways_whose_lacks_begin_and_end_alike_are_not_sent_each_others_sequels() {
+fn gateways_whose_missing_sets_begin_and_end_alike_are_not_sent_each_others_continuations() {
     let valley = |history: &History, i: u64| history.trade(100 * i..100 * (i + 1), 2500);
     let all = (0..4).fold(SHARED.clone(), |history, i| valley(&history, i));
     let bundles_fetched = |gateways: usize| {
@@ -195,9 +194,9 @@ fn gateways_whose_lacks_begin_and_end_alike_are_not_sent_each_others_sequels() {
         });
         let asked = Rc::new(RefCell::new(BTreeSet::new()));
         let names = asked.clone();
-        mesh.meddler = Box::new(move |_, message| {
-            if let Message::Session(session::Message::Swarm(transfer::Message::Ask(name, _))) = &message {
-                names.borrow_mut().insert(*name);
+        mesh.meddler = Box::new(move |from, message| {
+            if let Message::Session(session::Message::Transfer(transfer::Message::Want(name, _))) = &message {
+                names.borrow_mut().insert((from, *name));
             }
             vec![message]
         });
@@ -205,7 +204,7 @@ fn gateways_whose_lacks_begin_and_end_alike_are_not_sent_each_others_sequels() {
         mesh.until(|mesh| mesh.agrees());
         asked.take().len()
     };
-    // Whoever lacks a bundle is offered its sequel, so the two first bundles must have different names.
+    // The two share their first and last bundles, and neither asks for the other's second.
     assert_eq!([1, 2].map(bundles_fetched), [3, 6]);
 }
 
@@ -213,7 +212,7 @@ fn gateways_whose_lacks_begin_and_end_alike_are_not_sent_each_others_sequels() {
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
     let mut mesh = star(Config::DEFAULT.bundle_blocks);
     mesh.meddler = Box::new(|from, message| {
-        let is_piece = matches!(message, Message::Session(session::Message::Swarm(transfer::Message::Piece(..))));
+        let is_piece = matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Piece(..))));
         if from > 4 && is_piece { vec![] } else { vec![message] }
     });
     let took = mesh.until(|mesh| {

@@ -42,7 +42,7 @@ pub use verify::{Checked, Verified};
 /// The most blocks in one bundle.
 pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::ENTRY + heap::HASHING);
 /// The most vouchers and checkpoints that [`admit_small`] will check.
-const MOST_SIGNED: usize = 256;
+pub(crate) const MOST_SIGNED: usize = 256;
 
 /// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads` segments.
 /// Any other is refused, so this is brief whoever sent it.

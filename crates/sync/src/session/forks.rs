@@ -4,11 +4,8 @@
 
 use kestrel_lattice::{BlockStore, Body, Lattice, Ref};
 
-use super::message::Message;
-use super::talk::Offer;
-use crate::bundle::{self, Draft, Error};
-use crate::gossip::{Gossip, Item};
-use crate::{BadRun, MissingSet, Peer};
+use crate::MissingSet;
+use crate::bundle::{self, Draft, MOST_SIGNED};
 
 /// A fork point takes 50 times the bytes of a block in a large bundle. With one for so many blocks, that adds 5% at most.
 const BLOCKS_A_FORK: usize = 1000;
@@ -16,34 +13,36 @@ const FORKS_A_MESSAGE: usize = 64;
 /// How far beyond a fork point a signature is looked for.
 const NEAREST_SIGNATURE: usize = 16;
 
-pub(super) fn show<S: BlockStore>(lattice: &Lattice<S>, offer: &Offer, heavy: usize) -> impl Iterator<Item = Message> {
-    let blocks = offer.missing.blocks.len();
+/// The bundles to send ahead of one with more than `large` blocks. Whatever they leave out comes with that.
+pub(super) fn pack<S: BlockStore>(
+    lattice: &Lattice<S>,
+    missing: &MissingSet,
+    points: &[Ref],
+    large: usize,
+) -> Vec<Vec<u8>> {
     // After an equivocation every bundle carries checkpoints, and so none is small.
-    let is_worth_it = blocks > heavy && lattice.equivocation().is_none();
-    let most = if is_worth_it { 4 * FORKS_A_MESSAGE + blocks / BLOCKS_A_FORK } else { 0 };
-    let mut branches = offer.fork_points.iter().filter_map(|at| signed_branch(lattice, &offer.missing, *at)).take(most);
-    std::iter::from_fn(move || {
-        let blocks: Vec<Ref> = branches.by_ref().take(FORKS_A_MESSAGE).flatten().collect();
-        (!blocks.is_empty())
-            .then(|| Message::Forks(Draft::extract(lattice, &part(lattice, &offer.missing, blocks)).encode()))
-    })
+    if missing.blocks.len() <= large || lattice.equivocation().is_some() {
+        return Vec::new();
+    }
+    let most = 4 * FORKS_A_MESSAGE + missing.blocks.len() / BLOCKS_A_FORK;
+    let mut branches = points.iter().filter_map(|at| signed_branch(lattice, missing, *at)).take(most).peekable();
+    let mut bundles = Vec::new();
+    while branches.peek().is_some() {
+        // Each block may bring the `open` of an account that it names, and a reader checks only so many vouchers.
+        let mut blocks = Vec::new();
+        for _ in 0..FORKS_A_MESSAGE {
+            blocks.extend(branches.next_if(|branch| blocks.len() + branch.len() <= MOST_SIGNED).unwrap_or_default());
+        }
+        bundles.push(Draft::extract(lattice, &part(lattice, missing, blocks)).encode());
+    }
+    bundles
 }
 
-pub(super) fn take<S: BlockStore>(
-    lattice: &mut Lattice<S>,
-    gossip: &mut Gossip,
-    peer: Peer,
-    bytes: &[u8],
-) -> Result<(), BadRun> {
+/// Returns the new heads. A bundle that fails is no offence: the large one has these blocks too.
+pub(super) fn admit<S: BlockStore>(lattice: &mut Lattice<S>, bytes: &[u8]) -> Vec<Ref> {
     let known = lattice.len();
-    match bundle::admit_small(lattice, bytes, FORKS_A_MESSAGE) {
-        // A short name may have been read wrongly. The large bundle has these blocks too.
-        Ok(_) | Err(Error::PastMissing | Error::Unproved) => {}
-        Err(_) => return Err(BadRun::Length),
-    }
-    let heads = (known..lattice.len()).map(Ref).filter(|at| lattice.stored_proof(*at).is_some());
-    heads.for_each(|at| gossip.announce(Item::head(lattice, at), Some(peer)));
-    Ok(())
+    _ = bundle::admit_small(lattice, bytes, FORKS_A_MESSAGE);
+    (known..lattice.len()).map(Ref).filter(|at| lattice.stored_proof(*at).is_some()).collect()
 }
 
 /// A block, and as few of those after it as will bring a signature.
@@ -57,22 +56,22 @@ fn signed_branch<S: BlockStore>(lattice: &Lattice<S>, missing: &MissingSet, poin
     Some(branch().take(1 + branch().position(|at| lattice.signed(at).is_some())?).collect())
 }
 
-/// The part of a lack that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
+/// The part of a missing set that is `blocks`. What they name of the rest is named in full, or if it is an `open`, brought.
 fn part<S: BlockStore>(lattice: &Lattice<S>, whole: &MissingSet, blocks: Vec<Ref>) -> MissingSet {
-    let (mut part, is_lacked) = (MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| {
+    let (mut part, is_missing) = (MissingSet { checkpoint: u64::MAX, ..whole.with(Vec::new()) }, |at: &Ref| {
         whole.blocks.binary_search(at).is_ok()
     });
     for at in blocks {
         let named = match lattice.block(at).body {
             Body::Send { to, .. } => Some(to),
             Body::Receive { source } => {
-                part.deferred.extend(lattice.find(&source).filter(is_lacked));
+                part.deferred.extend(lattice.find(&source).filter(is_missing));
                 Some(source.account)
             }
             Body::Open(_) | Body::Mint { .. } => None,
         };
         let open = named.and_then(|address| lattice.winner(lattice.account(&address)?, 0));
-        part.blocks.extend(open.filter(is_lacked).into_iter().chain([at]));
+        part.blocks.extend(open.filter(is_missing).into_iter().chain([at]));
         let record = lattice.record(at);
         part.forked.entry(record.account).or_insert(record.seq);
     }
@@ -88,39 +87,62 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn fork_points_are_small_and_need_nothing_else_that_the_peer_lacks() {
-        let fixture = Fixture::new(1);
-        let sign = |lattice: &mut Lattice<MemoryStore>, who: u64, body| {
-            let block = Block::after(&fixture.network.id(&fixture.open(who)), body);
-            let id = fixture.network.id(&block);
-            (lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(who).sign_block(&id)))), id)
-        };
-        let [mut ours, mut theirs] = [102, 100].map(|people| {
+    /// Each end's lattice, with the `open`s of so many people.
+    fn lattices(fixture: &Fixture, people: [u64; 2]) -> [Lattice<MemoryStore>; 2] {
+        people.map(|people| {
             let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
             (0..people)
                 .map(|who| fixture.open(who))
                 .for_each(|open| _ = lattice.insert(&fixture.network.id(&open), &open, None));
             lattice
-        });
-        let address = |who| fixture.open(who).account;
-        let (_, source) = sign(&mut ours, 100, send(address(1), 1));
+        })
+    }
+
+    /// Adds blocks after somebody's `open`, and signs the last. Returns the first, and the id of the last.
+    fn branch(fixture: &Fixture, lattice: &mut Lattice<MemoryStore>, who: u64, bodies: &[Body]) -> (Ref, BlockId) {
+        let (first, mut id) = (Ref(lattice.len()), fixture.network.id(&fixture.open(who)));
+        for (count, body) in (1..).zip(bodies) {
+            let block = Block::after(&id, body.clone());
+            id = fixture.network.id(&block);
+            let proof = (count == bodies.len()).then(|| StoredProof::Signed(fixture.key(who).sign_block(&id)));
+            lattice.insert(&id, &block, proof.as_ref());
+        }
+        (first, id)
+    }
+
+    /// Sends the fork points of all that follows the first `shared` blocks, checks that they arrive, and gives the bytes.
+    fn cross([ours, mut theirs]: [Lattice<MemoryStore>; 2], shared: u32, branches: &[(Ref, BlockId)]) -> usize {
+        let blocks = (shared..ours.len()).map(Ref).collect();
+        let missing = MissingSet { mark: ours.len(), blocks, ..MissingSet::default() };
+        let bundles = pack(&ours, &missing, &branches.iter().map(|(point, _)| *point).collect::<Vec<_>>(), 0);
+        bundles.iter().for_each(|bytes| _ = bundle::admit_small(&mut theirs, bytes, FORKS_A_MESSAGE).unwrap());
+        assert!(branches.iter().all(|(_, id)| theirs.find(id).is_some()));
+        bundles.iter().map(Vec::len).sum()
+    }
+
+    #[test]
+    fn fork_points_are_small_and_need_nothing_else_that_the_peer_lacks() {
+        let fixture = Fixture::new(1);
+        let [mut ours, mut theirs] = lattices(&fixture, [102, 100]);
+        let (_, source) = branch(&fixture, &mut ours, 100, &[send(fixture.address(1), 1)]);
         let body = |who| match who {
             1 => Body::Receive { source },
-            2 => send(address(101), 1),
-            _ => send(address(0), 1),
+            2 => send(fixture.address(101), 1),
+            _ => send(fixture.address(0), 1),
         };
-        let (fork_points, ids): (Vec<Ref>, Vec<BlockId>) = (1..100).map(|who| sign(&mut ours, who, body(who))).unzip();
-        (1..100).for_each(|who| _ = sign(&mut theirs, who, send(address(0), 2)));
+        let branches: Vec<_> = (1..100).map(|who| branch(&fixture, &mut ours, who, &[body(who)])).collect();
+        (1..100).for_each(|who| _ = branch(&fixture, &mut theirs, who, &[send(fixture.address(0), 2)]));
+        let size = cross([ours, theirs], 100, &branches);
+        assert!(size < 80 * branches.len(), "{size} bytes");
+    }
 
-        let missing =
-            MissingSet { mark: ours.len(), blocks: (100..ours.len()).map(Ref).collect(), ..MissingSet::default() };
-        let mut size = 0;
-        for message in show(&ours, &Offer { missing, fork_points, is_heavy: true, question: None }, 0) {
-            let Message::Forks(bytes) = message else { unreachable!() };
-            bundle::admit_small(&mut theirs, &bytes, FORKS_A_MESSAGE).unwrap();
-            size += bytes.len();
-        }
-        assert!(ids.iter().all(|id| theirs.find(id).is_some()) && size < 80 * ids.len(), "{size} bytes");
+    #[test]
+    fn forks_that_pay_hundreds_of_new_accounts_fit_what_a_reader_will_check() {
+        let fixture = Fixture::new(1);
+        let [mut ours, mut theirs] = lattices(&fixture, [340, 20]);
+        let payments = |who: u64| (0..16).map(|i| send(fixture.address(20 + 16 * who + i), 1)).collect::<Vec<_>>();
+        let branches: Vec<_> = (0..20).map(|who| branch(&fixture, &mut ours, who, &payments(who))).collect();
+        (0..20).for_each(|who| _ = branch(&fixture, &mut theirs, who, &[send(fixture.address(0), 2)]));
+        cross([ours, theirs], 20, &branches);
     }
 }

@@ -1,78 +1,70 @@
-//! What two devices say to each other in order to merge.
+//! What two devices say to each other in order to catch up. `docs/protocol.md` has the table of all messages.
 
 use serde::{Deserialize, Serialize};
 
-use crate::transfer::{self, Name};
+use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
 
-/// Any of these may be lost, repeated or overtaken.
+/// One message. The numbers of sessions grow with each one on a link.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// How I am.
-    Pulse(Pulse),
-    /// One word of a talk.
-    Word {
-        /// Which talk.
-        talk: u32,
-        /// Each end numbers its words from 0.
-        number: u32,
-        /// What is said.
-        word: Word,
-    },
-    /// Your pulse shows that I have missed this word of that talk.
-    Again(u32, u32),
+    /// How I am. Sent when the link comes up, and when it changes.
+    Status(Status),
+    /// One step of the session with this number.
+    Frame(u32, Frame),
     /// A small bundle of blocks that rival some of yours, ahead of the large one that has them too.
     Forks(Vec<u8>),
-    /// About large bundles.
-    Swarm(transfer::Message),
-    /// Some aggregates of a bundle do not hold. The number tells this plea from others.
-    RepairRequest(u32, bundle::RepairRequest),
-    /// The answer, unless those heads are not held here.
+    /// Some aggregate signatures of a bundle do not hold. The number tells this request from others.
+    WantRepair(u32, bundle::RepairRequest),
+    /// The answer, or `None` if those heads are not held here.
     Repair(u32, Option<bundle::Repair>),
+    /// About large bundles.
+    Transfer(transfer::Message),
 }
 
-/// Sent when it changes, and now and then.
+/// What a peer needs to know in order to tell when a session is due.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
-    /// Of the lattice's digest, with the checksum of its dead blocks mixed in.
+pub struct Status {
+    /// Of all that I hold.
     pub(super) digest: [u8; 8],
+    /// I have once had all that a caught-up peer had.
     pub(super) caught_up: bool,
-    /// I am catching up with you in bulk, so hold your live news.
-    pub(super) hush: bool,
-    /// I have you in mind, so begin no talk, and do not give up on this one.
-    pub(super) later: bool,
-    /// The latest talk, and how many words I have said and heard in it.
-    pub(super) talk: u32,
-    pub(super) said: u32,
-    pub(super) heard: u32,
+    /// Backpressure: I am catching up with you in bulk, so hold your gossip.
+    pub(super) pause_gossip: bool,
+    /// Backpressure from the ledger: start no session, and do not give up on this one.
+    pub(super) busy: bool,
+    /// From a gateway to the ledger, for the agency's console: I hold this many blocks that are not final.
+    pub(super) backlog: Option<u32>,
 }
 
-/// A talk is a round, and then each end's request and the other's answer.
+/// A session is a reconciliation, and then each end's request and the other's answer.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Word {
-    /// Part of the round.
-    Round(reconcile::Message),
-    /// Whether to send me what I lack.
-    Want(Wish),
+pub enum Frame {
+    /// Part of the reconciliation. The first starts the session.
+    Reconcile(reconcile::Message),
+    /// Whether to send me what I lack, or the next bundle of that.
+    Request(Request),
     /// What you lack.
     Answer {
-        /// I was caught up when the round began.
+        /// I was caught up when the session started, and have left nothing out.
         caught_up: bool,
+        /// It did not all fit, so request a continuation once this is in.
+        has_more: bool,
         /// How it comes.
         bundle: Delivery,
     },
-    /// I cannot make sense of this talk, and have left it.
-    Stop,
+    /// I have left this session: it timed out, or made no sense.
+    Abort,
 }
 
-/// What an end asks for when a round is over.
+/// What an end asks for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Wish {
+pub enum Request {
     /// Send nothing.
     Nothing,
     /// Send it the quickest way.
     Bundle,
-    /// Send it by the swarm if it is many blocks, however few bytes: I will pass it on, or compare it with others.
+    /// Send a manifest if it is many blocks, however few bytes: I will pass it on, or compare it with others.
     Manifest,
 }
 
@@ -83,8 +75,8 @@ pub enum Delivery {
     Empty,
     /// Here it is.
     Inline(Vec<u8>),
-    /// By the swarm.
-    Swarm(Name),
-    /// It does not. Ask again later.
+    /// Fetch its pieces.
+    Transfer(Box<Manifest>),
+    /// It does not. Start another session later.
     Refused,
 }

@@ -1,79 +1,75 @@
-//! Catching up in bulk: a round finds the difference, and each end answers with a bundle.
+//! Catching up in bulk. In a *session*, two peers reconcile their sets of blocks, and each answers with a bundle.
 //!
-//! A small bundle is sent as one message, and a large one by the [`crate::transfer`]. While a device is catching up with
-//! a peer it *hushes* that peer's live gossip, which would spend forty times the bytes on each block. The next round
-//! picks up what was skipped, so each bundle is smaller than the last until one fits a message.
+//! A small bundle is one message, and a large one is a [`crate::transfer`]. While a device is catching up with a peer it
+//! pauses that peer's gossip, which would spend forty times the bytes on each block. The next session picks up what was
+//! skipped, so each bundle is smaller than the last until one fits a message. `docs/protocol.md` walks through it.
 //!
 //! | File | Idea |
 //! |---|---|
-//! | `dispatch` | where messages and finished jobs go |
-//! | `neighbour` | when to begin a talk |
-//! | `watch` | when differing digests are a reason |
-//! | `desk` | the ledger's say in that |
-//! | `talk` | one round and its answers, in order |
-//! | `tending` | beginning a talk, and acting on its words |
-//! | `give`, `get` | the two halves of the trade |
-//! | `sequel` | what did not fit one bundle |
+//! | `mod` | all of a device's sessions: where each message and each finished job goes |
+//! | `machine` | the state machine of one peer |
+//! | `trigger` | when a session with one peer is due |
+//! | `policy` | the decisions that depend on the other peers |
+//! | `admission` | the ledger's admission control |
+//! | `pack`, `unpack`, `repair` | a bundle's way out, and its way in |
 //! | `forks` | the double spends, which go ahead of a large bundle |
-//! | `plead` | what follows when an aggregate does not hold |
-//! | `job` | what runs on other threads |
+//! | `job` | what runs on other threads, and the job permit |
 
-mod desk;
-mod dispatch;
+mod admission;
 mod forks;
-mod get;
-mod give;
 mod job;
+mod machine;
 mod message;
-mod neighbour;
-mod plead;
-mod sequel;
-mod talk;
-mod tending;
-mod watch;
+mod pack;
+mod policy;
+mod repair;
+mod trigger;
+mod unpack;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use admission::AdmissionControl;
 pub use job::{Finished, Job};
-use job::{Packer, Promise};
-use kestrel_lattice::{Address, BlockStore, Enrolment, Lattice, SecretKey};
-pub use message::{Delivery, Message, Pulse, Wish, Word};
-use neighbour::{Neighbour, Us};
-use plead::Pleas;
+use job::{Outcome, Permits};
+use kestrel_lattice::{Address, BlockStore, Enrolment, Lattice, Ref, SecretKey};
+use machine::{Download, Ending, Session, Unexpected};
+pub use message::{Delivery, Frame, Message, Request, Status};
+use pack::Packer;
+use repair::Repairs;
+use trigger::Trigger;
+use unpack::{Incoming, Next, Origin, Step};
 
-use crate::gossip::Gossip;
-use crate::transfer::{Depot, Name, Progress, Swarm};
-use crate::{Budgets, Config, Peer, Role, bundle};
+use crate::bundle::{Admitted, Checked, Error};
+use crate::transfer::{PieceStore, Progress, Transfers};
+use crate::{Budgets, Clock, Config, Peer, Role};
 
-const TICK: Duration = Duration::from_secs(1);
-
-/// What the device should know of.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Event {
-    /// We hold all that some peer held at a moment when it was caught up itself.
-    CaughtUp,
-    /// A round has found how many blocks each end lacks.
-    Compared {
-        /// With whom.
-        peer: Peer,
-        /// The peer lacks so many.
-        giving: usize,
-        /// We lack so many.
-        getting: u32,
-    },
-    /// A bundle is in the lattice.
-    Admitted(bundle::Admitted),
-    /// That was a large one. Commit and sync the log, and then call [`Merge::synced`].
-    WorthSyncing,
-    /// A bundle was dropped, and another round will follow.
-    Refused(bundle::Error),
+/// The parts of the device that sessions work on.
+pub struct Context<'a, S: BlockStore> {
+    /// The time.
+    pub clock: &'a Clock,
+    /// The sizes.
+    pub config: &'a Config,
+    /// The blocks.
+    pub lattice: &'a mut Lattice<S>,
+    /// What each key may still bring.
+    pub budgets: &'a mut Budgets,
+    /// How the device is.
+    pub health: Health,
+    /// What it is to do, in order.
+    pub out: &'a mut Vec<Output>,
 }
 
-/// How the device is, as far as merging cares.
+impl<S: BlockStore> Context<'_, S> {
+    fn send(&mut self, peer: Peer, message: Message) {
+        self.out.push(Output::Send(peer, message));
+    }
+}
+
+/// How the device is, as far as sessions care.
 #[derive(Debug, Clone, Copy)]
 pub struct Health {
-    /// It has once had all that a peer had.
+    /// It has once had all that a caught-up peer had.
     pub caught_up: bool,
     /// Peers may be told so.
     pub vouches: bool,
@@ -83,167 +79,186 @@ pub struct Health {
     pub is_fed: bool,
 }
 
-/// One device's merging with all its peers. Times are since any fixed moment, and never go back.
-pub struct Merge<D> {
-    packer: Packer,
-    keys: blake3::OutputReader,
-    neighbours: BTreeMap<Peer, Neighbour>,
-    swarm: Swarm<D>,
-    /// The large bundle that each peer last answered with.
-    promised: BTreeMap<Peer, (Name, Promise)>,
-    turns: BTreeMap<Peer, get::Turn>,
-    role: Role,
-    desk: Option<desk::Desk>,
-    pleas: Pleas,
-    budgets: Budgets,
-    /// A large bundle is being packed or unpacked. There is memory for one.
-    is_labouring: bool,
-    /// Part of it is in the lattice, which is no state to begin a round in.
-    is_admitting: bool,
-    /// Its first slice is, and a crash would lose the rest.
-    unsecured: Option<(Name, usize, bundle::Admission)>,
-    /// Its packer, and how many blocks were held before it.
-    to_charge: Option<(Address, u32)>,
-    has_room: bool,
-    is_fed: bool,
-    /// The lattice's length after the last bundle that brought real news, and the time of the last large one.
-    admitted_len: u32,
-    merged_at: Option<Duration>,
-    tick_at: Duration,
-    out: Vec<(Peer, Message)>,
-    jobs: Vec<Job>,
-    events: Vec<Event>,
+/// What the device is to do for its sessions.
+pub enum Output {
+    /// Send this.
+    Send(Peer, Message),
+    /// Have this run, and give the result to [`Sessions::finish`].
+    Run(Job),
+    /// A session has started that covers all the gossip which is held back from this peer.
+    Started(Peer),
+    /// This peer has brought a new head, which the gossip should pass on.
+    Announce(Peer, Ref),
+    /// A large bundle is in the lattice. Commit and sync the log, and then call [`Sessions::synced`].
+    Sync,
+    /// We hold all that some peer held at a moment when it was caught up itself.
+    CaughtUp,
 }
 
-impl<D: Depot> Merge<D> {
-    /// Takes up the bundles in `depot`, at time zero. `seed` is secret, and fresh at each start.
+/// One device's sessions with all its peers.
+pub struct Sessions<D> {
+    address: Address,
+    role: Role,
+    /// The source of each reconciliation's secret key.
+    secrets: blake3::OutputReader,
+    links: BTreeMap<Peer, Link>,
+    transfers: Transfers<D>,
+    packer: Packer,
+    repairs: Repairs,
+    permits: Permits,
+    /// Only the ledger has it.
+    admission: Option<AdmissionControl>,
+    /// Part of a large bundle is in the lattice, which is no state to reconcile in.
+    is_admitting: bool,
+    /// The lattice's length after the last bundle that brought real news, and when the last large one went in.
+    admitted_len: u32,
+    admitted_at: Option<Duration>,
+    /// When a session with the ledger last started.
+    last_uplink: Duration,
+}
+
+struct Link {
+    session: Session,
+    trigger: Trigger,
+    /// A session on this link has spoken of an earlier moment. One is all that can help.
+    has_rewound: bool,
+}
+
+impl<D: PieceStore> Sessions<D> {
+    /// Takes up the bundles in `store`, at time zero. `seed` is secret, and fresh at each start.
     pub fn open<S: BlockStore>(
         lattice: &Lattice<S>,
-        depot: D,
+        store: D,
         key: SecretKey,
         enrolment: Option<Enrolment>,
         seed: &[u8; 32],
     ) -> Self {
-        let (mut keys, mut dice) = (blake3::Hasher::new_keyed(seed).update(b"merge").finalize_xof(), [0; 8]);
-        keys.fill(&mut dice);
-        let role = Role::of(lattice.network(), &key.public().address());
+        let mut secrets = blake3::Hasher::new_keyed(seed).update(b"sessions").finalize_xof();
+        let (mut dice, mut secret) = ([0; 8], [0; 16]);
+        secrets.fill(&mut dice);
+        secrets.fill(&mut secret);
+        let address = key.public().address();
+        let role = Role::of(lattice.network(), &address);
         Self {
-            packer: Packer { network: lattice.network().clone(), key, enrolment, config: Config::DEFAULT },
-            keys,
-            neighbours: BTreeMap::new(),
-            swarm: Swarm::open(Duration::ZERO, lattice, depot, u64::from_le_bytes(dice), role),
-            promised: BTreeMap::new(),
-            turns: BTreeMap::new(),
+            address,
             role,
-            desk: role.controls_admission().then(Default::default),
-            pleas: Pleas::default(),
-            budgets: Budgets::default(),
-            is_labouring: false,
+            secrets,
+            links: BTreeMap::new(),
+            transfers: Transfers::open(&Clock::default(), lattice, store, u64::from_le_bytes(dice), role),
+            packer: Packer::new(key, enrolment, &secret),
+            repairs: Repairs::default(),
+            permits: Permits::default(),
+            admission: role.controls_admission().then(AdmissionControl::default),
             is_admitting: false,
-            unsecured: None,
-            to_charge: None,
-            has_room: true,
-            is_fed: false,
             admitted_len: 0,
-            merged_at: None,
-            tick_at: Duration::ZERO,
-            out: Vec::new(),
-            jobs: Vec::new(),
-            events: Vec::new(),
+            admitted_at: None,
+            last_uplink: Duration::ZERO,
         }
-    }
-
-    /// Changes the sizes at which it changes its ways.
-    pub fn set_config(&mut self, config: Config) {
-        self.packer.config = config;
     }
 
     /// A link has come up.
-    pub fn link_up(&mut self, now: Duration, peer: Peer, address: Address) {
-        let watch = watch::Watch::between(self.role, Role::of(&self.packer.network, &address));
-        self.neighbours.insert(peer, Neighbour::new(now, address, self.packer.key.public().address() < address, watch));
-        self.swarm.link_up(now, peer, address);
-    }
-
-    /// This peer is known to lack much, so a round need not wait for the digests to show it.
-    pub fn owe(&mut self, peer: Peer) {
-        self.neighbours.entry(peer).and_modify(|neighbour| neighbour.is_owed = true);
+    pub fn link_up<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, peer: Peer, address: Address) {
+        let goes_first = self.address < address;
+        let trigger = Trigger::new(self.role, Role::of(lattice.network(), &address), !goes_first, lattice.len());
+        self.links.insert(peer, Link { session: Session::new(peer, address, goes_first), trigger, has_rewound: false });
+        self.transfers.link_up(clock, peer, address);
     }
 
     /// A link has gone down.
-    pub fn link_down(&mut self, now: Duration, peer: Peer) {
-        self.neighbours.remove(&peer);
-        self.promised.remove(&peer);
-        self.turns.remove(&peer);
-        self.swarm.link_down(now, peer);
+    pub fn link_down(&mut self, clock: &Clock, peer: Peer) {
+        self.links.remove(&peer);
+        self.packer.link_down(peer);
+        self.transfers.link_down(clock, peer);
     }
 
-    /// Does what is due, and returns the messages to send. Call it after each batch of events, and ten times a second.
-    pub fn poll<S: BlockStore>(
-        &mut self,
-        now: Duration,
-        lattice: &Lattice<S>,
-        gossip: &mut Gossip,
-        health: Health,
-    ) -> Vec<(Peer, Message)> {
-        (self.has_room, self.is_fed) = (health.has_room, health.is_fed);
-        if now >= self.tick_at {
-            self.tick_at = now + TICK;
-            self.swarm.tick(now, lattice);
-        }
-        self.collect_swarm();
-        self.unpack(now);
-        self.plead(now, lattice);
-        self.keep_desk(now, lattice);
-        let checksum = u64::from(lattice.dead_checksum()).to_le_bytes();
-        let digest = lattice.digest().0.into_iter().zip(checksum).map(|(a, b)| a ^ b);
-        let mut us = Us { digest: [0; 8], blocks: lattice.len(), caught_up: health.caught_up, vouches: health.vouches };
-        us.digest.iter_mut().zip(digest).for_each(|(byte, value)| *byte = value);
-        let mut peers: Vec<Peer> = self.neighbours.keys().copied().collect();
-        if self.desk.is_some() {
-            // Rounds begin one at a time there, so whoever has waited longest goes first.
-            peers.sort_by_key(|peer| self.neighbours[peer].talked_at);
-        }
-        for peer in peers {
-            self.tend(now, lattice, gossip, us, peer);
-            self.listen(now, lattice, peer);
-            self.request(now, lattice, peer);
-            // What has just been said to it should leave before the loop is taken up with copying out a bundle.
-            if !self
-                .out
-                .iter()
-                .any(|(to, said)| *to == peer && matches!(said, Message::Word { .. } | Message::Forks(_)))
-            {
-                self.give(now, lattice, peer);
+    /// Handles a peer's message. None is an offence: what makes no sense ends the session, and the next backs off.
+    pub fn receive<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, message: Message) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        match message {
+            Message::Status(status) => link.trigger.theirs = Some(status),
+            Message::Frame(id, frame) => {
+                if self.hear_frame(cx, peer, id, frame).is_err() {
+                    self.abort(cx, peer);
+                }
             }
+            Message::Forks(bundle) if cx.health.has_room => {
+                cx.out.extend(forks::admit(cx.lattice, &bundle).into_iter().map(|at| Output::Announce(peer, at)))
+            }
+            Message::Forks(_) => {}
+            Message::WantRepair(number, request) => {
+                self.repairs.hear_request(cx, (peer, link.session.address), number, &request)
+            }
+            Message::Repair(number, repair) => self.repairs.hear_repair(cx, peer, number, repair),
+            Message::Transfer(message) => self.transfers.receive(cx.clock, cx.lattice, peer, message),
         }
-        self.pack_sequel(now, lattice);
-        self.collect_swarm();
-        let fed_to = self.is_fed.then(|| lattice.last_checkpoint().0);
-        for (&peer, neighbour) in &mut self.neighbours {
-            self.out.extend(neighbour.pulse(now, us, fed_to).map(|pulse| (peer, Message::Pulse(pulse))));
+    }
+
+    /// Takes the result of a job. If a large bundle has just begun to go in, `keep` is to make the rest of it durable
+    /// before the log is next committed, and to say whether that worked.
+    pub fn finish<S: BlockStore>(
+        &mut self,
+        cx: &mut Context<S>,
+        finished: Finished,
+        keep: impl FnOnce(&mut S, &[u8]) -> bool,
+    ) {
+        let next = match *finished.0 {
+            Outcome::Pack(step) => return self.pack(cx, step),
+            Outcome::Repair(peer, number, repair) => {
+                self.repairs.served(peer);
+                let answer = Output::Send(peer, Message::Repair(number, Some(repair)));
+                return cx.out.extend(self.links.contains_key(&peer).then_some(answer));
+            }
+            Outcome::Unpack(Step::Unrepaired(case, liar)) => return self.repairs.reopen(case, liar),
+            Outcome::Unpack(Step::Decoded(incoming, Ok(decoded))) => unpack::resolve(cx, incoming, decoded),
+            Outcome::Unpack(Step::Checked(incoming, Ok(Checked::Unrepaired(bundle)))) => {
+                return self.repairs.open(incoming, bundle);
+            }
+            Outcome::Unpack(Step::Checked(incoming, Ok(Checked::Verified(verified)))) => {
+                unpack::admit(cx, incoming, verified, |store, id, admission| {
+                    self.transfers.bytes(id).map(|bytes| admission.rest(&bytes)).is_some_and(|rest| keep(store, &rest))
+                })
+            }
+            Outcome::Unpack(Step::Admitting(incoming, admission)) => unpack::admit_slice(cx, incoming, admission),
+            Outcome::Unpack(Step::Decoded(incoming, Err(error)) | Step::Checked(incoming, Err(error))) => {
+                Next::Done(incoming, Err(error))
+            }
+        };
+        match next {
+            Next::Wait => {}
+            Next::WaitPartlyAdmitted => self.is_admitting = true,
+            Next::Done(incoming, Ok(admitted)) => self.admitted(cx, incoming, admitted),
+            Next::Done(incoming, Err(error)) => self.refused(cx, incoming, error),
         }
-        std::mem::take(&mut self.out)
+    }
+
+    /// This peer is known to lack much, so a session need not wait for the digests to show it.
+    pub fn owe(&mut self, peer: Peer) {
+        self.links.entry(peer).and_modify(|link| link.trigger.is_owed = true);
+    }
+
+    /// This peer has more news than the gossip can fetch, so we pause its gossip and catch up in bulk.
+    pub fn fall_behind(&mut self, peer: Peer) {
+        self.links.entry(peer).and_modify(|link| link.trigger.pause_gossip = true);
+    }
+
+    /// Whether much of what this peer has and we lack is on its way in a large bundle.
+    pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
+        self.transfers.is_bringing(clock, peer)
+    }
+
+    /// Whether this peer has paused ours. Until it has said otherwise, it may be far behind.
+    pub fn is_paused_by(&self, peer: Peer) -> bool {
+        self.status_of(peer).is_none_or(|status| status.pause_gossip)
+    }
+
+    /// How many blocks a gateway says that it holds which are not final.
+    pub fn backlog_of(&self, peer: Peer) -> Option<u32> {
+        self.status_of(peer)?.backlog
     }
 
     /// All that has been admitted is durable.
     pub fn synced(&mut self) {
-        self.swarm.synced();
-    }
-
-    /// The jobs to run. At most one is heavy, and each peer has at most two light ones.
-    pub fn take_jobs(&mut self) -> Vec<Job> {
-        std::mem::take(&mut self.jobs)
-    }
-
-    /// What each key may still bring. The live path draws on the same budgets.
-    pub fn budgets(&mut self) -> &mut Budgets {
-        &mut self.budgets
-    }
-
-    /// What has happened.
-    pub fn take_events(&mut self) -> Vec<Event> {
-        std::mem::take(&mut self.events)
+        self.transfers.synced();
     }
 
     /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
@@ -253,10 +268,154 @@ impl<D: Depot> Merge<D> {
 
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
-        self.swarm.progress(now)
+        self.transfers.progress(now)
     }
 
-    fn collect_swarm(&mut self) {
-        self.out.extend(self.swarm.take_messages().into_iter().map(|(peer, message)| (peer, Message::Swarm(message))));
+    fn status_of(&self, peer: Peer) -> Option<Status> {
+        self.links.get(&peer)?.trigger.theirs
+    }
+
+    fn link(&mut self, peer: Peer) -> &mut Link {
+        self.links.get_mut(&peer).expect("the link is up")
+    }
+
+    fn hear_frame<S: BlockStore>(
+        &mut self,
+        cx: &mut Context<S>,
+        peer: Peer,
+        id: u32,
+        frame: Frame,
+    ) -> Result<(), Unexpected> {
+        let Link { session, trigger, .. } = self.link(peer);
+        if id > session.id && matches!(frame, Frame::Reconcile(_)) {
+            trigger.is_owed |= !session.is_idle();
+            session.invite(id);
+        }
+        if id != session.id || !session.is_open() {
+            return Ok(());
+        }
+        session.heard(cx.clock);
+        match frame {
+            Frame::Reconcile(message) => session.hear_reconcile(cx, message)?,
+            Frame::Request(request) => session.hear_request(cx, request)?,
+            Frame::Answer { caught_up, has_more, bundle } => {
+                let blocks = session.hear_answer(cx.clock, caught_up, has_more, &bundle)?.blocks;
+                self.take_bundle(cx, peer, blocks, bundle);
+            }
+            Frame::Abort => {
+                session.reset(id);
+                trigger.failed();
+            }
+        }
+        Ok(())
+    }
+
+    fn abort<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        let Link { session, trigger, .. } = self.link(peer);
+        session.abort(cx);
+        trigger.failed();
+    }
+
+    /// A peer has answered our request for so many blocks.
+    fn take_bundle<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, blocks: u32, bundle: Delivery) {
+        let is_stale = self.is_stale(cx, peer, blocks);
+        let Link { session, trigger, .. } = self.link(peer);
+        match bundle {
+            Delivery::Empty => self.finish_download(cx, peer, Some(0)),
+            Delivery::Inline(bytes)
+                if bytes.len() <= Config::DEFAULT.inline_bytes
+                    && cx.budgets.bundles.take(cx.clock.now(), session.address) =>
+            {
+                unpack::start(cx, Origin::Inline(peer), session.address, bytes)
+            }
+            Delivery::Inline(_) | Delivery::Refused => self.finish_download(cx, peer, None),
+            Delivery::Transfer(manifest) => {
+                // It counts as a failure until it is admitted, so that sessions back off if bundles never are.
+                (trigger.pause_gossip, trigger.failures) = (true, trigger.failures.saturating_add(1));
+                let mark = (!is_stale).then_some(session.mark);
+                self.transfers.fetch(cx.clock, cx.lattice, peer, &manifest, mark);
+            }
+        }
+    }
+
+    fn pack<S: BlockStore>(&mut self, cx: &mut Context<S>, step: pack::Step) {
+        if let Some((peer, id, packed)) = self.packer.advance(cx, &mut self.transfers, step)
+            && let Some(link) = self.links.get_mut(&peer)
+        {
+            link.session.answer(cx, id, packed);
+        }
+    }
+
+    fn admitted<S: BlockStore>(&mut self, cx: &mut Context<S>, incoming: Incoming, admitted: Admitted) {
+        if admitted.blocks > 1000 {
+            tracing::info!(new.blocks = admitted.blocks, new.checkpoints = admitted.checkpoints, "merged");
+        }
+        if admitted.blocks > cx.config.gossip_blocks / 8 {
+            self.admitted_len = cx.lattice.len();
+        }
+        cx.budgets.bundles.refund(incoming.key);
+        match incoming.origin {
+            Origin::Inline(peer) => {
+                match unpack::news(cx, &incoming, admitted) {
+                    Some(heads) => cx.out.extend(heads.into_iter().map(|at| Output::Announce(peer, at))),
+                    None => self.owe_all_but(Some(peer)),
+                }
+                self.finish_download(cx, peer, Some(incoming.blocks));
+            }
+            Origin::Transfer(id, _) => {
+                (self.is_admitting, self.admitted_at) = (false, Some(cx.clock.now()));
+                self.admission.iter_mut().for_each(|admission| admission.earn(cx, admitted.blocks));
+                self.owe_all_but(None);
+                self.transfers.admitted(cx.clock, cx.lattice, id, incoming.blocks);
+                self.links
+                    .values_mut()
+                    .filter(|link| link.session.awaits(id))
+                    .for_each(|link| link.trigger.failures = 0);
+                cx.out.push(Output::Sync);
+            }
+        }
+    }
+
+    fn refused<S: BlockStore>(&mut self, cx: &mut Context<S>, incoming: Incoming, error: Error) {
+        tracing::warn!("dropped a bundle: {error}");
+        match incoming.origin {
+            Origin::Inline(peer) => {
+                if error == Error::PastMissing {
+                    // That is an honest wrong guess as a rule, and is found before any real work.
+                    cx.budgets.bundles.refund(incoming.key);
+                }
+                self.finish_download(cx, peer, None);
+            }
+            Origin::Transfer(id, _) => {
+                match error {
+                    Error::OverBudget => self.transfers.decline(cx.clock, cx.lattice, id, incoming.key),
+                    _ => self.transfers.failed(cx.clock, cx.lattice, id),
+                }
+                self.links.values_mut().filter(|link| link.session.awaits(id)).for_each(|link| link.trigger.failed());
+            }
+        }
+    }
+
+    /// A peer's answer had so many blocks and is in the lattice, or it never will be.
+    fn finish_download<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, blocks: Option<usize>) {
+        let Some(Link { session, trigger, .. }) = self.links.get_mut(&peer) else { return };
+        // After a transfer the gossip stays paused, and the next session fetches what was paid meanwhile.
+        let was_small = matches!(session.download, Download::Unpacking(_));
+        match session.finish_download(cx, blocks) {
+            Some(Ending::Complete { caught_up }) => {
+                cx.out.extend(caught_up.then_some(Output::CaughtUp));
+                if was_small {
+                    (trigger.pause_gossip, trigger.failures) = (false, 0);
+                }
+            }
+            Some(Ending::Incomplete) if was_small => trigger.failed(),
+            Some(Ending::Incomplete) | None => {}
+        }
+    }
+
+    /// A bundle has brought more than the gossip should pass on.
+    fn owe_all_but(&mut self, giver: Option<Peer>) {
+        let others = self.links.iter_mut().filter(|(peer, _)| self.role.relays_blocks() && Some(**peer) != giver);
+        others.for_each(|(_, link)| link.trigger.is_owed = true);
     }
 }

@@ -3,40 +3,47 @@
 use serde::{Deserialize, Serialize};
 
 use super::pieces::Pieces;
-use super::{Manifest, Name};
+use super::{BundleId, Manifest};
 
-/// Any of these may be lost, repeated or overtaken.
+/// One message about one bundle.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// Where I stand on a bundle, and the pieces that I hold unless it is all of them.
-    Stance(Name, Stance, Pieces),
+    /// What this bundle is to me, or `None` if I have dropped it. Sent when that changes.
+    State(BundleId, Option<PeerState>, Pieces),
     /// I do not know the bundle that you speak of.
-    Which(Name),
-    /// A stance, with the manifest.
-    Offer(Box<Manifest>, Stance, Pieces),
-    /// I no longer have anything to do with that bundle.
-    Gone(Name),
+    WantManifest(BundleId),
+    /// The answer, with my state.
+    Manifest(Box<Manifest>, PeerState, Pieces),
     /// This piece is on its way to me, so you need not ask another valley for it.
-    Coming(Name, u32),
+    Coming(BundleId, u32),
     /// I now hold this piece.
-    Got(Name, u32),
+    Have(BundleId, u32),
     /// Send me this piece.
-    Ask(Name, u32),
-    /// Here it is.
-    Piece(Name, u32, Vec<u8>),
+    Want(BundleId, u32),
+    /// The answer.
+    Piece(BundleId, u32, Vec<u8>),
 }
 
-/// Where a device stands on one bundle.
+/// What one bundle is to one device. It comes with the pieces that the device holds, unless that is all of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stance {
-    pub(super) role: Interest,
+pub struct PeerState {
+    pub(super) interest: Interest,
     /// It can supply any piece, from a whole copy that is this many links away from it.
     pub(super) distance: Option<u8>,
     /// It asks this neighbour to keep a spare copy.
     pub(super) spare: bool,
 }
 
-/// What a bundle is to a device.
+impl PeerState {
+    /// That of a bundle's packer.
+    pub(super) const SEED: Self = Self { interest: Interest::Serve, distance: Some(0), spare: false };
+
+    pub(super) fn is_whole(self) -> bool {
+        self.distance == Some(0)
+    }
+}
+
+/// What a device does about a bundle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Interest {
     /// It needs the bundle, and is getting it.
@@ -45,7 +52,7 @@ pub(super) enum Interest {
     Wait,
     /// It has the blocks, and passes pieces on to those who ask.
     Serve,
-    /// It lacks the blocks, and also what they build on.
+    /// It lacks the blocks, and either lacks what they build on or is far from any copy.
     Ignore,
 }
 

@@ -157,7 +157,7 @@ pub fn cheat(bytes: &[u8]) {
 
 /// Bytes that are no message would only end the link, so they are not sent.
 fn mutate(input: &mut Input, mut message: Message) -> Vec<u8> {
-    if let Message::Session(session::Message::Word { word: session::Word::Answer { bundle, .. }, .. }) = &mut message
+    if let Message::Session(session::Message::Frame(_, session::Frame::Answer { bundle, .. })) = &mut message
         && let session::Delivery::Inline(bytes) = bundle
     {
         input.mutate(bytes);

@@ -9,43 +9,43 @@ use kestrel_lattice::Network;
 use serde::{Deserialize, Serialize};
 
 use super::pieces::Pieces;
-use super::{Manifest, Name, Parcel};
+use super::{BundleId, Manifest, SignedBundle};
 
 /// The room for the manifest and the memo at the start of the file, and where the memo is.
 const HEAD: usize = 2048;
 const MEMO: usize = HEAD - 8;
 
 /// One file for each large bundle. It may lose or spoil anything, at the cost of fetching it again.
-pub trait Depot {
+pub trait PieceStore {
     /// The files that there are.
-    fn names(&self) -> Vec<Name>;
+    fn ids(&self) -> Vec<BundleId>;
     /// Reads exactly `length` bytes, if it can.
-    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>>;
+    fn read(&self, id: BundleId, offset: usize, length: usize) -> Option<Vec<u8>>;
     /// Writes anywhere in a file, which is made or grown as needed. Returns whether that worked.
-    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool;
+    fn write(&mut self, id: BundleId, offset: usize, bytes: &[u8]) -> bool;
     /// Deletes a file, if it is there.
-    fn remove(&mut self, name: Name);
+    fn remove(&mut self, id: BundleId);
 }
 
-/// A depot on the heap, for tests and tools.
-impl Depot for BTreeMap<Name, Vec<u8>> {
-    fn names(&self) -> Vec<Name> {
+/// A store on the heap, for tests and tools.
+impl PieceStore for BTreeMap<BundleId, Vec<u8>> {
+    fn ids(&self) -> Vec<BundleId> {
         self.keys().copied().collect()
     }
 
-    fn read(&self, name: Name, offset: usize, length: usize) -> Option<Vec<u8>> {
-        Some(self.get(&name)?.get(offset..offset + length)?.to_vec())
+    fn read(&self, id: BundleId, offset: usize, length: usize) -> Option<Vec<u8>> {
+        Some(self.get(&id)?.get(offset..offset + length)?.to_vec())
     }
 
-    fn write(&mut self, name: Name, offset: usize, bytes: &[u8]) -> bool {
-        let file = self.entry(name).or_default();
+    fn write(&mut self, id: BundleId, offset: usize, bytes: &[u8]) -> bool {
+        let file = self.entry(id).or_default();
         file.resize(file.len().max(offset + bytes.len()), 0);
         file[offset..offset + bytes.len()].copy_from_slice(bytes);
         true
     }
 
-    fn remove(&mut self, name: Name) {
-        BTreeMap::remove(self, &name);
+    fn remove(&mut self, id: BundleId) {
+        BTreeMap::remove(self, &id);
     }
 }
 
@@ -62,41 +62,41 @@ pub(super) enum Unkept {
 pub(super) struct Memo {
     /// It was fetched for its blocks, and they are not known to be all in the log.
     pub is_due: bool,
-    /// The mark of the round that it answered, if that was ours.
-    pub asked_at: Option<u32>,
+    /// The mark of the reconciliation that it answered, if that was ours.
+    pub requested_at: Option<u32>,
 }
 
-pub(super) struct Stock {
+pub(super) struct PieceFile {
     pub memo: Memo,
-    pub name: Name,
+    pub id: BundleId,
     pub manifest: Manifest,
     pub held: Pieces,
     /// Empty until piece 0 has arrived.
     index: Vec<u8>,
 }
 
-impl Stock {
+impl PieceFile {
     pub fn empty(manifest: Manifest) -> Self {
-        Self { memo: Memo::default(), name: manifest.name(), manifest, held: Pieces::default(), index: Vec::new() }
+        Self { memo: Memo::default(), id: manifest.id(), manifest, held: Pieces::default(), index: Vec::new() }
     }
 
     /// Whatever is sound in a file that an earlier run left.
-    pub fn recover(depot: &impl Depot, network: &Network, name: Name) -> Option<Self> {
-        let manifest: Manifest = postcard::from_bytes(&depot.read(name, 0, HEAD)?).ok()?;
-        let mut stock = (manifest.name() == name && manifest.is_authentic(network)).then(|| Self::empty(manifest))?;
-        stock.memo = postcard::from_bytes(&depot.read(name, MEMO, HEAD - MEMO)?).unwrap_or_default();
-        stock.index = stock.read(depot, 0)?;
-        for piece in 0..stock.manifest.pieces() {
-            if stock.read(depot, piece).is_some() {
-                stock.held.insert(piece);
+    pub fn recover(store: &impl PieceStore, network: &Network, id: BundleId) -> Option<Self> {
+        let manifest: Manifest = postcard::from_bytes(&store.read(id, 0, HEAD)?).ok()?;
+        let mut file = (manifest.id() == id && manifest.is_authentic(network)).then(|| Self::empty(manifest))?;
+        file.memo = postcard::from_bytes(&store.read(id, MEMO, HEAD - MEMO)?).unwrap_or_default();
+        file.index = file.read(store, 0)?;
+        for piece in 0..file.manifest.pieces() {
+            if file.read(store, piece).is_some() {
+                file.held.insert(piece);
             }
         }
-        Some(stock)
+        Some(file)
     }
 
-    pub fn remember(&mut self, depot: &mut impl Depot, memo: Memo) {
+    pub fn remember(&mut self, store: &mut impl PieceStore, memo: Memo) {
         if std::mem::replace(&mut self.memo, memo) != memo && !self.index.is_empty() {
-            depot.write(self.name, MEMO, &postcard::to_stdvec(&memo).expect("a memo is plain data"));
+            store.write(self.id, MEMO, &postcard::to_stdvec(&memo).expect("a memo is plain data"));
         }
     }
 
@@ -104,14 +104,14 @@ impl Stock {
         self.held.count() == self.manifest.pieces()
     }
 
-    pub fn fill(&mut self, depot: &mut impl Depot, parcel: &Parcel) -> Result<(), Unkept> {
-        self.keep(depot, 0, &parcel.index)?;
+    pub fn fill(&mut self, store: &mut impl PieceStore, signed: &SignedBundle) -> Result<(), Unkept> {
+        self.keep(store, 0, &signed.index)?;
         (1..)
-            .zip(parcel.bundle.chunks(parcel.manifest.piece as usize))
-            .try_for_each(|(piece, bytes)| self.keep(depot, piece, bytes))
+            .zip(signed.bundle.chunks(signed.manifest.piece as usize))
+            .try_for_each(|(piece, bytes)| self.keep(store, piece, bytes))
     }
 
-    pub fn keep(&mut self, depot: &mut impl Depot, piece: u32, bytes: &[u8]) -> Result<(), Unkept> {
+    pub fn keep(&mut self, store: &mut impl PieceStore, piece: u32, bytes: &[u8]) -> Result<(), Unkept> {
         if piece > 0 && self.index.is_empty() {
             return Err(Unkept::NoIndex);
         }
@@ -127,28 +127,28 @@ impl Stock {
             head.resize(MEMO, 0);
             head.extend(postcard::to_stdvec(&self.memo).expect("a memo is plain data"));
             head.resize(HEAD, 0);
-            depot.write(self.name, 0, &head).then_some(()).ok_or(Unkept::NoRoom)?;
+            store.write(self.id, 0, &head).then_some(()).ok_or(Unkept::NoRoom)?;
             self.index = bytes.to_vec();
         }
-        depot.write(self.name, HEAD + self.manifest.place(piece).start, bytes).then_some(()).ok_or(Unkept::NoRoom)?;
+        store.write(self.id, HEAD + self.manifest.place(piece).start, bytes).then_some(()).ok_or(Unkept::NoRoom)?;
         self.held.insert(piece);
         Ok(())
     }
 
     /// A piece, if it is there and sound. If not, it no longer counts as held.
-    pub fn read(&mut self, depot: &impl Depot, piece: u32) -> Option<Vec<u8>> {
+    pub fn read(&mut self, store: &impl PieceStore, piece: u32) -> Option<Vec<u8>> {
         let place = self.manifest.place(piece);
-        let bytes = depot.read(self.name, HEAD + place.start, place.len()).filter(|bytes| self.is_sound(piece, bytes));
+        let bytes = store.read(self.id, HEAD + place.start, place.len()).filter(|bytes| self.is_sound(piece, bytes));
         if bytes.is_none() {
             self.held.remove(piece);
         }
         bytes
     }
 
-    pub fn read_bundle(&mut self, depot: &impl Depot) -> Option<Vec<u8>> {
+    pub fn read_bundle(&mut self, store: &impl PieceStore) -> Option<Vec<u8>> {
         let mut bundle = Vec::with_capacity(self.manifest.size as usize);
         for piece in 1..self.manifest.pieces() {
-            bundle.extend(self.read(depot, piece).unwrap_or_default());
+            bundle.extend(self.read(store, piece).unwrap_or_default());
         }
         self.is_complete().then_some(bundle)
     }
@@ -158,6 +158,6 @@ impl Stock {
             0 => Some(&self.manifest.index.0),
             piece => self.index.as_chunks().0.get(piece - 1),
         };
-        expected == Some(&Name::of(bytes).0) && bytes.len() == self.manifest.place(piece).len()
+        expected == Some(&BundleId::of(bytes).0) && bytes.len() == self.manifest.place(piece).len()
     }
 }

@@ -1,0 +1,256 @@
+//! From the blocks that a peer lacks to a bundle: copy them out in slices, code them in a job, and offer the result.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use kestrel_lattice::{BlockStore, Enrolment, Ref, SecretKey};
+use siphasher::sip::SipHasher13;
+
+use super::job::{Job, Outcome, Permit};
+use super::message::Delivery;
+use super::{Context, Output};
+use crate::bundle::{Draft, Extraction};
+use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Transfers};
+use crate::{MissingSet, Peer, Timer};
+
+/// So many blocks can be copied out in the time that it takes to admit one.
+const COPIES_AN_ADMISSION: usize = 8;
+/// Checkpoints are large by themselves when they name this many times as many heads as a large bundle has blocks.
+const HEADS_A_BLOCK: usize = 16;
+const MOST_CACHED: usize = 64;
+
+/// What a peer lacks, until it is packed.
+pub(super) struct Offer {
+    /// Peers that lack the same share what is left of it.
+    pub missing: Arc<MissingSet>,
+    pub fork_points: Vec<Ref>,
+    /// Packing it takes real time and memory, and so the job permit.
+    pub is_large: bool,
+    is_continuation: bool,
+    /// Its key in the cache, once that has been worked out.
+    key: Option<u64>,
+}
+
+impl Offer {
+    pub fn new<S: BlockStore>(cx: &Context<S>, missing: MissingSet, fork_points: Vec<Ref>) -> Self {
+        // A gateway that has brought a whole backlog lacks only its checkpoints.
+        let (large, mut heads) = (cx.config.large_blocks, 0);
+        let is_large = missing.blocks.len() > large
+            || cx.lattice.checkpoints_after(missing.checkpoint).any(|index| {
+                heads += cx.lattice.store().checkpoint(index).heads.len();
+                heads > HEADS_A_BLOCK * large
+            });
+        Self { missing: missing.into(), fork_points, is_large, is_continuation: false, key: None }
+    }
+}
+
+/// The answer to a request.
+pub(super) struct Packed {
+    pub delivery: Delivery,
+    /// Some blocks are neither in it nor in `rest`, since they have no proof here.
+    pub omits_blocks: bool,
+    pub rest: Option<Offer>,
+}
+
+impl Packed {
+    pub const REFUSED: Self = Self { delivery: Delivery::Refused, omits_blocks: true, rest: None };
+}
+
+/// A bundle on its way out, and the session that it answers.
+pub(super) struct Order {
+    pub peer: Peer,
+    pub session: u32,
+    pub offer: Offer,
+    /// The peer is to get a manifest, however few the bytes.
+    pub needs_manifest: bool,
+    pub _permit: Option<Permit>,
+}
+
+/// How far an order has got.
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
+pub(super) enum Step {
+    Queued(Order),
+    Copying(Order, Extraction),
+    Coded(Order, Cut, Coded),
+}
+
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
+pub(super) enum Coded {
+    Inline(Vec<u8>),
+    /// `None` if it is too large for any reader.
+    Signed(Option<SignedBundle>),
+}
+
+/// How much of a missing set one bundle holds.
+#[derive(Clone, Copy)]
+pub(super) struct Cut {
+    blocks: usize,
+    checkpoints: u64,
+    /// The continuation starts at this index, if there is one.
+    rest_from: Option<usize>,
+    omits_blocks: bool,
+}
+
+struct Cached {
+    key: u64,
+    id: BundleId,
+    cut: Cut,
+    rest: Weak<MissingSet>,
+}
+
+pub(super) struct Packer {
+    key: SecretKey,
+    /// The ledger has none.
+    enrolment: Option<Enrolment>,
+    hasher: SipHasher13,
+    /// The latest large bundles, by what they answered. Gateways that share a valley lack the same.
+    cache: VecDeque<Cached>,
+    /// How many blocks each peer's last large bundle had, and until when it is not packed such another.
+    limits: BTreeMap<Peer, (usize, Duration)>,
+}
+
+impl Packer {
+    pub fn new(key: SecretKey, enrolment: Option<Enrolment>, secret: &[u8; 16]) -> Self {
+        Self {
+            key,
+            enrolment,
+            hasher: SipHasher13::new_with_key(secret),
+            cache: VecDeque::new(),
+            limits: BTreeMap::new(),
+        }
+    }
+
+    pub fn link_down(&mut self, peer: Peer) {
+        self.limits.remove(&peer);
+    }
+
+    /// The answer to a request for a large bundle, if that takes no packing.
+    pub fn answer_at_once<S: BlockStore>(
+        &mut self,
+        cx: &Context<S>,
+        transfers: &mut Transfers<impl PieceStore>,
+        peer: Peer,
+        offer: &mut Offer,
+    ) -> Option<Packed> {
+        if offer.key.is_none() {
+            offer.missing = offer.missing.widen(cx.lattice).map_or_else(|| offer.missing.clone(), Arc::new);
+            offer.key = Some(self.hash((&offer.missing, cx.lattice.last_checkpoint().0)));
+        }
+        let cached = self.cache.iter().position(|cached| Some(cached.key) == offer.key);
+        if let Some(packed) = cached.and_then(|index| self.deliver(cx, transfers, peer, offer, index)) {
+            return Some(packed);
+        }
+        let is_too_soon = |(blocks, until): &(usize, Duration)| {
+            !offer.is_continuation && 2 * offer.missing.blocks.len() > *blocks && !cx.clock.reached(*until)
+        };
+        self.limits.get(&peer).is_some_and(is_too_soon).then_some(Packed::REFUSED)
+    }
+
+    /// Takes an order one step on. Returns the peer, the session and the answer when there is one.
+    pub fn advance<S: BlockStore>(
+        &mut self,
+        cx: &mut Context<S>,
+        transfers: &mut Transfers<impl PieceStore>,
+        step: Step,
+    ) -> Option<(Peer, u32, Packed)> {
+        match step {
+            Step::Queued(order) => {
+                let most = if order.offer.is_large { cx.config.bundle_blocks } else { usize::MAX };
+                let extraction = Extraction::new(cx.lattice, order.offer.missing.cut(cx.lattice, most));
+                self.advance(cx, transfers, Step::Copying(order, extraction))
+            }
+            Step::Copying(order, mut extraction) => {
+                let slice =
+                    if order.offer.is_large { COPIES_AN_ADMISSION * cx.config.slice_blocks } else { usize::MAX };
+                match extraction.advance(cx.lattice, slice) {
+                    Some(draft) if draft.is_empty() => {
+                        let omits_blocks = !order.offer.missing.blocks.is_empty();
+                        return Some((
+                            order.peer,
+                            order.session,
+                            Packed { delivery: Delivery::Empty, omits_blocks, rest: None },
+                        ));
+                    }
+                    Some(draft) => self.encode(cx, order, extraction.blocks(), draft),
+                    None => cx.out.push(Output::Run(Job::yielding(Outcome::Pack(Step::Copying(order, extraction))))),
+                }
+                None
+            }
+            Step::Coded(Order { peer, session, offer, .. }, cut, coded) => {
+                let packed = match coded {
+                    Coded::Inline(bytes) => {
+                        Some(Packed { delivery: Delivery::Inline(bytes), omits_blocks: cut.omits_blocks, rest: None })
+                    }
+                    // It is kept even if the peer has gone: contacts are short, and it will be back.
+                    Coded::Signed(bundle) => bundle.and_then(|bundle| {
+                        transfers.add(cx.clock, &bundle, cut.blocks);
+                        self.cache.truncate(MOST_CACHED - 1);
+                        self.cache.push_front(Cached {
+                            key: offer.key.unwrap_or(0),
+                            id: bundle.id(),
+                            cut,
+                            rest: Weak::new(),
+                        });
+                        self.deliver(cx, transfers, peer, &offer, 0)
+                    }),
+                };
+                Some((peer, session, packed.unwrap_or(Packed::REFUSED)))
+            }
+        }
+    }
+
+    fn encode<S: BlockStore>(&mut self, cx: &mut Context<S>, order: Order, blocks: &[Ref], draft: Draft) {
+        let (all, is_large) = (&order.offer.missing.blocks, order.offer.is_large);
+        let covered = all.partition_point(|at| at.0 < draft.mark());
+        let rest_from = (is_large && (1..all.len()).contains(&covered)).then_some(covered);
+        let omits_blocks = draft.blocks() < rest_from.unwrap_or(all.len());
+        let cut = Cut { blocks: draft.blocks(), checkpoints: draft.checkpoints() as u64, rest_from, omits_blocks };
+        if is_large {
+            let until = cx.clock.now() + Timer::Repack.period() * blocks.len() as u32 / 1000;
+            self.limits.retain(|_, (_, until)| cx.clock.now() < *until);
+            self.limits.insert(order.peer, (blocks.len(), until));
+        }
+        let sketch = Sketch::of(cx.lattice, blocks, rest_from.and(all.last().copied()));
+        let may_inline = rest_from.is_none() && !(is_large && order.needs_manifest);
+        let (network, key, enrolment, config) =
+            (cx.lattice.network().clone(), self.key.clone(), self.enrolment.clone(), *cx.config);
+        cx.out.push(Output::Run(Job::new(1 + draft.blocks() / 4096, move || {
+            let coded = match draft.encode_at(config) {
+                bytes if may_inline && bytes.len() <= config.inline_bytes => Coded::Inline(bytes),
+                bytes => Coded::Signed(SignedBundle::new(&network, &key, enrolment, sketch, bytes, config.piece_bytes)),
+            };
+            Outcome::Pack(Step::Coded(order, cut, coded))
+        })));
+    }
+
+    /// Answers with the bundle at this place in the cache, if it is still on the disk.
+    fn deliver<S: BlockStore>(
+        &mut self,
+        cx: &Context<S>,
+        transfers: &mut Transfers<impl PieceStore>,
+        peer: Peer,
+        offer: &Offer,
+        index: usize,
+    ) -> Option<Packed> {
+        let Cached { key, id, cut, .. } = self.cache[index];
+        let manifest = transfers.offer(cx.clock, peer, id)?;
+        let rest = cut.rest_from.map(|from| {
+            let missing = self.cache[index].rest.upgrade().unwrap_or_else(|| {
+                let checkpoint = offer.missing.checkpoint + cut.checkpoints;
+                MissingSet { checkpoint, ..offer.missing.with(offer.missing.blocks[from..].to_vec()) }.into()
+            });
+            self.cache[index].rest = Arc::downgrade(&missing);
+            let key = Some(self.hash((key, id.0)));
+            Offer { missing, fork_points: Vec::new(), is_large: true, is_continuation: true, key }
+        });
+        Some(Packed { delivery: Delivery::Transfer(manifest.into()), omits_blocks: cut.omits_blocks, rest })
+    }
+
+    fn hash(&self, value: impl Hash) -> u64 {
+        let mut hasher = self.hasher;
+        value.hash(&mut hasher);
+        hasher.finish()
+    }
+}

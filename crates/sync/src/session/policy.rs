@@ -1,0 +1,245 @@
+//! The transitions that no message brings about: when to start or join a session, whom to ask, and whose turn it is
+//! for the job permit. These decisions depend on the other peers, so they are made for all of them together.
+
+use kestrel_lattice::{BlockStore, Lattice};
+
+use super::admission::SOURCES;
+use super::job::{Job, Outcome};
+use super::machine::{Download, Phase, Upload};
+use super::pack::{self, Order, Packed};
+use super::unpack::{self, Origin};
+use super::{Context, Link, Message, Output, Request, Sessions};
+use crate::bundle::Error;
+use crate::reconcile::{self, Asker};
+use crate::transfer::{Fate, PieceStore};
+use crate::{Peer, Role, Timer};
+
+impl<D: PieceStore> Sessions<D> {
+    /// Does what is due. Call it after each batch of events, and when the clock's wake-up comes.
+    pub fn poll<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        self.poll_transfers(cx);
+        self.poll_repairs(cx);
+        self.begin_unpacking(cx);
+        self.control_admission(cx);
+        let digest = digest(cx.lattice);
+        // The ledger starts sessions one at a time, so whoever has waited longest goes first.
+        let mut peers: Vec<Peer> = self.links.keys().copied().collect();
+        peers.sort_by_key(|peer| self.links[peer].trigger.started_at);
+        for &peer in &peers {
+            self.follow_transfer(cx, peer);
+            self.start_or_join(cx, peer, digest);
+            self.request(cx, peer);
+            self.begin_packing(cx, peer);
+        }
+        // A new peer must hear of the bundles that are under way before it gets its first status.
+        self.poll_transfers(cx);
+        for peer in peers {
+            let is_busy = self.is_busy_for(cx, peer);
+            let status = self.link(peer).trigger.status(cx, digest, is_busy);
+            cx.out.extend(status.map(|status| Output::Send(peer, Message::Status(status))));
+        }
+    }
+
+    fn poll_transfers<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        let messages = self.transfers.poll(cx.clock, cx.lattice);
+        cx.out.extend(messages.into_iter().map(|(peer, message)| Output::Send(peer, Message::Transfer(message))));
+    }
+
+    fn poll_repairs<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        let holders = |origin: &Origin| match origin {
+            Origin::Inline(peer) => self.links.contains_key(peer).then_some(*peer).into_iter().collect(),
+            Origin::Transfer(id, _) => self.transfers.holders(*id),
+        };
+        let is_permit_wanted = || self.transfers.complete() > 1 || self.links.values().any(Link::awaits_permit);
+        for incoming in self.repairs.poll(cx, holders, is_permit_wanted) {
+            self.refused(cx, incoming, Error::Unproved);
+        }
+    }
+
+    /// Starts on a large bundle that has all arrived, if the permit is free.
+    fn begin_unpacking<S: BlockStore>(&mut self, cx: &mut Context<S>) {
+        let Some(permit) = self.permits.acquire().filter(|_| cx.health.has_room) else { return };
+        let has_budget = |packer: &_| {
+            let has_some = cx.budgets.bundles.left(cx.clock.now(), packer) > 0;
+            if !has_some {
+                cx.clock.wake_after(Timer::Retry);
+            }
+            has_some
+        };
+        if let Some((id, packer, bytes)) = self.transfers.next_complete(cx.clock, has_budget) {
+            cx.budgets.bundles.spend(cx.clock.now(), packer, 1);
+            unpack::start(cx, Origin::Transfer(id, permit), packer, bytes);
+        }
+    }
+
+    /// Ends a download whose transfer is over.
+    fn follow_transfer<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        let Download::Transferring(id, _) = self.links[&peer].session.download else { return };
+        match self.transfers.fate(peer, id) {
+            Fate::Pending => {}
+            Fate::Admitted(blocks) => self.finish_download(cx, peer, Some(blocks)),
+            Fate::Dropped => self.finish_download(cx, peer, None),
+        }
+    }
+
+    fn start_or_join<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, digest: [u8; 8]) {
+        let (is_bringing, last_uplink) = (self.transfers.is_bringing(cx.clock, peer), self.last_uplink);
+        let Link { session, trigger, .. } = self.link(peer);
+        trigger.pause_gossip |= is_bringing;
+        trigger.observe(cx, digest, last_uplink);
+        if session.has_timed_out(cx.clock, trigger.theirs.is_some_and(|status| status.busy)) {
+            self.abort(cx, peer);
+        }
+
+        let Link { session, trigger, .. } = &self.links[&peer];
+        let is_steady = !self.is_admitting && !matches!(session.download, Download::Unpacking(_));
+        let is_crowded = self.admission.as_ref().is_some_and(|admission| admission.is_crowded);
+        let joins = matches!(session.phase, Phase::Invited(_)) && is_steady && !is_crowded && trigger.may_join(cx);
+        let is_free = session.is_idle() && is_steady && !is_bringing && cx.health.has_room && !self.must_wait(cx, peer);
+        let starts = self.link(peer).trigger.is_due(cx, is_free);
+        if !(starts || joins) || self.admission.as_mut().is_some_and(|admission| !admission.take_turn(cx)) {
+            return;
+        }
+
+        // If the peer has the blocks of a bundle that has stalled here, a reconciliation as of the moment when that was
+        // requested makes it pack the very same one. Even a fork point that has come since would change every byte.
+        let earlier = self.transfers.stalled_mark(cx.clock, peer).filter(|mark| *mark < cx.lattice.len());
+        let Link { session, trigger, has_rewound } = self.links.get_mut(&peer).expect("the link is up");
+        let earlier = earlier.filter(|_| !std::mem::replace(has_rewound, true));
+        let mark = earlier.unwrap_or(cx.lattice.len());
+        cx.out.extend(earlier.is_none().then_some(Output::Started(peer)));
+        trigger.started(cx.clock.now(), starts);
+        if trigger.is_to_ledger() {
+            self.last_uplink = cx.clock.now();
+        }
+        if starts {
+            let mut key = reconcile::Key::default();
+            self.secrets.fill(&mut key);
+            let asker = match Role::of(cx.lattice.network(), &session.address) {
+                _ if self.role.answers_all() => Asker::Follower,
+                theirs if theirs.answers_all() => Asker::Leader,
+                _ => Asker::Both,
+            };
+            session.start(cx, mark, key, asker);
+        } else if session.join(cx, mark).is_err() {
+            self.abort(cx, peer);
+        }
+    }
+
+    /// Whether a session that is due had better start later.
+    fn must_wait<S: BlockStore>(&self, cx: &Context<S>, peer: Peer) -> bool {
+        // Reconciling is dear between a device that has admitted a large bundle and one that has not yet.
+        let is_recent = |at| !cx.clock.expired(Timer::SlowPeer, at);
+        let is_slower = self.transfers.is_behind(peer)
+            && (!self.links[&peer].trigger.pause_gossip || self.admitted_at.is_some_and(is_recent));
+        // What a gateway has to settle does not wait for the ledger's hold, unless others are sending much of it.
+        let is_active =
+            |other: &Peer| !self.links[other].session.is_idle() || self.transfers.is_bringing(cx.clock, *other);
+        let is_source = || {
+            self.may_have_news(cx, peer)
+                && self.transfers.overlapping_peers(cx.lattice, peer).filter(is_active).count() < SOURCES
+        };
+        is_slower || self.transfers.is_introducing(cx.clock, peer) || self.is_busy_for(cx, peer) && !is_source()
+    }
+
+    /// Tells the peer whether to send what we lack, unless another that may bring the same has yet to answer.
+    fn request<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        let session = &self.links[&peer].session;
+        let Download::Missing(blocks) = session.download else { return };
+        let is_much = |blocks: u32| blocks > cx.config.gossip_blocks / 4;
+        let is_alike = |other: u32| is_much(other) && other.abs_diff(blocks) < blocks / 4;
+        let may_bring_it = |link: &Link| match link.session.download {
+            Download::Requested(other, at) => is_alike(other) && !cx.clock.expired(Timer::OtherAnswer, at),
+            Download::Unpacking(it) => is_alike(it.blocks) && !cx.clock.expired(Timer::OtherAnswer, it.at),
+            Download::Transferring(_, it) => is_alike(it.blocks) && !cx.clock.expired(Timer::OtherHolders, it.at),
+            Download::Idle | Download::Missing(_) => false,
+        };
+        // The ledger asks all. Near-duplicates are then fetched once, and equal bundles over all their links together.
+        let asks_all = self.admission.is_some() && blocks as usize > cx.config.large_blocks;
+        if !asks_all && is_much(blocks) && self.links.values().any(may_bring_it) {
+            return;
+        }
+        let is_needless =
+            is_much(blocks) && self.is_stale(cx, peer, blocks) || self.transfers.is_bringing(cx.clock, peer);
+        let can_take = cx.health.has_room && cx.budgets.bundles.left(cx.clock.now(), &session.address) > 0;
+        let request = match can_take && (asks_all || !is_needless) {
+            false => Request::Nothing,
+            true if self.links.len() > 1 || self.admission.is_some() => Request::Manifest,
+            true => Request::Bundle,
+        };
+        let Link { session, trigger, .. } = self.link(peer);
+        trigger.is_owed |= request == Request::Nothing;
+        session.request(cx, blocks, request);
+    }
+
+    /// Whether another's bundle may have brought most of these blocks since the session with this peer started.
+    pub(super) fn is_stale<S: BlockStore>(&self, cx: &Context<S>, peer: Peer, blocks: u32) -> bool {
+        let known = self.links[&peer].session.known;
+        self.admitted_len > known && cx.lattice.len() - known > blocks / 2
+    }
+
+    /// Starts on what a peer has requested, unless that must wait for the permit.
+    fn begin_packing<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer) {
+        let has_others = self.links.len() > 1;
+        let session = &mut self.links.get_mut(&peer).expect("the link is up").session;
+        let Upload::Queued(offer, _) = &mut session.upload else { return };
+        let mut permit = None;
+        if offer.is_large {
+            let refusal =
+                self.admission.as_ref().is_some_and(|admission| admission.is_holding).then_some(Packed::REFUSED);
+            if let Some(packed) = refusal.or_else(|| self.packer.answer_at_once(cx, &mut self.transfers, peer, offer)) {
+                session.begin_packing();
+                return session.answer(cx, session.id, packed);
+            }
+            let Some(free) = self.permits.acquire() else { return };
+            permit = Some(free);
+        }
+        let (offer, request) = session.begin_packing();
+        // Another peer of ours may be packed the same blocks, and only manifests show the two that they are.
+        let (is_large, needs_manifest) = (offer.is_large, has_others || request == Request::Manifest);
+        let step = pack::Step::Queued(Order { peer, session: session.id, offer, needs_manifest, _permit: permit });
+        if is_large {
+            // What has just been said should leave before the device is taken up with copying.
+            cx.out.push(Output::Run(Job::yielding(Outcome::Pack(step))));
+        } else {
+            self.pack(cx, step);
+        }
+    }
+
+    fn control_admission<S: BlockStore>(&mut self, cx: &Context<S>) {
+        let Some(mut admission) = self.admission.take() else { return };
+        let queued = self.links.values().filter(|link| link.awaits_permit()).count();
+        admission.update(cx, queued, || {
+            self.progress(cx.clock.now()).is_some() || self.links.keys().any(|peer| self.may_have_news(cx, *peer))
+        });
+        self.admission = Some(admission);
+    }
+
+    /// Whether the ledger tells this gateway to start no session, and to wait in the one that it has.
+    fn is_busy_for<S: BlockStore>(&self, cx: &Context<S>, peer: Peer) -> bool {
+        let (Some(admission), Link { session, trigger, .. }) = (&self.admission, &self.links[&peer]) else {
+            return false;
+        };
+        let is_packing = matches!(session.upload, Upload::Queued(..) | Upload::Packing);
+        // A gateway that has restarted would start a session before its news of its bundle had been answered.
+        let is_bringing = || trigger.theirs.is_none() || self.transfers.is_bringing(cx.clock, peer);
+        admission.is_holding || admission.is_crowded || is_packing || is_bringing()
+    }
+
+    /// A gateway whose bundle is all here has no news, though its link is new and no session has shown that.
+    fn may_have_news<S: BlockStore>(&self, cx: &Context<S>, peer: Peer) -> bool {
+        self.links[&peer].trigger.pause_gossip && !self.transfers.has_given_all(cx.lattice, peer)
+    }
+}
+
+impl Link {
+    fn awaits_permit(&self) -> bool {
+        matches!(&self.session.upload, Upload::Queued(offer, _) if offer.is_large)
+    }
+}
+
+fn digest<S: BlockStore>(lattice: &Lattice<S>) -> [u8; 8] {
+    let hash =
+        blake3::Hasher::new().update(&lattice.digest().0).update(&lattice.dead_checksum().to_le_bytes()).finalize();
+    std::array::from_fn(|i| hash.as_bytes()[i])
+}

@@ -1,0 +1,181 @@
+//! When to start a session with one peer, and the exchange of statuses that shows it.
+//!
+//! A reconciliation reads every account, which takes a tenth of a second at full size, so sessions must be few. The
+//! gossip carries the everyday, and the statuses show when it has not.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockStore, Lattice, Ref};
+
+use super::Context;
+use super::message::Status;
+use crate::{Clock, Role, Timer};
+
+/// A reconciliation of this many accounts takes about as long again as one of none.
+const ACCOUNTS_A_BACKOFF: u32 = 80_000;
+
+pub(super) struct Trigger {
+    link: LinkKind,
+    /// When both ends have the same reason, this one waits, so that they seldom start at once.
+    yields: bool,
+    /// We are catching up with the peer in bulk, until an answer is small enough to come in one message.
+    pub pause_gossip: bool,
+    /// There is reason to think that it lacks something of ours, or we of its.
+    pub is_owed: bool,
+    /// How many sessions in a row have come to nothing.
+    pub failures: u32,
+    /// When the last session started, and whether it was we who started it.
+    pub started_at: Option<Duration>,
+    has_led: bool,
+    due_since: Option<Duration>,
+    pub theirs: Option<Status>,
+    /// Our last status, when it was sent, and how many checkpoints counted then.
+    sent: Option<(Status, Duration, u64)>,
+    /// The two digests, since when they have stood so unless a session has started since, and since when they have differed.
+    digests: ([u8; 8], [u8; 8]),
+    still_since: Option<Duration>,
+    apart_since: Option<Duration>,
+}
+
+/// At a peak the digests never meet. Between phones, a session now and then is the only check. But the ledger has sixty
+/// links, and on an uplink there is a better sign: a block that the gossip has dropped does not become final.
+enum LinkKind {
+    Mesh,
+    /// The oldest block that is not final yet and since when it has been that, and whether one has been overdue.
+    ToLedger {
+        from: u32,
+        since: Option<Duration>,
+        is_overdue: bool,
+    },
+    /// The ledger leaves differing digests to the gateway, which sees the same two.
+    ToGateway,
+}
+
+impl Trigger {
+    pub fn new(ours: Role, theirs: Role, yields: bool, blocks: u32) -> Self {
+        Self {
+            link: match (ours, theirs) {
+                (Role::Mesh, Role::Ledger) => LinkKind::ToLedger { from: blocks, since: None, is_overdue: false },
+                (Role::Ledger, Role::Mesh) => LinkKind::ToGateway,
+                _ => LinkKind::Mesh,
+            },
+            yields,
+            pause_gossip: true,
+            is_owed: true,
+            failures: 0,
+            started_at: None,
+            has_led: false,
+            due_since: None,
+            theirs: None,
+            sent: None,
+            digests: Default::default(),
+            still_since: None,
+            apart_since: None,
+        }
+    }
+
+    pub fn is_to_ledger(&self) -> bool {
+        matches!(self.link, LinkKind::ToLedger { .. })
+    }
+
+    /// Compares the two statuses. `last_uplink` is when this device last reconciled with the ledger, on any link.
+    pub fn observe<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8], last_uplink: Duration) {
+        self.watch_finality(cx.clock, cx.lattice);
+        let (Some(theirs), now) = (self.theirs, cx.clock.now()) else { return };
+        if self.digests != (digest, theirs.digest) {
+            (self.digests, self.still_since) = ((digest, theirs.digest), Some(now));
+        }
+        self.apart_since = (digest != theirs.digest).then(|| self.apart_since.unwrap_or(now));
+        // After a restart the ledger would have sixty first sessions. So on a new uplink whose ends are level, the first
+        // is the periodic one. The gateway's timer for that outlives the link, or a flapping link would never have one.
+        let is_level = digest == theirs.digest && theirs.caught_up && cx.health.vouches;
+        if is_level && self.started_at.is_none() && !matches!(self.link, LinkKind::Mesh) {
+            let started_at = if self.is_to_ledger() { last_uplink } else { now };
+            (self.pause_gossip, self.is_owed, self.started_at) = (false, false, Some(started_at));
+        }
+    }
+
+    /// Whether to start a session now. `is_free` says whether one could.
+    pub fn is_due<S: BlockStore>(&mut self, cx: &Context<S>, is_free: bool) -> bool {
+        // Its first status follows its news of the bundles that are under way, which may make a session needless.
+        let Some(theirs) = self.theirs.filter(|theirs| is_free && !theirs.busy) else {
+            self.due_since = None;
+            return false;
+        };
+        let differs = self.differs(cx.clock);
+        // A peer that has paused our gossip knows that it is behind, and will start a session when it is ready.
+        let has_reason = self.pause_gossip
+            || theirs.caught_up && !cx.health.caught_up
+            || !theirs.pause_gossip && (self.is_owed || differs)
+            || self.started_at.is_some_and(|at| cx.clock.expired(Timer::PeriodicSession, at));
+        if !has_reason || !self.has_backed_off(cx, self.failures) {
+            self.due_since = None;
+            return false;
+        }
+        let is_mutual = differs || self.pause_gossip && theirs.pause_gossip;
+        let since = *self.due_since.get_or_insert(cx.clock.now());
+        !self.yields || !is_mutual || cx.clock.expired(Timer::Yield, since)
+    }
+
+    /// Whether to join a session that the peer has started. Joining none too soon bounds the time that it can cost us.
+    pub fn may_join<S: BlockStore>(&self, cx: &Context<S>) -> bool {
+        self.has_led || self.has_backed_off(cx, 0)
+    }
+
+    pub fn started(&mut self, now: Duration, has_led: bool) {
+        (self.started_at, self.has_led, self.is_owed) = (Some(now), has_led, false);
+        (self.due_since, self.still_since, self.apart_since) = (None, None, None);
+        if let LinkKind::ToLedger { is_overdue, .. } = &mut self.link {
+            *is_overdue = false;
+        }
+    }
+
+    /// A session has come to nothing. The gossip does what it can until the next.
+    pub fn failed(&mut self) {
+        (self.pause_gossip, self.is_owed, self.failures) = (false, true, self.failures.saturating_add(1));
+    }
+
+    /// Our status, if the peer should be sent it now.
+    pub fn status<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8], busy: bool) -> Option<Status> {
+        let backlog = self.is_to_ledger().then(|| cx.lattice.provisional());
+        let status = Status { digest, caught_up: cx.health.vouches, pause_gossip: self.pause_gossip, busy, backlog };
+        let counted = cx.lattice.last_checkpoint().0;
+        let is_due = self.sent.is_none_or(|(last, at, counted_then)| match cx.health.is_fed {
+            _ if (last.pause_gossip, last.busy) != (status.pause_gossip, busy) => true,
+            _ if last == status => !matches!(self.link, LinkKind::Mesh) && cx.clock.expired(Timer::UplinkHeartbeat, at),
+            true if counted != counted_then => cx.clock.reached(at + Timer::Status.period() / 2),
+            true => cx.clock.expired(Timer::FedStatus, at),
+            false => cx.clock.expired(Timer::Status, at),
+        });
+        is_due.then(|| self.sent.insert((status, cx.clock.now(), counted)).0)
+    }
+
+    /// Whether the digests differ in a way that the gossip is not about to put right.
+    fn differs(&self, clock: &Clock) -> bool {
+        let Some(apart_since) = self.apart_since else { return false };
+        let is_still = |timer| self.still_since.is_some_and(|since| clock.expired(timer, since));
+        match self.link {
+            LinkKind::Mesh => is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since),
+            LinkKind::ToLedger { is_overdue, .. } => is_overdue || is_still(Timer::StillUplink),
+            LinkKind::ToGateway => false,
+        }
+    }
+
+    fn has_backed_off<S: BlockStore>(&self, cx: &Context<S>, failures: u32) -> bool {
+        let least = Timer::SessionBackoff.period() * (1 + cx.lattice.store().addresses() / ACCOUNTS_A_BACKOFF);
+        let backoff = Timer::LongestBackoff.period().min(least * (1 << failures.min(7)));
+        self.started_at.is_none_or(|at| cx.clock.reached(at + backoff))
+    }
+
+    fn watch_finality<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>) {
+        let LinkKind::ToLedger { from, since, is_overdue } = &mut self.link else { return };
+        let open = (*from..lattice.len()).find(|at| !lattice.status(Ref(*at)).is_final);
+        if open != Some(*from) || since.is_none() {
+            (*from, *since) = (open.unwrap_or(lattice.len()), open.map(|_| clock.now()));
+        }
+        if since.is_some_and(|since| clock.expired(Timer::OverdueBlock, since)) {
+            // One session covers all that is here, and a block that can never be final is worth no second.
+            (*from, *since, *is_overdue) = (lattice.len(), None, true);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! From a bundle's bytes into the lattice: decode, resolve its names, verify, and admit.
+
+use kestrel_lattice::{Address, BlockStore, Ref, StoredProof};
+
+use super::job::{Job, Outcome, Permit};
+use super::{Context, Output};
+use crate::Peer;
+use crate::bundle::{Admission, Admitted, Checked, Decoded, Error, Verified};
+use crate::transfer::BundleId;
+
+/// A bundle on its way in.
+pub(super) struct Incoming {
+    pub origin: Origin,
+    /// Whose budget pays for it: its sender, or its packer.
+    pub key: Address,
+    /// How many blocks it has, once it is decoded, and how many the lattice had before it began to go in.
+    pub blocks: usize,
+    pub held_before: u32,
+}
+
+pub(super) enum Origin {
+    Inline(Peer),
+    Transfer(BundleId, #[expect(dead_code, reason = "it is held, and not read")] Permit),
+}
+
+/// How far a bundle has got.
+#[allow(clippy::large_enum_variant, reason = "it is only ever boxed")]
+pub(super) enum Step {
+    Decoded(Incoming, Result<Decoded, Error>),
+    Checked(Incoming, Result<Checked, Error>),
+    Admitting(Incoming, Admission),
+    /// That peer's repair was false.
+    Unrepaired(super::repair::Case, Peer),
+}
+
+/// What the caller is to do next about a bundle.
+pub(super) enum Next {
+    /// Nothing: a job has it.
+    Wait,
+    /// The same, and part of it is in the lattice.
+    WaitPartlyAdmitted,
+    Done(Incoming, Result<Admitted, Error>),
+}
+
+pub(super) fn start<S: BlockStore>(cx: &mut Context<S>, origin: Origin, key: Address, bytes: Vec<u8>) {
+    let incoming = Incoming { origin, key, blocks: 0, held_before: 0 };
+    let threads = 1 + bytes.len() / 8192;
+    cx.out.push(Output::Run(Job::new(threads, move || {
+        Outcome::Unpack(Step::Decoded(incoming, Decoded::decode(&bytes)))
+    })));
+}
+
+pub(super) fn resolve<S: BlockStore>(cx: &mut Context<S>, mut incoming: Incoming, decoded: Decoded) -> Next {
+    incoming.blocks = decoded.blocks();
+    match decoded.resolve(cx.lattice) {
+        Ok(resolved) if cx.budgets.affords(cx.clock.now(), cx.lattice, &incoming.key, resolved.load(&incoming.key)) => {
+            let threads = 1 + incoming.blocks / 64;
+            cx.out.push(Output::Run(Job::new(threads, || Outcome::Unpack(Step::Checked(incoming, resolved.verify())))));
+            Next::Wait
+        }
+        Ok(_) => Next::Done(incoming, Err(Error::OverBudget)),
+        Err(error) => Next::Done(incoming, Err(error)),
+    }
+}
+
+/// Admits a small bundle whole, and a large one's first slice. Part of a bundle leaves some heads without their proofs,
+/// so `keep` is then to make the rest durable. If it cannot, all of the bundle goes in now.
+pub(super) fn admit<S: BlockStore>(
+    cx: &mut Context<S>,
+    mut incoming: Incoming,
+    verified: Verified,
+    keep: impl FnOnce(&mut S, BundleId, &Admission) -> bool,
+) -> Next {
+    // Asked again, since another bundle of this key may have been admitted while this one was checked.
+    if !cx.budgets.affords(cx.clock.now(), cx.lattice, &incoming.key, verified.load(&incoming.key)) {
+        return Next::Done(incoming, Err(Error::OverBudget));
+    }
+    incoming.held_before = cx.lattice.len();
+    let mut admission = verified.begin(cx.lattice);
+    let admitted = match incoming.origin {
+        Origin::Inline(_) => Some(admission.complete(cx.lattice)),
+        Origin::Transfer(id, _) => admission
+            .advance(cx.lattice, cx.config.slice_blocks)
+            .or_else(|| (!keep(cx.lattice.store_mut(), id, &admission)).then(|| admission.complete(cx.lattice))),
+    };
+    after_slice(cx, incoming, admission, admitted)
+}
+
+pub(super) fn admit_slice<S: BlockStore>(cx: &mut Context<S>, incoming: Incoming, mut admission: Admission) -> Next {
+    let admitted = admission.advance(cx.lattice, cx.config.slice_blocks);
+    after_slice(cx, incoming, admission, admitted)
+}
+
+fn after_slice<S: BlockStore>(
+    cx: &mut Context<S>,
+    incoming: Incoming,
+    admission: Admission,
+    admitted: Option<Admitted>,
+) -> Next {
+    let Some(admitted) = admitted else {
+        cx.out.push(Output::Run(Job::yielding(Outcome::Unpack(Step::Admitting(incoming, admission)))));
+        return Next::WaitPartlyAdmitted;
+    };
+    cx.budgets.charge(cx.clock.now(), cx.lattice, incoming.key, incoming.held_before);
+    Next::Done(incoming, Ok(admitted))
+}
+
+/// The heads that a small bundle has just brought, if they are few and plain enough for the gossip to pass on.
+pub(super) fn news<S: BlockStore>(cx: &Context<S>, incoming: &Incoming, admitted: Admitted) -> Option<Vec<Ref>> {
+    let (lattice, new) = (&*cx.lattice, (incoming.held_before..cx.lattice.len()).map(Ref));
+    // Gossip of a block under an aggregate signature would bring the whole aggregate with it, each time.
+    let is_aggregated = |at| matches!(lattice.stored_proof(at), Some(StoredProof::Aggregated(_)));
+    let is_few = admitted.blocks + admitted.checkpoints <= cx.config.gossip_blocks && !new.clone().any(is_aggregated);
+    is_few.then(|| new.filter(|at| lattice.stored_proof(*at).is_some() || lattice.record(*at).seq == 0).collect())
+}

@@ -1,0 +1,109 @@
+//! What the sessions need to know about the bundles that are on the move.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockStore, Lattice};
+
+use super::{BundleId, Interest, PIECE, PieceStore, Swarm, Transfers};
+use crate::{Clock, Peer, Timer};
+
+/// How the bundles that are being fetched are coming along.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that are here.
+    pub held: u64,
+    /// The bytes that there are.
+    pub total: u64,
+    /// How long the rest will take at the recent rate, if pieces are arriving.
+    pub left: Option<Duration>,
+}
+
+/// What has become of a bundle that a peer answered with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    /// It is still needed, and can be had.
+    Pending,
+    /// It had so many blocks, and they are all in the lattice.
+    Admitted(usize),
+    /// Another has brought most of its blocks, or the peer can no longer supply it.
+    Dropped,
+}
+
+impl<D: PieceStore> Transfers<D> {
+    /// What has become of a bundle that this peer answered with.
+    pub fn fate(&self, peer: Peer, id: BundleId) -> Fate {
+        match self.swarms.get(&id) {
+            Some(Swarm { admitted: Some(blocks), .. }) => Fate::Admitted(*blocks),
+            Some(it) if it.interest.needs() && (it.is_whole_at(peer) || it.file.is_complete()) => Fate::Pending,
+            _ => Fate::Dropped,
+        }
+    }
+
+    /// Whether much of what this peer has and we lack is already on its way, so that reconciling would be wasted.
+    ///
+    /// A peer can make this true of its own link at will. Of another link, only by delivering steadily.
+    pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
+        let needed = self.swarms.values().filter(|swarm| swarm.interest.needs());
+        let mut theirs = needed.filter(|swarm| swarm.interest_of(peer) == Some(Interest::Serve));
+        theirs.any(|swarm| swarm.is_whole_at(peer) || self.is_relied_on(clock, swarm))
+    }
+
+    /// Whether it is too soon to tell that, because one end has spoken of a bundle that the other does not know yet.
+    pub fn is_introducing(&self, clock: &Clock, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| {
+            !link.manifests.is_empty() || link.introduced_at.is_some_and(|at| !clock.expired(Timer::Introduction, at))
+        })
+    }
+
+    /// The mark at which we requested a bundle that has stalled, if this peer has its blocks.
+    pub fn stalled_mark(&self, clock: &Clock, peer: Peer) -> Option<u32> {
+        let theirs = self.swarms.values().filter(|swarm| swarm.interest_of(peer) == Some(Interest::Serve));
+        let stalled = theirs.filter(|swarm| swarm.interest == Interest::Fetch && !swarm.is_steady(clock));
+        stalled.filter_map(|swarm| Some((swarm.progress(), swarm.file.memo.requested_at?))).max().map(|(_, mark)| mark)
+    }
+
+    /// Whether this peer is fetching a bundle of blocks that we hold.
+    pub fn is_behind(&self, peer: Peer) -> bool {
+        self.swarms.values().any(|it| it.interest == Interest::Serve && it.interest_of(peer) == Some(Interest::Fetch))
+    }
+
+    /// Whether this peer has whole bundles, and the blocks of them all and of their continuations seem to be held.
+    pub fn has_given_all<S: BlockStore>(&self, lattice: &Lattice<S>, peer: Peer) -> bool {
+        let theirs = || self.swarms.values().filter(|swarm| swarm.is_whole_at(peer));
+        theirs().next().is_some() && theirs().all(|swarm| swarm.is_spent(lattice))
+    }
+
+    /// The other peers whose bundles have some of the blocks that we lack of this one's.
+    pub fn overlapping_peers<S: BlockStore>(&self, lattice: &Lattice<S>, peer: Peer) -> impl Iterator<Item = Peer> {
+        let theirs = self.swarms.values().filter(|swarm| swarm.is_whole_at(peer) && !swarm.is_spent(lattice));
+        let alike = theirs.flat_map(|one| self.swarms.values().filter(|other| one.sketch().overlaps(other.sketch())));
+        let alike: Vec<_> = alike.filter(|swarm| !swarm.is_spent(lattice)).collect();
+        self.links.keys().copied().filter(move |other| *other != peer && alike.iter().any(|it| it.is_whole_at(*other)))
+    }
+
+    /// The peers who say that they have this bundle's blocks.
+    pub fn holders(&self, id: BundleId) -> Vec<Peer> {
+        let states = self.swarms.get(&id).into_iter().flat_map(Swarm::states);
+        states.filter(|(_, state)| state.interest == Interest::Serve).map(|(peer, _)| peer).collect()
+    }
+
+    /// How many bundles are needed and all here.
+    pub fn complete(&self) -> usize {
+        self.swarms.values().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete()).count()
+    }
+
+    /// How the fetching is going, if there is any.
+    pub fn progress(&self, now: Duration) -> Option<Progress> {
+        let mut progress = Progress::default();
+        for file in self.swarms.values().filter(|swarm| swarm.interest == Interest::Fetch).map(|swarm| &swarm.file) {
+            let held = (1..file.manifest.pieces()).filter(|piece| file.held.contains(*piece));
+            progress.held += held.map(|piece| file.manifest.place(piece).len() as u64).sum::<u64>();
+            progress.total += u64::from(file.manifest.size);
+        }
+        let pieces_left = (progress.total - progress.held).div_ceil(PIECE as u64) as u32;
+        let is_arriving = self.arrivals.back().is_some_and(|at| now < *at + Timer::SteadySlack.period());
+        let since = self.arrivals.front().filter(|_| is_arriving && self.arrivals.len() > 1);
+        progress.left = since.map(|since| (now - *since) * pieces_left / (self.arrivals.len() as u32 - 1));
+        (progress.total > 0).then_some(progress)
+    }
+}
