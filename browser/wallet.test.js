@@ -264,4 +264,21 @@ describe("the wallet", { concurrency: 3 }, () => {
     assert.deepEqual(await paymentsMade(resident), []);
     await sees(await rig.open(`http://${resident.at}/`), "#notices", "This page is locked");
   });
+
+  test("a link with a false token does not log the owner out, and a true one replaces a stale token", async (t) => {
+    const rig = new Rig(t);
+    rig.forge(GRANTS, [1]);
+    const resident = await rig.phone(1);
+    const page = await rig.open(resident.link);
+    await sees(page, ".total", "50.00");
+    const arrive = async (link) => {
+      await page.goto("about:blank");
+      await page.goto(link);
+      await sees(page, ".total", "50.00");
+      assert.equal(await page.evaluate(() => localStorage.getItem("token")), resident.token);
+    };
+    for (const junk of ["x", "%0A", "%D8%B3", "y".repeat(500_000)]) await arrive(`http://${resident.at}/#token=${junk}`);
+    await page.evaluate(() => localStorage.setItem("token", "stale"));
+    await arrive(resident.link);
+  });
 });

@@ -6,35 +6,47 @@ const ANSWER_WITHIN_MS = 20_000;
 const SILENCE_MS = 5000;
 
 // A link carries the token in its fragment, which a browser sends to nobody. It is moved from there to storage that
-// only this address and port can read, so that it stays out of bookmarks and screenshots.
-const offered = () => new URLSearchParams(location.hash.slice(1)).get("token");
-if (offered()) {
-  localStorage.setItem("token", offered());
-  history.replaceState(null, "", location.pathname + location.search);
+// only this address and port can read, so that it stays out of bookmarks and screenshots. Any site can make such a
+// link, so the offered token replaces the stored one only after the process has accepted it.
+const inLink = () => new URLSearchParams(location.hash.slice(1)).get("token");
+let offered = /^[!-~]{1,256}$/.test(inLink() ?? "") ? inLink() : null;
+if (inLink() !== null) history.replaceState(null, "", location.pathname + location.search);
+if (offered && !localStorage.getItem("token")) localStorage.setItem("token", offered);
+addEventListener("hashchange", () => inLink() !== null && location.reload());
+
+/** Calls `send(token)` with the offered token, and if that is refused, with the stored one. */
+async function withToken(send) {
+  const token = offered;
+  if (token) {
+    const response = await send(token);
+    if (response.ok) localStorage.setItem("token", token);
+    if (response.ok || response.status === 401) offered = null;
+    if (response.status !== 401) return response;
+  }
+  return send(localStorage.getItem("token"));
 }
-addEventListener("hashchange", () => offered() && location.reload());
 
 /** An error that the process answered with. After any other error, it may or may not have acted. */
 export class Problem extends Error {
-  constructor({ status, detail, code }) {
+  constructor({ detail, ...fields }) {
     super(detail);
-    Object.assign(this, { status, code });
+    Object.assign(this, fields);
   }
 }
 
 /** Calls `/v1/PATH` and returns the `Response`. A `body` of bytes goes as it is, and any other as JSON. */
 export async function request(path, { method, body, headers, signal } = {}) {
   const isJson = body !== undefined && !ArrayBuffer.isView(body);
-  const response = await fetch(`/v1/${path}`, {
+  const response = await withToken((token) => fetch(`/v1/${path}`, {
     method: method ?? (body === undefined ? "GET" : "POST"),
     headers: {
-      Authorization: `Bearer ${localStorage.getItem("token")}`,
+      Authorization: `Bearer ${token}`,
       "Content-Type": isJson ? "application/json" : "application/octet-stream",
       ...headers,
     },
     body: isJson ? JSON.stringify(body) : body,
     signal,
-  });
+  }));
   if (!response.ok) throw new Problem(await response.json());
   return response;
 }
