@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { describe, test } from "node:test";
@@ -66,6 +66,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(purse, ".track [aria-current]", "Provisional");
     await shot(purse, "paid");
     await sees(till, ".banner.accept", "12.50");
+    await sees(till, ".checks .good", "final money covers all of it");
     await sees(till, ".gauge", /12\.50.* of .*100\.00/);
     await shot(till, "hand-it-over");
     assert.equal(await till.locator(".mark").innerText(), await purse.locator(".mark").innerText());
@@ -174,12 +175,12 @@ describe("the wallet", { concurrency: 3 }, () => {
     const pages = await Promise.all(stalls.map((stall) => rig.open(stall.link)));
     for (const page of pages) await sees(page, ".history li.in", "Provisional");
 
-    await rig.phone(4, { side: "east", peers: stalls });
+    const carrier = await rig.phone(4, { side: "east", peers: stalls });
     await Promise.all(stalls.map((stall) => stall.ready()));
     const isRejected = async (stall) => (await stall.call("history?stage=rejected")).payments.length === 2;
     const loser = await until(async () => ((await isRejected(stalls[0])) ? [0] : (await isRejected(stalls[1])) && [1]));
     const [lost, won] = [pages[loser[0]], pages[1 - loser[0]]];
-    await sees(lost, "#flips", /Your .*50\.00.* was rejected.*you had too little. This can still change/);
+    await sees(lost, "#flips", /Your .*50\.00.* was rejected.*you had too little. Nothing was recovered. This can still change/);
     await tap(lost, "OK");
     await sees(lost, "#flips", "The payer spent the same money twice");
     await shot(lost, "flip");
@@ -202,6 +203,79 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(won, ".checks .care", "This payer has spent money twice");
     await shot(won, "forked");
     assert.equal(await won.locator(".flip").count(), 0);
+
+    // Whoever was paid with the winning branch's money is warned too, though her own payer is honest.
+    const [side, account] = loser[0] ? ["east", 4] : ["west", 5];
+    const last = await rig.open((account === 4 ? carrier : await rig.phone(account, { side, peers: stalls })).link);
+    await last.locator(".history li.in a").tap();
+    await sees(last, ".checks .care", "This money came from someone who has spent money twice");
+    await sees(last, ".banner.risky");
+    await shot(last, "from-a-cheat");
+  });
+
+  test("a stall sees how much of a payment is covered, and when it bounces both pages say what was recovered", async (t) => {
+    // Account 1 pays its 10.00 to 2 in the east, and to 5 in the west, where the ledger is. Account 2 has 50.00 of its own.
+    const rig = new Rig(t);
+    rig.forge(["all,0,1,1000,1", "all,0,2,5000,1", "all,0,3,1,1", "east,1,2,1000,1", "west,1,5,1000,1"].map((row) => `${TODAY},${row}`), [2, 3, 4, 5]);
+    const ledger = await rig.ledger();
+    const [stall, shared] = [await rig.phone(3, { side: "east" }), await rig.phone(4, { peers: [ledger] })];
+    await until(async () => (await shared.call("status")).provisional === 0);
+    await ledger.stop();
+    const payer = await rig.phone(2, { side: "east", peers: [stall, shared] });
+    await until(async () => (await stall.call("status")).checkpoint > 0);
+    await shared.stop();
+    const { id } = await payer.pay(stall, 5500);
+    const [till, purse] = await Promise.all([stall, payer].map((phone) => rig.open(phone.link)));
+    await till.locator(".history li.in a", { hasText: "55.00" }).tap();
+    await sees(till, ".banner.accept");
+    await sees(till, ".checks", /final money covers .?50\.00/);
+    await shot(till, "partly-covered");
+
+    await ledger.start();
+    const west = await rig.phone(5, { side: "west", peers: [ledger] });
+    await until(async () => (await west.call("status")).provisional === 0);
+    await west.stop();
+    await west.start([ledger, stall]);
+    await sees(till, "#flips", /50\.00.* of it was recovered for you.*5\.00.* is missing/);
+    await shot(till, "flip-recovered");
+    await tap(till, "OK");
+    await sees(till, ".note.good", "was recovered for you");
+    await shot(till, "recovered");
+    await until(async () => (await stall.call(`payments/${id}`)).final);
+    await tap(till, "Done");
+    await sees(till, ".gauge", /includes .?5\.00.? that you lost/);
+    await shot(till, "home-recovered");
+    await tap(till, "العربية");
+    await sees(till, ".history .why", "استُرد لك");
+    await shot(till, "home-recovered-arabic");
+    await till.locator(".gauge").tap();
+    await tap(till, "حفظ");
+    await until(async () => (await stall.call("wallet")).money.lost === 0);
+
+    await sees(purse, "#flips", /They got .?50\.00/);
+    await tap(purse, "See it");
+    await tap(purse, /Pay the missing .?5\.00/);
+    await sees(purse, ".slip", /^5\.00/);
+  });
+
+  test("a retry after the phone has lost its disk says that it may have been paid", async (t) => {
+    const { rig, stall, resident } = await market(t);
+    const purse = await rig.open(resident.link);
+    await toConfirm(purse, stall, "4");
+    await purse.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await purse.locator("button.sign").tap();
+    await sees(purse, "[role=alert]", "No answer came");
+    await resident.stop("SIGKILL");
+    for (const name of readdirSync(join(rig.dir, resident.data))) if (name !== "api-token") rmSync(join(rig.dir, resident.data, name), { recursive: true });
+    await resident.start([stall]);
+    await resident.ready();
+    await purse.locator("button.sign").tap();
+    await sees(purse, "[role=alert]", "You may have paid this already");
+    await shot(purse, "maybe-paid");
+    assert.equal((await paymentsMade(resident)).length, 1);
+    await tap(purse, "This is another");
+    await sees(purse, ".banner", "Paid");
+    assert.equal((await paymentsMade(resident)).length, 2);
   });
 
   test("a restored phone shows no balance and signs nothing until it has caught up", async (t) => {
@@ -223,7 +297,11 @@ describe("the wallet", { concurrency: 3 }, () => {
     await tap(purse, "Show older");
     await sees(purse, ".history li:last-child", "Relief agency");
     assert.equal(await purse.locator(".history li").count(), 26);
-    await found.pay(stall, 1);
+    // The node cannot tell this from a retry of her forgotten 0.01, but the page knows that it is a first try.
+    await found.ready();
+    await toConfirm(purse, stall, "0.01");
+    await purse.locator("button.sign").tap();
+    await sees(purse, ".banner", "Paid");
     assert.equal((await stall.call(`accounts/${found.address}`)).forked, false);
   });
 

@@ -22,10 +22,30 @@ pub(super) fn claims() -> Meter {
 impl<D: Disk> Device<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
     pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
+        self.pay_distinct(order, None)
+    }
+
+    /// [`Device::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
+    /// payment. If this one is forgotten in its turn, it is the latest match, so even a retry of this call is refused.
+    pub fn pay_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
+        if let Some(id) = self.maybe_paid(order)?.filter(|id| Some(*id) != earlier) {
+            return Err(Refusal::MaybePaid(id));
+        }
         self.sign(self.ready_wallet()?.pay(&self.lattice, order)?)
+    }
+
+    /// See [`Wallet::maybe_paid`]. That means nothing until the wallet has its whole chain back.
+    pub fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.ready_wallet()?;
+        Ok(self.owner.as_mut().and_then(|owner| owner.wallet.maybe_paid(&self.lattice, order)))
+    }
+
+    /// Its wallet. The ledger has none.
+    pub fn wallet(&self) -> Option<&Wallet> {
+        self.owner.as_ref().map(|owner| &owner.wallet)
     }
 
     /// The block that was signed for this order before, if one was.

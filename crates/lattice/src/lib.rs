@@ -16,6 +16,7 @@ pub mod plain;
 mod posting;
 mod rule;
 mod store;
+pub mod town;
 
 pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
 pub use block::{Block, Body, Certificate, Enrolment};

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{
-    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Domain, Hash, Lattice, LocalBody, PublicKey, Ref,
-    SecretKey, Signed, StoredProof, Verdict,
+    Acct, Address, Amount, Block, BlockId, BlockStore, Body, Domain, Hash, Lattice, PublicKey, Ref, SecretKey, Signed,
+    StoredProof, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::Receipt;
+use crate::forgotten::Forgotten;
+use crate::inbox::Inbox;
 
 /// A client's wish to pay.
 #[derive(Debug, Clone, Copy)]
@@ -35,6 +37,15 @@ pub enum Refusal {
     /// That key has signed for another payee or amount.
     #[error("this idempotency key was used for a different payment")]
     KeyReused,
+    /// The key is unknown, but may be that of this earlier payment, which was made from a disk that is since lost.
+    #[error(
+        "this wallet has paid that payee this amount before, in {0}, and has lost its record of which request that \
+         was for; nothing was paid now"
+    )]
+    MaybePaid(BlockId),
+    /// The send would be `waiting`, and nobody could say for how long.
+    #[error("an earlier payment from this account is waiting for its money to arrive, and so would this one")]
+    Waiting,
     /// The payee's `open` is not held.
     #[error("no enrolled account with that address is known here")]
     UnknownPayee,
@@ -60,6 +71,8 @@ pub enum Note {
         signature: Signed,
         /// For a payment, the [`Order::request`].
         request: Option<Hash>,
+        /// For a receive of a send that was already rejected, the cents that it recovered.
+        recovered: Option<u64>,
     },
     /// A witness has a payment.
     Saved {
@@ -79,13 +92,10 @@ pub struct Wallet {
     unsaved: BTreeSet<BlockId>,
     /// Own blocks whose predecessor the log has lost, until a peer gives it back.
     unplaced: BTreeMap<BlockId, (Block, Signed)>,
-    /// Every block below this has been looked at for money to claim.
-    scanned: u32,
-    /// Sends to this account that are, or may yet become, claimable. Each comes with its payer.
-    incoming: Vec<(Acct, Ref)>,
-    /// Those of them worth a look, as of that many revisions of the lattice.
-    due: BTreeSet<(Acct, Ref)>,
-    revisions: u64,
+    /// The sends that were already rejected when they were claimed, and what each recovered then.
+    recovered: BTreeMap<BlockId, u64>,
+    inbox: Inbox,
+    forgotten: Forgotten,
 }
 
 impl Wallet {
@@ -98,10 +108,9 @@ impl Wallet {
             saved: BTreeSet::new(),
             unsaved: BTreeSet::new(),
             unplaced: BTreeMap::new(),
-            scanned: 0,
-            incoming: Vec::new(),
-            due: BTreeSet::new(),
-            revisions: 0,
+            recovered: BTreeMap::new(),
+            inbox: Inbox::default(),
+            forgotten: Forgotten::default(),
         }
     }
 
@@ -118,17 +127,32 @@ impl Wallet {
         }
     }
 
-    /// Proposes the send for an order that is not paid already.
-    pub fn pay(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
-        Ok(self.sign(lattice, self.send(lattice, order)?, Some(order.request)))
+    /// The latest payment that an order with an unknown key could be a retry of: one in this account's chain, with the
+    /// same payee and amount, that the wallet has no note of.
+    pub fn maybe_paid(&mut self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Option<BlockId> {
+        let is_remembered = |id: &BlockId| self.saved.contains(id) || self.unsaved.contains(id);
+        self.forgotten.find(lattice, self.account, (order.to, order.amount), is_remembered)
     }
 
-    /// [`Wallet::pay`] without the BLS share, which is most of the work. A share saves bytes only where many accounts
-    /// have a head to prove, and all grants are in one.
+    /// All the cents that were signed for the requests that start with these bytes.
+    pub fn paid_under(&self, prefix: &[u8]) -> u64 {
+        let padded = |fill| Hash(std::array::from_fn(|i| prefix.get(i).copied().unwrap_or(fill)));
+        let orders = self.orders.range(padded(0)..=padded(0xff));
+        orders.fold(0, |sum, (_, (.., amount))| sum.saturating_add(amount.cents()))
+    }
+
+    /// Proposes the send for an order that is not paid already.
+    pub fn pay(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
+        Ok(self.sign(lattice, self.send(lattice, order)?, Some(order.request), None))
+    }
+
+    /// [`Wallet::pay`] without the BLS signature, which is most of the work. That saves bytes only where many
+    /// accounts have a head to prove, and all grants are in one.
     pub fn grant(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
         let block = self.send(lattice, order)?;
         let signature = self.key.sign(Domain::Block, &lattice.network().id(&block).hash);
-        Ok(Note::Signed { block, signature: Signed { signature, bls: None }, request: Some(order.request) })
+        let signature = Signed { signature, bls: None };
+        Ok(Note::Signed { block, signature, request: Some(order.request), recovered: None })
     }
 
     /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
@@ -139,7 +163,7 @@ impl Wallet {
         if order.amount.cents() > Amount::MOST - lattice.minted() {
             return Err(Refusal::TooMuch);
         }
-        Ok(self.sign(lattice, block, Some(order.request)))
+        Ok(self.sign(lattice, block, Some(order.request), None))
     }
 
     fn send(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Block, Refusal> {
@@ -148,6 +172,9 @@ impl Wallet {
         if lattice.enrolled(&order.to).is_none() {
             return Err(Refusal::UnknownPayee);
         }
+        if lattice.has_waiting_send(self.account) {
+            return Err(Refusal::Waiting);
+        }
         let balance = lattice.balance(self.account);
         if order.amount.cents() > balance {
             return Err(Refusal::TooLittle { balance });
@@ -155,31 +182,25 @@ impl Wallet {
         Ok(Block::after(&head, Body::Send { to: order.to, amount: order.amount, minute: order.minute }))
     }
 
-    /// Proposes a receive for the next send that this account can claim, from a payer that `has_turn`.
-    pub fn claim(
-        &mut self,
-        lattice: &Lattice<impl BlockStore>,
-        mut has_turn: impl FnMut(Address) -> bool,
-    ) -> Option<Note> {
-        self.scan(lattice);
-        let mut first = Acct(0);
-        loop {
-            let (payer, send) = *self.due.range((first, Ref(0))..).next()?;
-            if !lattice.is_claimable(send) {
-                self.due.remove(&(payer, send));
-            } else if has_turn(lattice.address(payer)) {
-                let body = Body::Receive { source: lattice.id(send) };
-                return Some(self.sign(lattice, Block::after(&self.head(lattice)?, body), None));
-            } else {
-                first = Acct(payer.0 + 1);
-            }
-        }
+    /// Proposes a receive for the next send that this account should claim, from a payer that `has_turn`. No send is
+    /// claimed twice in one chain, since the first receive gets whatever its send moves later too.
+    pub fn claim(&mut self, lattice: &Lattice<impl BlockStore>, has_turn: impl FnMut(Address) -> bool) -> Option<Note> {
+        let head = self.head(lattice)?;
+        let send = self.inbox.next(lattice, self.account, has_turn)?;
+        let recovered = (lattice.status(send).verdict != Verdict::Applied).then(|| lattice.moved(send));
+        Some(self.sign(lattice, Block::after(&head, Body::Receive { source: lattice.id(send) }), None, recovered))
+    }
+
+    /// What a send recovered when the wallet claimed it, if it was already rejected then.
+    pub fn recovered_when_claimed(&self, send: &BlockId) -> Option<u64> {
+        self.recovered.get(send).copied()
     }
 
     /// Takes in a note that is on the disk. Returns the payments that it saves.
     pub fn record(&mut self, lattice: &mut Lattice<impl BlockStore>, note: Note) -> Vec<BlockId> {
         match note {
-            Note::Signed { block, signature, request } => {
+            Note::Signed { block, signature, request, recovered } => {
+                self.recovered.extend(block.source_id().zip(recovered));
                 let id = lattice.network().id(&block);
                 let paid = match block.body {
                     Body::Send { to, amount, .. } => Some((id, to, amount)),
@@ -229,32 +250,19 @@ impl Wallet {
 
     /// The block to sign after, unless this account is known to have a later one: signing then would be a fork.
     pub fn head(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
-        let head = lattice.id(*lattice.winners(self.account).last()?);
+        let head = lattice.id(lattice.winner(self.account, lattice.height(self.account).checked_sub(1)?)?);
         let mut later = lattice.others(self.account).rev().take_while(|at| lattice.record(*at).seq > head.seq);
-        let follows_head =
-            |at: Ref| lattice.status(at).verdict == Verdict::Waiting && lattice.block(at).prev == head.hash;
-        (self.unplaced.is_empty() && !later.any(follows_head)).then_some(head)
+        let is_past_a_gap = |at: Ref| lattice.status(at).verdict == Verdict::Waiting;
+        (self.unplaced.is_empty() && !later.any(is_past_a_gap)).then_some(head)
     }
 
-    fn sign(&self, lattice: &Lattice<impl BlockStore>, block: Block, request: Option<Hash>) -> Note {
-        Note::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request }
-    }
-
-    fn scan(&mut self, lattice: &Lattice<impl BlockStore>) {
-        if self.revisions != lattice.revisions() {
-            self.revisions = lattice.revisions();
-            let is_final = |at| lattice.status(at).is_final;
-            let done = |send| is_final(send) && (lattice.moved(send) == 0 || lattice.claim(send).is_some_and(is_final));
-            self.incoming.retain(|(_, send)| !done(*send));
-            self.due = self.incoming.iter().copied().filter(|(_, send)| lattice.is_claimable(*send)).collect();
-        }
-        for at in lattice.refs(self.scanned..lattice.len()) {
-            let record = lattice.record(at);
-            if matches!(record.body, LocalBody::Send { to, .. } if to == self.account) {
-                self.incoming.push((record.account, at));
-                self.due.insert((record.account, at));
-            }
-        }
-        self.scanned = lattice.len();
+    fn sign(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        block: Block,
+        request: Option<Hash>,
+        recovered: Option<u64>,
+    ) -> Note {
+        Note::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request, recovered }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use api::{Api, Problem};
-use kestrel_lattice::Amount;
+use kestrel_lattice::{Amount, BlockId};
 use kestrel_web::wallet::Request;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -67,6 +67,9 @@ pub struct Pay {
     /// Any text that names this payment. Running the command again with it never pays twice
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
+    /// If the wallet has lost its record of a payment with this payee and amount: its id, to say that this is another
+    #[arg(long, value_name = "ID")]
+    distinct_from: Option<BlockId>,
     /// Do not ask first. Only a terminal is ever asked
     #[arg(long, short)]
     yes: bool,
@@ -119,11 +122,13 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         confirm(api, &to, amount)?;
     }
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-    let body = json!({ "to": to, "amount": amount.cents() });
+    let body =
+        json!({ "to": to, "amount": amount.cents(), "distinct_from": order.distinct_from.map(|id| id.to_string()) });
     let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &key).json(&body));
     let paid =
         api::when_ready(WAIT_UNTIL_READY, "waiting for another device to confirm this wallet's last block", send);
     paid.map_err(|error| match api::code(&error) {
+        Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),
         Some(_) => error,
         None => anyhow!("{error}\nIt may have been paid. To try again safely, add --idempotency-key {key}"),
     })

@@ -16,7 +16,8 @@ pub fn list(items: &Value) -> impl Iterator<Item = &Value> {
 
 pub(super) fn paid(payment: &Value) -> String {
     let how = match (text(&payment["verdict"]), payment["final"] == true) {
-        (verdict @ ("lost" | "unfunded"), is_final) => rejection(verdict, !is_final),
+        (verdict @ ("lost" | "unfunded"), is_final) => rejection(verdict, &payment["moved"], !is_final),
+        ("waiting", _) => "signed, and waiting for money that was paid to this account. Do not pay again".into(),
         (_, true) => "final".into(),
         _ if payment["saved"] == true => "saved, and provisional until the ledger has it".into(),
         _ => "sending: signed, but on no other device yet. It goes by itself, so do not pay again".into(),
@@ -25,8 +26,8 @@ pub(super) fn paid(payment: &Value) -> String {
 }
 
 pub(super) fn balance(wallet: &Value) -> String {
-    let shown = ["balance", "final", "provisional", "unclaimed"].into_iter();
-    let shown = shown.filter(|part| *part != "unclaimed" || wallet[part] != 0);
+    let shown = ["balance", "final", "provisional"].into_iter();
+    let shown = shown.chain(["unclaimed", "lost"].into_iter().filter(|part| wallet[part] != 0));
     shown.map(|part| format!("{part:<12}{:>12}", amount(&wallet[part]))).collect::<Vec<_>>().join("\n")
 }
 
@@ -36,7 +37,9 @@ pub(super) fn history(payments: &Value) -> String {
         let time = time.map(|time| time.to_zoned(TimeZone::system()).strftime("%F %R").to_string());
         let (sign, way) = if payment["direction"] == "out" { ('-', "to") } else { ('+', "from") };
         let stage = match text(&payment["stage"]) {
-            "rejected" => rejection(text(&payment["verdict"]), payment["can_flip"] == true),
+            "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
+            stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
+            stage if payment["origin"] == "cheat" => format!("{stage}, but its money comes from a known cheat"),
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
@@ -70,9 +73,13 @@ pub(super) fn status(status: &Value) -> String {
     lines.map(|(name, value)| format!("{name:<12}{value}")).collect::<Vec<_>>().join("\n")
 }
 
-fn rejection(verdict: &str, can_flip: bool) -> String {
+fn rejection(verdict: &str, moved: &Value, can_flip: bool) -> String {
     let why = if verdict == "lost" { "the payer spent the same money twice" } else { "the payer had too little money" };
-    format!("rejected, because {why}; {}", if can_flip { "it can still flip" } else { "that is final" })
+    let recovered = if *moved == 0 { "nothing".into() } else { amount(moved) };
+    format!(
+        "rejected, because {why}; {recovered} was recovered; {}",
+        if can_flip { "it can still flip" } else { "that is final" }
+    )
 }
 
 /// Cents in JSON, as [`money`].

@@ -165,6 +165,8 @@ fn the_description_of_the_console_is_true() {
     api.get(&format!("double-spends/{cheat}/2"), 200);
     api.get(&format!("double-spends/{cheat}/1"), 404);
     api.get("console", 200);
+    // The forged history has this payment, and no wallet log knows it.
+    assert_eq!(api.post("payments", json!({ "to": cheat, "amount": 9 }), 409)["code"], "maybe-paid");
     api.post("enrolments", json!({ "key": town.run("key public --key net/keys/1.key") }), 200);
     api.post("enrolments", json!({ "key": cheat }), 422);
     api.post("mints", json!({ "name": "one", "amount": 70 }), 200);

@@ -33,11 +33,11 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
 }
 
 #[test]
-fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
+fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork_or_pay_twice() {
     let mut town = Town::new();
     let (_, stall) = town.start_both();
     let pay = format!("pay {} 100", town.run("key address --key net/keys/2.key"));
-    town.run(&format!("{pay} --config payer.toml"));
+    let first = town.json(&format!("{pay} --config payer.toml --idempotency-key rice"))["id"].take();
     PATIENCE.until(|| town.json("balance --data stall")["balance"] == 100);
     drop(town.nodes.remove(0));
 
@@ -50,9 +50,39 @@ fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork() {
         &format!("key = 'found.key'\npassphrase-file = 'passphrase'\ndata = 'found'\npeer = '{stall}'"),
     );
 
-    PATIENCE.until(|| town.json(&format!("{pay} --config found.toml --idempotency-key again"))["saved"] == true);
+    let retry = format!("{pay} --config found.toml --idempotency-key rice");
+    PATIENCE.until(|| town.json(&retry)["code"] != "not-ready");
+    let refusal = town.json(&retry);
+    assert_eq!((&refusal["status"], &refusal["earlier"]), (&409.into(), &first), "{refusal}");
+    assert!(town.complaint(&retry, "").contains("--distinct-from"));
+
+    let again =
+        format!("{pay} --config found.toml --idempotency-key again --distinct-from {}", first.as_str().unwrap());
+    PATIENCE.until(|| town.json(&again)["saved"] == true);
     PATIENCE.until(|| town.json("balance --data stall")["balance"] == 200);
     assert_eq!(town.json("history --data stall")[0]["payer_forked"], false);
+}
+
+#[test]
+fn a_retry_after_an_old_disk_is_refused_even_if_it_says_that_it_is_distinct() {
+    let mut town = Town::new();
+    let (_, stall) = town.start_both();
+    let pay = format!("pay {} 2000 --config payer.toml", town.run("key address --key net/keys/2.key"));
+    let (data, backup) = (town.dir.path().join("net/all"), town.dir.path().join("backup"));
+    crate::rig::copy(&data, &backup);
+    let mut order = format!("{pay} --idempotency-key first");
+    for paid in [2000, 4000] {
+        let id = town.json(&order)["id"].take();
+        PATIENCE.until(|| town.json("balance --data stall")["balance"] == paid);
+        drop(town.nodes.remove(usize::from(paid > 2000)));
+        std::fs::remove_dir_all(&data).unwrap();
+        crate::rig::copy(&backup, &data);
+        town.start("payer", &format!("key = 'net/keys/1.key'\ndata = 'net/all'\npeer = '{stall}'"));
+        PATIENCE.until(|| town.json(&order)["code"] != "not-ready");
+        assert_eq!(town.json(&order)["earlier"], id, "the second time, too little is left to pay it again");
+        order = format!("{pay} --idempotency-key second --distinct-from {}", id.as_str().unwrap());
+    }
+    assert_eq!(town.json("balance --config payer.toml")["balance"], 1000);
 }
 
 #[test]

@@ -221,6 +221,11 @@ impl<S: BlockStore> Lattice<S> {
         self.cheats.iter().copied()
     }
 
+    /// Whether one of an account's winning sends waits, as every later one then does.
+    pub fn has_waiting_send(&self, account: Acct) -> bool {
+        self.of(account).waiting_sends > 0
+    }
+
     /// An account's receives that are anchored and not final, because their source is not.
     pub fn unsettled_receives(&self, account: Acct) -> impl Iterator<Item = Ref> {
         self.unsettled_receives.range((account, Ref(0))..=(account, Ref(u32::MAX))).map(|(_, at)| *at)

@@ -27,6 +27,8 @@ struct Request {
     /// In cents.
     #[schema(value_type = u64, minimum = 1)]
     amount: serde_json::Value,
+    /// After a 409: its `earlier`, if you know that this is a different payment.
+    distinct_from: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -52,8 +54,10 @@ pub struct Payment {
         (status = 201, description = "Saved", body = Payment),
         (status = 202, description = "Signed, and not saved within 2 s. It cannot be taken back", body = Payment),
         (status = 400, description = "No idempotency key, or no JSON"),
+        (status = 409, description = "Nothing was signed. The key is unknown, but the wallet has lost the key of \
+            `earlier`, which has the same payee and amount. Look that up, or call again with `distinct_from`"),
         (status = 422, description = "Nothing was signed: see `code`"),
-        (status = 503, description = "The wallet may not sign yet"),
+        (status = 503, description = "The wallet may not sign yet, or an earlier payment of its is waiting"),
         (status = 507, description = "The disk is full"),
     ),
 )]
@@ -62,10 +66,10 @@ pub async fn pay(
     headers: HeaderMap,
     body: Bytes,
 ) -> Result<(StatusCode, Json<Payment>), Problem> {
-    let order = order(&headers, &body)?;
+    let (order, earlier) = order(&headers, &body)?;
     let saved = handle.saved();
     let (id, mut payment) =
-        handle.with(move |device| device.pay(&order).map(|id| (id, describe(device, &id)))).await??;
+        handle.with(move |device| device.pay_distinct(&order, earlier).map(|id| (id, describe(device, &id)))).await??;
     if payment.saved != Some(true) {
         await_witness(saved, id).await;
         payment = handle.with(move |device| describe(device, &id)).await?;
@@ -100,7 +104,7 @@ pub fn minute() -> u32 {
     u32::try_from(minutes).unwrap_or(u32::MAX)
 }
 
-fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
+fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), Problem> {
     let key = headers.get("idempotency-key").filter(|key| !key.is_empty());
     let key = key.ok_or_else(|| {
         Problem::new(StatusCode::BAD_REQUEST, "send an Idempotency-Key, so that a retry cannot pay twice")
@@ -109,12 +113,13 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<Order, Problem> {
         let status = if error.is_data() { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::BAD_REQUEST };
         Problem::new(status, format!("the body must be JSON with `to` and `amount`: {error}"))
     })?;
-    Ok(Order {
+    let order = Order {
         request: Hash(blake3::hash(key.as_bytes()).into()),
         to: request.to.parse()?,
         amount: request.amount.as_u64().ok_or(BadText::Amount)?.try_into()?,
         minute: minute(),
-    })
+    };
+    Ok((order, request.distinct_from.map(|id| id.parse()).transpose()?))
 }
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {

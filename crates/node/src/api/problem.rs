@@ -20,17 +20,20 @@ pub struct Problem {
     status: u16,
     /// What happened and what to do, in English.
     detail: String,
-    /// For programs, where one status has several causes: `not-ready`, `storage-full`, `key-reused`, `unknown-payee`,
-    /// `too-little`, `bad-address`, `bad-id` or `bad-amount`.
+    /// For programs, where one status has several causes: `not-ready`, `waiting`, `storage-full`, `key-reused`,
+    /// `maybe-paid`, `unknown-payee`, `too-little`, `bad-address`, `bad-id` or `bad-amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
+    /// With `maybe-paid`, the id of the payment that this one may be a retry of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    earlier: Option<String>,
 }
 
 impl Problem {
     /// A problem with an HTTP status, and words for a person.
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let title = status.canonical_reason().unwrap_or_default();
-        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None }
+        Self { title, status: status.as_u16(), detail: detail.to_string(), code: None, earlier: None }
     }
 
     /// Names the cause, so that a page can say it in another language.
@@ -52,11 +55,14 @@ impl From<Refusal> for Problem {
             Refusal::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
+            Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
+            Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
         };
-        Self::new(status, refusal).code(code)
+        let earlier = if let Refusal::MaybePaid(id) = refusal { Some(id.to_string()) } else { None };
+        Self { earlier, ..Self::new(status, refusal).code(code) }
     }
 }
 

@@ -3,11 +3,12 @@
 use kestrel_lattice::Verdict;
 
 use super::{Stage, State};
+use crate::provenance::Origin;
 
 /// The answer, for one payment to her.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Advice {
-    /// It is final, or it is saved, from a payer with no known fork, and within her limit.
+    /// It is final; or it is saved, its money depends on no known cheat, and it is within her limit.
     Accept,
     /// This device cannot judge it yet.
     Wait,
@@ -20,9 +21,9 @@ pub enum Advice {
 /// What bears on the answer, beside the payment itself.
 #[derive(Debug, Clone, Copy)]
 pub struct Outlook {
-    /// If this device has not caught up, its not knowing of a fork means nothing.
+    /// If this device has not caught up, its not knowing of a cheat means nothing.
     pub caught_up: bool,
-    /// The ledger has contradicted itself, so not even a final payment is sure.
+    /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
     pub equivocation: bool,
     /// See [`super::Money::at_risk`]. It includes this payment.
     pub at_risk: u64,
@@ -31,16 +32,16 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// Never [`Advice::Accept`] for want of knowing better.
-    pub fn advise(&self, payment: &State) -> Advice {
+    /// `origin` is that of the payment's money. The answer is never [`Advice::Accept`] for want of knowing better.
+    pub fn advise(&self, payment: &State, origin: Origin) -> Advice {
         match payment.stage() {
             Stage::Rejected => Advice::Refuse,
             _ if self.equivocation => Advice::Risky,
             Stage::Final => Advice::Accept,
-            _ if payment.payer_forked => Advice::Risky,
+            _ if payment.payer_cheated || origin == Origin::Cheat => Advice::Risky,
             Stage::Sending => Advice::Wait,
             _ if payment.status.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
-            _ if self.at_risk > self.limit => Advice::Risky,
+            _ if origin == Origin::Untraced || self.at_risk > self.limit => Advice::Risky,
             Stage::Saved | Stage::Provisional => Advice::Accept,
         }
     }

@@ -10,6 +10,9 @@ use std::collections::BTreeSet;
 pub use advice::{Advice, Outlook};
 use kestrel_lattice::{Acct, BlockStatus, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
+use crate::Wallet;
+use crate::inbox::should_claim;
+
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
@@ -32,7 +35,7 @@ pub enum Stage {
     Provisional,
     /// It counts for good.
     Final,
-    /// It does not count. [`State::status`] says why, and whether that can flip.
+    /// It does not count, except for what was recovered. [`State::status`] says why, and whether that can flip.
     Rejected,
 }
 
@@ -41,13 +44,15 @@ pub enum Stage {
 pub struct State {
     /// The rule's word on the send.
     pub status: BlockStatus,
+    /// The cents that it took from its payer. Of a rejected payment, that is what was recovered for the payee.
+    pub moved: u64,
     /// Whether it is durable on two devices. For a payment to the owner, this device must be one of them. Unknown for
     /// a payment of the owner's that was made on a device since lost.
     pub saved: Option<bool>,
-    /// Whether it is in the payee's balance.
+    /// Whether what it moved is in the payee's balance.
     pub claimed: bool,
-    /// Whether the payer is known to have forked, ever.
-    pub payer_forked: bool,
+    /// Whether the payer is known to have cheated, ever.
+    pub payer_cheated: bool,
 }
 
 impl State {
@@ -79,6 +84,8 @@ pub struct Entry {
     pub cents: u64,
     /// How it stood at the last review.
     pub state: State,
+    /// For a payment to the owner, the most of it that she has had reason to count on.
+    relied_on: u64,
     /// The [`History::version`] at which it appeared or last changed.
     pub changed: u64,
     /// The version at which it last went from applied to rejected or back, or 0.
@@ -92,9 +99,13 @@ pub struct Money {
     pub balance: u64,
     /// The part of it that flips could take: by rejecting payments to the owner, or by reviving her rejected ones.
     pub provisional: u64,
-    /// Paid to the owner, and not yet in the balance.
+    /// Paid to the owner, and about to be claimed. A known cheat's provisional money is not.
     pub unclaimed: u64,
-    /// `provisional`, and what can flip of `unclaimed`. This is what a limit is set on.
+    /// What she has counted on and flips have taken, less what was recovered.
+    pub lost: u64,
+    /// The part of `lost` that is final.
+    pub lost_for_good: u64,
+    /// `provisional`, what can flip of `unclaimed`, and `lost`. This is what a limit is set on.
     pub at_risk: u64,
 }
 
@@ -112,6 +123,8 @@ pub struct History {
     /// The numbers of those that can still change.
     unsettled: Vec<u32>,
     money: Money,
+    /// What was lost in the payments that are not among those.
+    lost_in_closed: u64,
     version: u64,
 }
 
@@ -122,7 +135,17 @@ impl History {
     /// A history that has looked at no block yet.
     pub fn new(account: Acct) -> Self {
         let (entries, order, unsettled) = Default::default();
-        Self { account, scanned: 0, height: 0, entries, order, unsettled, money: Money::default(), version: 0 }
+        Self {
+            account,
+            scanned: 0,
+            height: 0,
+            entries,
+            order,
+            unsettled,
+            money: Money::default(),
+            lost_in_closed: 0,
+            version: 0,
+        }
     }
 
     /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
@@ -140,61 +163,49 @@ impl History {
                 }
                 _ => continue,
             };
-            let state = State { status: lattice.status(at), saved: Some(false), claimed: false, payer_forked: false };
-            let (number, changed) = (self.entries.len() as u32, self.version + 1);
+            let status = lattice.status(at);
+            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
+            let (number, changed, cents) = (self.entries.len() as u32, self.version + 1, amount.cents());
             self.unsettled.push(number);
             self.order.insert((turn, number));
-            self.entries.push(Entry { at, turn, direction, other, cents: amount.cents(), state, changed, flipped: 0 });
+            self.entries.push(Entry { at, turn, direction, other, cents, state, relied_on: 0, changed, flipped: 0 });
         }
         self.scanned = end;
         end == lattice.len()
     }
 
-    /// Brings the payments that can change up to date, at a few bytes' reading for each that has not. Blocks below
-    /// `durable` are on this device's disk, and `witnessed` knows of the owner's own.
-    pub fn review(
-        &mut self,
-        lattice: &Lattice<impl BlockStore>,
-        durable: u32,
-        witnessed: impl Fn(Ref) -> Option<bool>,
-    ) {
-        let next = self.version + 1;
-        let (mut flippable, mut unclaimed, mut unclaimed_flippable) = (0u64, 0u64, 0u64);
+    /// Brings the payments that can change up to date. Blocks below `durable` are on this device's disk.
+    pub fn review(&mut self, lattice: &Lattice<impl BlockStore>, durable: u32, wallet: &Wallet) {
+        let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let entry = &mut self.entries[*number as usize];
-            let status = lattice.status(entry.at);
-            let applied = status.verdict == Verdict::Applied;
-            let claimed = applied && (entry.direction == Direction::Mint || !lattice.is_claimable(entry.at));
-            let saved = match entry.direction {
-                // A block is on its payer's disk before it leaves there.
-                Direction::In => Some(entry.at.0 < durable),
-                // The ledger, or a payee that claims, first makes the send durable.
-                _ if status.is_final || claimed && entry.other != self.account => Some(true),
-                _ if entry.state.saved == Some(false) => witnessed(entry.at),
-                _ => entry.state.saved,
-            };
-            let payer = if entry.direction == Direction::In { entry.other } else { self.account };
-            if claimed && !entry.state.claimed && entry.direction == Direction::In {
-                let claim = lattice.claim(entry.at);
-                self.order.remove(&(entry.turn, *number));
-                entry.turn = claim.map_or(entry.turn, |claim| lattice.record(claim).seq);
-                self.order.insert((entry.turn, *number));
+            let (state, claim) = (entry.observe(lattice, durable, wallet), lattice.claim(entry.at));
+            if entry.direction == Direction::In {
+                // Nearly every payment is fully relied on after its first review, and is then not read again.
+                if let Some(claim) = claim.filter(|_| !entry.state.claimed || entry.relied_on < entry.cents) {
+                    self.order.remove(&(entry.turn, *number));
+                    entry.turn = lattice.record(claim).seq;
+                    self.order.insert((entry.turn, *number));
+                    let credited = wallet.recovered_when_claimed(&lattice.id(entry.at)).unwrap_or(entry.cents);
+                    entry.relied_on = entry.relied_on.max(credited);
+                }
+                if state.status.verdict == Verdict::Applied && !state.payer_cheated {
+                    entry.relied_on = entry.cents;
+                }
             }
-            entry.update(State { status, saved, claimed, payer_forked: lattice.is_forked(payer) }, next);
+            entry.update(state, next);
             self.version = self.version.max(entry.changed);
 
-            let gains = applied && entry.direction != Direction::Out;
-            let add = |sum: &mut u64, counts: bool| *sum = sum.saturating_add(if counts { entry.cents } else { 0 });
-            add(&mut flippable, gains && claimed && !status.is_final);
-            add(&mut flippable, entry.direction == Direction::Out && !applied && !status.is_final);
-            add(&mut unclaimed, gains && !claimed);
-            add(&mut unclaimed_flippable, gains && !claimed && !status.is_final);
-            !status.is_final || gains && !claimed || saved == Some(false)
+            let is_due = entry.direction == Direction::In && claim.is_none() && should_claim(lattice, entry.at);
+            let is_open = !state.status.is_final || is_due || state.saved == Some(false);
+            if is_open {
+                money.count(entry, is_due);
+            } else {
+                self.lost_in_closed = self.lost_in_closed.saturating_add(entry.lost());
+            }
+            is_open
         });
-        let balance = lattice.balance(self.account);
-        let provisional = flippable.min(balance);
-        self.money =
-            Money { balance, provisional, unclaimed, at_risk: provisional.saturating_add(unclaimed_flippable) };
+        self.money = money.complete(lattice.balance(self.account), self.lost_in_closed);
     }
 
     /// Whose it is.
@@ -228,7 +239,51 @@ impl History {
     }
 }
 
+impl Money {
+    /// Adds a payment that can still change. `is_due` says whether the wallet is about to claim it.
+    fn count(&mut self, entry: &Entry, is_due: bool) {
+        let State { status, moved, claimed, .. } = entry.state;
+        let add = |sum: &mut u64, cents: u64, counts: bool| *sum = sum.saturating_add(if counts { cents } else { 0 });
+        match entry.direction {
+            Direction::Out => add(&mut self.provisional, entry.cents - moved, !status.is_final),
+            Direction::In | Direction::Mint => add(&mut self.provisional, moved, claimed && !status.is_final),
+        }
+        add(&mut self.unclaimed, moved, is_due);
+        add(&mut self.at_risk, moved, is_due && !status.is_final);
+        add(&mut self.lost, entry.lost(), true);
+        add(&mut self.lost_for_good, entry.lost(), status.is_final);
+    }
+
+    fn complete(self, balance: u64, lost_in_closed: u64) -> Self {
+        let (provisional, lost) = (self.provisional.min(balance), self.lost.saturating_add(lost_in_closed));
+        let at_risk = self.at_risk.saturating_add(provisional).saturating_add(lost);
+        let lost_for_good = self.lost_for_good.saturating_add(lost_in_closed);
+        Self { balance, provisional, lost, lost_for_good, at_risk, ..self }
+    }
+}
+
 impl Entry {
+    fn lost(&self) -> u64 {
+        self.relied_on.saturating_sub(self.state.moved)
+    }
+
+    /// How it stands now.
+    fn observe(&self, lattice: &Lattice<impl BlockStore>, durable: u32, wallet: &Wallet) -> State {
+        let status = lattice.status(self.at);
+        let moved = if status.verdict == Verdict::Applied { self.cents } else { lattice.moved(self.at) };
+        let claimed = moved > 0 && (self.direction == Direction::Mint || lattice.claim(self.at).is_some());
+        let saved = match self.direction {
+            // A block is on its payer's disk before it leaves there.
+            Direction::In => Some(self.at.0 < durable),
+            // The ledger, or a payee that claims, first makes the send durable.
+            _ if status.is_final || claimed && self.other != wallet.account() => Some(true),
+            _ if self.state.saved == Some(false) => wallet.is_saved(&lattice.id(self.at)),
+            _ => self.state.saved,
+        };
+        let payer = if self.direction == Direction::In { self.other } else { wallet.account() };
+        State { status, moved, saved, claimed, payer_cheated: lattice.is_cheat(payer) }
+    }
+
     fn update(&mut self, state: State, version: u64) {
         let counts = |state: State| state.status.verdict == Verdict::Applied;
         if counts(self.state) != counts(state) && self.state.status.verdict != Verdict::Waiting {
@@ -239,6 +294,3 @@ impl Entry {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

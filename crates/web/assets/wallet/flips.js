@@ -7,7 +7,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon } from "../common/icons.js";
 import { money, t } from "../common/text.js";
-import { nameOf, reason, to } from "./parts.js";
+import { nameOf, rejectionInBrief, to } from "./parts.js";
 import { oneAtATime, recall, remember, watch } from "./state.js";
 
 const MOST_REJECTED = 500;
@@ -47,7 +47,7 @@ function announcement(payment, more, acknowledge) {
   const values = { amount: money(payment.amount), name: nameOf(payment.with) };
   return h(`section.stack.flip.${isRejected ? "bad" : "good"}`, { "data-id": payment.id },
     h("h2.row", {}, icon(isRejected ? "rejected" : "yes"), t(`flip-${isRejected ? "rejected" : "restored"}-${payment.direction}`, values)),
-    isRejected && h("p", {}, reason(payment), " ", t(payment.can_flip ? "can-flip" : "cannot-flip")),
+    isRejected && h("p", {}, rejectionInBrief(payment)),
     h("div.row", {},
       h("a.button.small.grow", { href: to("payment", { id: payment.id }), onclick: acknowledge }, t("see")),
       h("button.small.grow", { onclick: acknowledge }, more ? t("ok-more", { count: more }) : t("ok")),

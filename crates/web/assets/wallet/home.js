@@ -4,7 +4,7 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { change, languageButtons, money, t, when } from "../common/text.js";
-import { faceOf, nameOf, person, reason, stage, to } from "./parts.js";
+import { faceOf, nameOf, person, rejectionInBrief, stage, to } from "./parts.js";
 import { unanswered } from "./pay.js";
 import { gauge } from "./request.js";
 import { oneAtATime, state } from "./state.js";
@@ -40,7 +40,7 @@ function balanceOf({ money: has, limit }) {
     h("div", {}, h("h1", {}, t("balance")), h("p.total", {}, money(has.balance))),
     h("div.parts", {}, part("final", has.final), part("provisional", has.provisional)),
     has.unclaimed > 0 && note("plain", "in", t("unclaimed", { amount: money(has.unclaimed) })),
-    has.at_risk > 0 && gauge(has.at_risk, limit),
+    has.at_risk > 0 && gauge(has, limit),
   ];
 }
 
@@ -84,7 +84,7 @@ function history(watch) {
 
 function row(payment) {
   const { id, direction, amount, time, stage: name } = payment;
-  const isDoubtful = direction === "in" && payment.payer_forked && payment.can_flip;
+  const doubt = direction === "in" && payment.can_flip && (payment.payer_forked ? "check-forked" : payment.origin === "cheat" && "check-origin-cheat");
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },
       faceOf(payment.with),
@@ -92,8 +92,8 @@ function row(payment) {
         h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("bdi.sum", {}, change(direction === "out" ? -amount : amount))),
         h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
         name === "rejected"
-          ? h("p.why", {}, reason(payment), " ", t(payment.can_flip ? "can-flip" : "cannot-flip"))
-          : isDoubtful && h("p.why", {}, t("check-forked")),
+          ? h("p.why", {}, rejectionInBrief(payment))
+          : doubt && h("p.why", {}, t(doubt)),
       ),
     ),
   );

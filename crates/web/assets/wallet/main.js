@@ -41,6 +41,7 @@ function notices() {
     wallet.forked && note("care", "warning", t("notice-own-fork")),
     wallet.newer_peers > 0 && note("care", "warning", t("notice-too-old")),
     wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
+    wallet.waiting && note("care", "wait", t("notice-waiting")),
     !wallet.may_sign && note("care", "wait", t(wallet.peers ? "notice-catching-up" : "notice-find-a-phone")),
   ];
 }

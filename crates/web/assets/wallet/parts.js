@@ -2,7 +2,7 @@
 
 import { h, show } from "../common/dom.js";
 import { face, icon, note, shorten } from "../common/icons.js";
-import { t, toCents } from "../common/text.js";
+import { money, t, toCents } from "../common/text.js";
 import { recall, state } from "./state.js";
 
 /** The address of a screen. */
@@ -27,6 +27,14 @@ export const person = (address) => h("p.row.person", {}, faceOf(address), h("bdi
 
 /** Why a payment was rejected. */
 export const reason = (payment) => t(`why-${payment.verdict}-${payment.direction}`);
+
+/** How much of a rejected payment reached its payee all the same. */
+export function recovery({ direction, amount, moved }) {
+  return moved > 0 ? t(`recovered-${direction}`, { moved: money(moved), missing: money(amount - moved) }) : t("recovered-none");
+}
+
+/** Both, and whether that can flip. */
+export const rejectionInBrief = (payment) => [reason(payment), recovery(payment), t(payment.can_flip ? "can-flip" : "cannot-flip")].join(" ");
 
 /** A form that asks for an amount. `done(cents)` may return a complaint. */
 export function amountForm({ label, action, cents, least = 1, done }) {

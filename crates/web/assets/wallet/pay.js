@@ -47,12 +47,12 @@ export function amount({ to: payee = "" }) {
  * Drafts an order. Its idempotency key is the screen's address, so every tap, reload and return to it is one payment.
  * The rest stays in storage, so that another site cannot link to a payment that is one tap from signed.
  */
-function toConfirm(payee, cents) {
+export function toConfirm(payee, cents) {
   const last = unanswered();
   const fresh = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join("-");
-  const key = last?.to === payee && last.amount === cents ? last.key : fresh;
-  remember("draft", { to: payee, amount: cents, key });
-  return to("confirm", { key });
+  const draft = last?.to === payee && last.amount === cents ? last : { to: payee, amount: cents, key: fresh };
+  remember("draft", draft);
+  return to("confirm", { key: draft.key });
 }
 
 /** The order that was sent to the node and never answered, if there is one. It may have been signed. */
@@ -76,20 +76,28 @@ export function confirm({ key }, { watch, left }) {
     wait("warnings", !notes);
   }));
 
-  button.addEventListener("click", async () => {
-    wait("answer", true);
+  const send = (distinct_from) => call("payments", { body: { to: payee, amount: order.amount, distinct_from }, headers: { "Idempotency-Key": key } });
+  const pay = async (earlier) => {
+    // Only this page knows that a key has never been sent, and so cannot be that of a payment which the node forgot.
+    const isFirstTry = !order.wasSent;
+    order.wasSent = true;
+    if (recall("draft", null)?.key === key) remember("draft", order);
     remember("unanswered", order);
+    wait("answer", true);
     try {
-      const { id } = await call("payments", { body: { to: payee, amount: order.amount }, headers: { "Idempotency-Key": key } });
+      const { id } = await send(earlier).catch((error) => (error.earlier && isFirstTry ? send(error.earlier) : Promise.reject(error)));
       remember("unanswered", null);
       if (!left.aborted) location.replace(to("payment", { id }));
     } catch (error) {
-      // A refusal that has a name is one that signed nothing.
-      if (error.code) remember("unanswered", null);
-      show(complaint, note("bad", "warning", error.code ? `${t("nothing-paid")} ${explain(error)}` : t("try-again-safely")));
+      // A refusal that has a name is one that signed nothing. After an earlier try, "not ready" leaves that try open.
+      if (error.code && (isFirstTry || error.status !== 503)) remember("unanswered", null);
+      button.hidden = advice.hidden = Boolean(error.earlier);
+      if (error.earlier) return show(complaint, maybePaid(order, error.earlier, () => pay(error.earlier)));
+      show(complaint, note("bad", "warning", error.code ? `${isFirstTry ? t("nothing-paid") : ""} ${explain(error)}` : t("try-again-safely")));
       wait("answer", false);
     }
-  });
+  };
+  button.addEventListener("click", () => pay());
   return [
     heading(t("confirm")),
     h("section.stack.slip", {}, h("p.total", {}, money(order.amount)), icon("in"), person(payee), h("p.code.soft", {}, payee)),
@@ -98,6 +106,12 @@ export function confirm({ key }, { watch, left }) {
     h("div.stack.foot", {}, button, h("a.button", { href: to("") }, icon("no"), t("cancel"))),
   ];
 }
+
+const maybePaid = ({ amount: cents }, earlier, payAnyway) => [
+  note("care", "warning", t("maybe-paid", { amount: money(cents) })),
+  h("a.button.main", { href: to("payment", { id: earlier }) }, t("see-earlier")),
+  h("button", { onclick: payAnyway }, t("pay-anyway", { amount: money(cents) })),
+];
 
 async function warnings({ to: payee, amount: cents, key }) {
   const made = async (filter) => (await call(`history?direction=out&${new URLSearchParams(filter)}`)).payments;

@@ -4,22 +4,26 @@ import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
 import { explain, money, t, when } from "../common/text.js";
-import { heading, person, reason, stage, to } from "./parts.js";
+import { heading, person, reason, recovery, stage, to } from "./parts.js";
+import { toConfirm } from "./pay.js";
 import { gauge } from "./request.js";
 import { oneAtATime, recall, remember, state } from "./state.js";
 
 const ADVICE_ICONS = { accept: "yes", wait: "wait", risky: "warning", refuse: "no" };
 const TRACK = ["sending", "saved", "provisional", "final"];
 const STALE_S = 15 * 60;
+const RECHECK_MS = 1000;
 
 /** `asked` is given when this screen answers a request: the amount, or 0 for any. */
-export function payment({ id = "", asked }, { watch }) {
+export function payment({ id = "", asked }, { watch, left }) {
   const [live, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack")];
   const opened = Date.now() / 1000;
+  let canChange = false;
   const refresh = oneAtATime(async () => {
     try {
       const now = await call(`history/${encodeURIComponent(id)}`);
       if (state.trouble) return;
+      canChange = now.direction === "in" && now.can_flip;
       show(live, now.direction === "in" ? received(now, asked && Number(asked), opened) : sent(now));
       if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
     } catch (error) {
@@ -28,6 +32,9 @@ export function payment({ id = "", asked }, { watch }) {
   });
   // A green answer must not outlive the stream that would have taken it back.
   watch(() => (state.trouble ? show(live, banner("wait", "unknown", t("advice-unknown"))) : refresh()));
+  // News of a cheat further back changes the answer, though no payment of hers has changed.
+  const timer = setInterval(() => canChange && !state.trouble && !document.hidden && refresh(), RECHECK_MS);
+  left.addEventListener("abort", () => clearInterval(timer));
   return [
     heading(t("payment")),
     live,
@@ -49,8 +56,9 @@ function received(payment, asked, opened) {
     doubts.map((doubt) => h("li.care", {}, icon("warning"), doubt)),
     check(payment.saved, "check-saved", "check-unsaved"),
     payment.verdict === "waiting" && h("li.care", {}, icon("wait"), t("check-waiting")),
-    has || payment.payer_forked ? check(!payment.payer_forked, "check-never-forked", "check-forked") : h("li.care", {}, icon("wait"), t("check-behind")),
-    payment.can_flip && has && h("li.bare", {}, gauge(has.at_risk, limit)),
+    origin(payment, has),
+    payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
+    payment.can_flip && has && h("li.bare", {}, gauge(has, limit)),
   ];
   return [
     banner(advice, ADVICE_ICONS[advice], t(`advice-${advice}`), payment),
@@ -58,15 +66,35 @@ function received(payment, asked, opened) {
   ];
 }
 
+/** What is known against the payer, or against those whose money she is spending. */
+function origin(payment, isCaughtUp) {
+  const warn = (text, picture = "warning") => h("li.care", {}, icon(picture), t(text));
+  if (payment.payer_forked) return [warn("check-forked"), payment.can_flip && !payment.claimed && warn("check-held-back", "wait")];
+  if (payment.origin !== "clean") return warn(`check-origin-${payment.origin}`);
+  return isCaughtUp ? h("li.good", {}, icon("yes"), t("check-never-forked")) : warn("check-behind", "wait");
+}
+
+function cover({ covered, amount }) {
+  if (covered === amount) return h("li.good", {}, icon("yes"), t("check-covered-all"));
+  return h("li.plain", {}, icon("provisional"), covered > 0 ? t("check-covered-part", { covered: money(covered) }) : t("check-covered-none"));
+}
+
+/** Paying the whole amount again would pay the recovered part twice. */
+function payAgain({ with: payee, amount, moved }) {
+  if (!moved) return h("a.button", { href: to("amount", { to: payee }) }, t("pay-again"));
+  return h("button", { onclick: () => location.assign(toConfirm(payee, amount - moved)) }, t("pay-rest", { amount: money(amount - moved) }));
+}
+
 function sent(payment) {
   const reached = TRACK.indexOf(payment.stage);
   const step = (name, place) => h(`li.${place <= reached ? "reached" : "ahead"}`, { "aria-current": place === reached && "step" }, icon(name), t(`stage-${name}`));
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
   const headline = { sending: ["wait", "sending", t("stage-sending")], rejected: ["refuse", "no", t("stage-rejected")] };
+  const isWaiting = payment.verdict === "waiting";
   return [
-    banner(...(headline[payment.stage] ?? ["paid", "saved", t("paid")]), payment),
-    payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${payment.stage}`))],
-    payment.stage === "rejected" && payment.direction === "out" && h("a.button", { href: to("amount", { to: payment.with }) }, t("pay-again")),
+    banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t("paid")])), payment),
+    payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${isWaiting ? "waiting" : payment.stage}`))],
+    payment.stage === "rejected" && payment.direction === "out" && payAgain(payment),
   ];
 }
 
@@ -85,6 +113,7 @@ const meaning = (payment) => h("p.meaning", {}, stage(payment.stage), h("span.so
 
 const rejection = (payment) => [
   h("p.meaning", {}, payment.direction === "in" && stage("rejected"), h("b", {}, reason(payment))),
+  note(payment.moved > 0 ? "good" : "plain", payment.moved > 0 ? "in" : "no", recovery(payment)),
   payment.can_flip ? note("care", "provisional", t(`rejected-can-flip-${payment.direction}`)) : note("plain", "final", t("cannot-flip")),
 ];
 

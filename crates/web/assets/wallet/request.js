@@ -66,18 +66,20 @@ export function limit() {
   return [
     heading(t("limit")),
     note("plain", "provisional", t("limit-means")),
+    state.wallet.money?.lost > 0 && note("care", "warning", t("limit-lost", { lost: money(state.wallet.money.lost) })),
     amountForm({ label: t("limit-asks"), action: t("save"), cents: state.wallet.limit, least: 0, done }),
   ];
 }
 
-/** How much provisional money she holds, against her limit. A tap changes the limit. */
-export function gauge(held, most) {
+/** How much provisional money she holds and has lost, against her limit. A tap changes the limit. */
+export function gauge({ at_risk: held, lost }, most) {
   const isOver = held > most;
   const filled = isOver ? 100 : (100 * held) / (most || 1);
   return h(`a.gauge.${isOver ? "care" : "good"}`, { href: to("limit") },
     icon(isOver ? "warning" : "yes"),
     h("span.grow", {},
       t(isOver ? "check-over-limit" : "check-within-limit", { held: money(held), limit: money(most) }),
+      lost > 0 && h("div.soft", {}, t("check-lost", { lost: money(lost) })),
       h("progress", { max: 100, value: filled, "aria-hidden": "true" }),
     ),
   );

@@ -1,17 +1,26 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_lattice::{LocalBody, Verdict};
+use std::cell::RefCell;
+
+use kestrel_lattice::LocalBody;
 use kestrel_node::Device;
-use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook, State};
+use kestrel_store::{Disk, Folder, Log};
+use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook};
+use kestrel_wallet::provenance::{Horizon, Origin, Provenance};
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use super::Limit;
+
+/// The blocks that one call may read to find where money comes from. `journal/provenance.md` has what trade needs.
+const TRACE_BUDGET: u32 = 200_000;
 
 /// A device, and its owner's history as of the same moment.
 pub struct View<'a> {
     pub device: &'a Device<Folder>,
     pub history: &'a History,
-    pub limit: u64,
+    limit: Limit,
+    provenance: RefCell<Provenance<'a, Log<<Folder as Disk>::File>>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -28,6 +37,8 @@ pub struct Summary {
     payments: usize,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
+    /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
+    waiting: bool,
     /// Whether the owner's own key has signed two blocks with one sequence number.
     forked: bool,
     peers: usize,
@@ -50,9 +61,11 @@ struct Money {
     #[serde(rename = "final")]
     safe: u64,
     provisional: u64,
-    /// Paid to the owner, and not yet in the balance.
+    /// Paid to the owner, and not yet in the balance. A known cheat's payments are left out until they are final.
     unclaimed: u64,
-    /// `provisional`, and what can flip of `unclaimed`. This is held against the limit.
+    /// What flips have taken from her, less what was recovered. Setting the limit writes off the part that is final.
+    lost: u64,
+    /// `provisional`, what can flip of `unclaimed`, and `lost`. This is held against the limit.
     at_risk: u64,
 }
 
@@ -70,6 +83,8 @@ pub struct Payment {
     /// The address at its other end.
     pub with: String,
     amount: u64,
+    /// The cents that it took from the payer: all of `amount`, or of a rejected payment what was recovered for the payee.
+    moved: u64,
     /// The payer's clock, in seconds since 1970. A mint has none.
     time: Option<u64>,
     /// `sending` (on one disk), `saved` (on two, not yet claimed), `provisional`, `final` or `rejected`.
@@ -80,15 +95,26 @@ pub struct Payment {
     can_flip: bool,
     /// Whether it is durable on two devices, this one among them. Unknown if it was made on a phone since lost.
     saved: Option<bool>,
-    /// Whether it is in the payee's balance.
+    /// Whether `moved` is in the payee's balance.
     claimed: bool,
-    /// Whether the payer is known to have signed two blocks with one sequence number, ever.
+    /// Whether the payer is known to have signed two blocks with one sequence number, or two receives of one send, ever.
     payer_forked: bool,
+    /// For a payment to the owner, the cents of it that the payer's settled money covers, after her earlier payments.
+    covered: Option<u64>,
+    /// For a payment to the owner, what is known of the rest: `clean`; `cheat` if it depends on money that has passed
+    /// through a known cheat; or `untraced`. The payments of one answer share a bound on that search, so if a list says
+    /// `untraced`, ask for the one payment.
+    origin: Option<&'static str>,
     /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
     advice: Option<&'static str>,
 }
 
-impl View<'_> {
+impl<'a> View<'a> {
+    pub fn new(device: &'a Device<Folder>, history: &'a History, limit: Limit) -> Self {
+        let provenance = Provenance::new(device.lattice(), Horizon::Checkpoint, TRACE_BUDGET).into();
+        Self { device, history, limit, provenance }
+    }
+
     pub fn summary(&self) -> Summary {
         let (lattice, money, outlook) = (self.device.lattice(), self.history.money(), self.outlook());
         Summary {
@@ -99,11 +125,13 @@ impl View<'_> {
                 safe: money.balance - money.provisional,
                 provisional: money.provisional,
                 unclaimed: money.unclaimed,
-                at_risk: money.at_risk,
+                lost: money.lost - self.written_off(),
+                at_risk: outlook.at_risk,
             }),
-            limit: self.limit,
+            limit: self.limit.cents,
             payments: self.history.entries().len(),
             may_sign: self.device.may_sign(),
+            waiting: lattice.has_waiting_send(self.history.account()),
             forked: lattice.is_forked(self.history.account()),
             peers: self.device.peers().len(),
             older_peers: self.device.incompatible_peers().older,
@@ -117,7 +145,7 @@ impl View<'_> {
         let lattice = self.device.lattice();
         let Entry { at, turn, direction, other, cents, state, .. } = self.history.entries()[number];
         let payer = if direction == Direction::In { other } else { self.history.account() };
-        let is_applied = state.status.verdict == Verdict::Applied;
+        let funds = (direction == Direction::In).then(|| self.provenance.borrow_mut().of(at));
         Payment {
             id: lattice.id(at).to_string(),
             number,
@@ -125,6 +153,7 @@ impl View<'_> {
             direction: DIRECTIONS[direction as usize],
             with: lattice.address(other).to_string(),
             amount: cents,
+            moved: state.moved,
             time: match lattice.record(at).body {
                 LocalBody::Send { minute, .. } => Some(u64::from(minute) * 60),
                 _ => None,
@@ -134,19 +163,25 @@ impl View<'_> {
             can_flip: !state.status.is_final,
             saved: state.saved,
             // The history stops following a payment once it is final, and these two can change later.
-            claimed: state.claimed || is_applied && !lattice.is_claimable(at),
-            payer_forked: lattice.is_forked(payer),
-            advice: self.advice(direction, &state),
+            claimed: state.claimed || state.moved > 0 && lattice.claim(at).is_some(),
+            payer_forked: lattice.is_cheat(payer),
+            covered: funds.map(|funds| funds.settled),
+            origin: funds.map(|funds| match funds.origin {
+                Origin::Clean => "clean",
+                Origin::Untraced => "untraced",
+                Origin::Cheat => "cheat",
+            }),
+            advice: funds.map(|funds| match self.outlook().advise(&state, funds.origin) {
+                Advice::Accept => "accept",
+                Advice::Wait => "wait",
+                Advice::Risky => "risky",
+                Advice::Refuse => "refuse",
+            }),
         }
     }
 
-    fn advice(&self, direction: Direction, state: &State) -> Option<&'static str> {
-        (direction == Direction::In).then(|| match self.outlook().advise(state) {
-            Advice::Accept => "accept",
-            Advice::Wait => "wait",
-            Advice::Risky => "risky",
-            Advice::Refuse => "refuse",
-        })
+    fn written_off(&self) -> u64 {
+        self.limit.written_off.min(self.history.money().lost_for_good)
     }
 
     fn outlook(&self) -> Outlook {
@@ -154,8 +189,8 @@ impl View<'_> {
         Outlook {
             caught_up: lattice.store().is_caught_up(),
             equivocation: lattice.equivocation().is_some(),
-            at_risk: self.history.money().at_risk,
-            limit: self.limit,
+            at_risk: self.history.money().at_risk - self.written_off(),
+            limit: self.limit.cents,
         }
     }
 }

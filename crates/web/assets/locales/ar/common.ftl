@@ -11,6 +11,7 @@ stage-rejected = مرفوض
 problem-no-answer = كيستريل لا يستجيب. ما تراه قد يكون قديمًا.
 problem-token = هذه الصفحة مقفلة. افتحها من رابطها الذي يطبعه الأمر «kestrel page».
 problem-not-ready = يجب تحديث هذا الهاتف من هاتف آخر أولًا.
+problem-waiting = إحدى دفعاتك تنتظر وصول مالها.
 problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا لتوفير مساحة.
 problem-key-reused = ابدأ هذه الدفعة من جديد.
 problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.

@@ -23,6 +23,7 @@ phones-near =
 
 notice-find-a-phone = لا يمكنك الدفع بعد. اقترب من هاتف كيستريل آخر.
 notice-catching-up = جارٍ التحديث. يمكنك الدفع عند انتهائه.
+notice-waiting = لا يمكنك الدفع بعد. إحدى دفعاتك تنتظر وصول مالها.
 notice-own-fork = حسابك صرف المال نفسه مرتين. استخدمه على هاتف واحد فقط.
 notice-equivocation = سجلات الهيئة متعارضة. أبلغ الهيئة الآن.
 notice-too-old = إصدار كيستريل على هذا الهاتف قديم ولا يمكنه الاتصال بهاتف قريب. اطلب التحديث من كشك الهيئة.
@@ -45,6 +46,9 @@ warn-still-sending = دفعتك السابقة بمبلغ { $amount } ما زا�
 warn-repeat = دفعت لهذا الشخص { $amount } قبل قليل. هذه دفعة ثانية.
 nothing-paid = لم يُدفع شيء.
 try-again-safely = لم يصل رد. اضغط «ادفع» مرة أخرى: لن يُدفع المبلغ مرتين.
+maybe-paid = ربما دفعت هذا من قبل: دفعت لهذا الشخص { $amount } قبل أن يفقد الهاتف سجلاته. لم يُدفع شيء الآن.
+see-earlier = اعرض تلك الدفعة
+pay-anyway = هذه دفعة أخرى. ادفع { $amount }
 
 ## Being paid
 
@@ -57,6 +61,7 @@ next-customer = الزبون التالي
 limit = حدّك
 limit-is = حدّك: { $limit }
 limit-means = قد يضيع المال المؤقت إذا غشّ الدافع. ينبّهك كيستريل إذا تجاوزت حدّك.
+limit-lost = خسرت { $lost } في دفعات مرفوضة، وهذا يُحسب من حدّك. الحفظ يمسح الجزء النهائي منه.
 limit-asks = أقصى مبلغ مؤقت تقبله
 
 ## Whether to hand over the goods
@@ -72,8 +77,15 @@ check-waiting = لم يتم التحقق من رصيد الدافع بعد
 check-behind = هاتفك ما زال قيد التحديث
 check-never-forked = لا يُعرف عنه صرف مزدوج
 check-forked = هذا الدافع صرف المال نفسه مرتين
+check-held-back = لن تستلمها إلا عندما تصبح نهائية
+check-origin-cheat = هذا المال جاء من شخص صرف المال نفسه مرتين
+check-origin-untraced = لا يمكن معرفة مصدر هذا المال
+check-covered-all = مال الدافع النهائي يغطي المبلغ كله
+check-covered-part = مال الدافع النهائي يغطي { $covered } منه
+check-covered-none = مال الدافع النهائي لا يغطي شيئًا منه
 check-within-limit = ضمن حدّك: { $held } من { $limit }
 check-over-limit = تجاوزت حدّك: { $held } من { $limit }
+check-lost = يشمل ذلك { $lost } خسرتها
 check-other-amount = أنت طلبت { $asked }
 check-old = تاريخها { $time }. هل هي من هذا الزبون؟
 
@@ -84,10 +96,12 @@ paid = تم الدفع
 mark = الهاتف الآخر يعرض العلامة نفسها
 name-them = الاسم الذي تختاره لهذا الشخص
 pay-again = ادفع مرة أخرى
+pay-rest = ادفع الباقي { $amount }
 means-sending = على هاتفك فقط حتى الآن. ابقَ قرب هاتف آخر وستُرسل تلقائيًا. لا تدفع مرة أخرى.
 means-saved = محفوظ على هاتف آخر أيضًا. لم يُستلم بعد.
 means-provisional = يصبح نهائيًا عندما يصل إلى الهيئة.
 means-final = لن يتغير أبدًا.
+means-waiting = تنتظر وصول مال دُفع لك. لا تدفع مرة أخرى.
 can-flip-until-final = قد يتغير إلى أن يصبح نهائيًا.
 
 ## Rejections and flips
@@ -98,6 +112,9 @@ why-lost-mint = استُخدم مفتاح الهيئة في مكانين.
 why-unfunded-in = لم يكن لدى الدافع مال كافٍ.
 why-unfunded-out = رُفض مال دُفع لك، فلم يعد رصيدك يكفي.
 why-unfunded-mint = هذا أكثر من الحد الأقصى للمال.
+recovered-in = استُرد لك منها { $moved }، وينقص { $missing }.
+recovered-out = وصله منها { $moved }، وهو كل ما كان لديك، وينقص { $missing }.
+recovered-none = لم يُسترد شيء.
 can-flip = قد يتغير هذا لاحقًا.
 cannot-flip = لن يتغير هذا.
 rejected-can-flip-in = قد يتغير هذا لاحقًا، لكن لا تعتمد عليه.

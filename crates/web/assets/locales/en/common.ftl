@@ -11,6 +11,7 @@ stage-rejected = Rejected
 problem-no-answer = Kestrel is not answering. What you see may be out of date.
 problem-token = This page is locked. Open it from its link, which “kestrel page” prints.
 problem-not-ready = This phone must catch up with another first.
+problem-waiting = One of your payments is waiting for its money.
 problem-storage-full = This phone is full. Delete something to make room.
 problem-key-reused = Start this payment again.
 problem-unknown-payee = This phone does not know that person yet.

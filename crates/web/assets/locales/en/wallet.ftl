@@ -20,6 +20,7 @@ phones-near =
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
 notice-catching-up = Catching up. You can pay when it is done.
+notice-waiting = You cannot pay yet. One of your payments is waiting for its money.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.
 notice-equivocation = The agency’s records disagree. Tell the agency now.
 notice-too-old = Kestrel on this phone is too old to talk to a phone nearby. Ask at an agency kiosk for an update.
@@ -42,6 +43,9 @@ warn-still-sending = Your last payment of { $amount } is still sending. This wou
 warn-repeat = You have just paid them { $amount }. This would be a second payment.
 nothing-paid = Nothing was paid.
 try-again-safely = No answer came. Tap Pay again: it cannot pay twice.
+maybe-paid = You may have paid this already: you paid them { $amount } before this phone lost its records. Nothing was paid now.
+see-earlier = See that payment
+pay-anyway = This is another. Pay { $amount }
 
 ## Being paid
 
@@ -54,6 +58,7 @@ next-customer = Next customer
 limit = Your limit
 limit-is = Your limit: { $limit }
 limit-means = Provisional money can be lost if a payer cheats. Above your limit, Kestrel warns you.
+limit-lost = You lost { $lost } to rejected payments, and that counts against your limit. Saving clears the part that is final.
 limit-asks = Most provisional money to hold
 
 ## Whether to hand over the goods
@@ -69,8 +74,15 @@ check-waiting = The payer’s money is not checked yet
 check-behind = Your phone is still catching up
 check-never-forked = No double spend known
 check-forked = This payer has spent money twice
+check-held-back = You get it only when it is final
+check-origin-cheat = This money came from someone who has spent money twice
+check-origin-untraced = Cannot tell where this money came from
+check-covered-all = The payer’s final money covers all of it
+check-covered-part = The payer’s final money covers { $covered } of it
+check-covered-none = The payer’s final money covers none of it
 check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
+check-lost = That includes { $lost } that you lost
 check-other-amount = You asked for { $asked }
 check-old = Dated { $time }. Is it this customer’s?
 
@@ -81,10 +93,12 @@ paid = Paid
 mark = The other phone shows the same mark
 name-them = Your name for them
 pay-again = Pay again
+pay-rest = Pay the missing { $amount }
 means-sending = Only on your phone so far. Stay near another phone: it goes by itself. Do not pay again.
 means-saved = It is kept on another phone too. Not collected yet.
 means-provisional = It becomes final when it reaches the agency.
 means-final = It can never change.
+means-waiting = It is waiting for money that was paid to you. Do not pay again.
 can-flip-until-final = It can change until it is final.
 
 ## Rejections and flips
@@ -95,6 +109,9 @@ why-lost-mint = The agency’s key was used in two places.
 why-unfunded-in = The payer did not have the money.
 why-unfunded-out = Money paid to you was rejected, so you had too little.
 why-unfunded-mint = That is more money than can exist.
+recovered-in = { $moved } of it was recovered for you. { $missing } is missing.
+recovered-out = They got { $moved } of it, all that you had. { $missing } is missing.
+recovered-none = Nothing was recovered.
 can-flip = This can still change.
 cannot-flip = This will not change.
 rejected-can-flip-in = This can still change, but do not count on it.

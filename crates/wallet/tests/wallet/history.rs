@@ -1,0 +1,122 @@
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, Body};
+use kestrel_wallet::history::{Advice, Entry, History, Money, Outlook, Stage};
+use kestrel_wallet::provenance::Origin;
+use kestrel_wallet::{Note, Receipt, Wallet};
+
+use crate::signing::order;
+use crate::{claim_all, record, wallet};
+
+const OUTLOOK: Outlook = Outlook { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
+
+/// Brings a history up to date, and returns its newest payment.
+fn look(town: &Town, history: &mut History, wallet: &Wallet, durable: u32) -> Entry {
+    while !history.scan(&town.lattice, 2) {}
+    history.review(&town.lattice, durable, wallet);
+    *history.entries().last().unwrap()
+}
+
+/// What a page would show that is first opened now.
+fn money(town: &Town, wallet: &Wallet) -> Money {
+    let mut history = History::new(wallet.account());
+    look(town, &mut history, wallet, u32::MAX);
+    history.money()
+}
+
+#[test]
+fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
+    let mut town = Town::new(&[0]);
+    let (mut history, mut stall) = (History::new(town.account(1)), wallet(&town, 1));
+    town.send(0, 1, 60);
+    let state = look(&town, &mut history, &stall, 0).state;
+    assert_eq!((state.stage(), OUTLOOK.advise(&state, Origin::Clean)), (Stage::Sending, Advice::Wait));
+    let state = look(&town, &mut history, &stall, u32::MAX).state;
+    assert_eq!((state.stage(), OUTLOOK.advise(&state, Origin::Clean)), (Stage::Saved, Advice::Accept));
+    assert_eq!(history.money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
+
+    claim_all(&mut town, &mut stall);
+    let state = look(&town, &mut history, &stall, u32::MAX).state;
+    assert_eq!(state.stage(), Stage::Provisional);
+    assert_eq!(history.money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(Outlook { at_risk: 101, ..OUTLOOK }.advise(&state, Origin::Clean), Advice::Risky);
+    assert_eq!(Outlook { caught_up: false, ..OUTLOOK }.advise(&state, Origin::Clean), Advice::Wait);
+    assert_eq!([Origin::Untraced, Origin::Cheat].map(|origin| OUTLOOK.advise(&state, origin)), [Advice::Risky; 2]);
+
+    let version = history.version();
+    look(&town, &mut history, &stall, u32::MAX);
+    assert_eq!(history.version(), version);
+}
+
+#[test]
+fn the_owners_payment_is_sending_until_a_witness_has_it() {
+    let mut town = Town::new(&[60, 0]);
+    let (mut history, mut owner) = (History::new(town.account(1)), wallet(&town, 1));
+    let note = owner.pay(&town.lattice, &order(&town, 1, 2, 60)).unwrap();
+    record(&mut town, &mut owner, note);
+    assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Sending);
+    let note = Note::Saved { witness: town.keys[2].public(), receipt: Receipt::sign(&town.keys[2], town.heads[1]) };
+    record(&mut town, &mut owner, note);
+    assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Saved);
+    assert_eq!(look(&town, &mut History::new(town.account(1)), &wallet(&town, 1), u32::MAX).state.saved, None);
+}
+
+#[test]
+fn a_fork_is_a_warning_and_losing_it_is_a_flip_that_counts_against_her_limit() {
+    let mut town = Town::new(&[60, 0]);
+    let (mut history, stall) = (History::new(town.account(2)), wallet(&town, 2));
+    let paid = town.pay(1, 2, 60);
+    assert_eq!(look(&town, &mut history, &stall, u32::MAX).flipped, 0);
+    town.fork(1, &paid, false);
+    let entry = look(&town, &mut history, &stall, u32::MAX);
+    assert_eq!((OUTLOOK.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Risky, 0));
+    town.fork(1, &paid, true);
+    let entry = look(&town, &mut history, &stall, u32::MAX);
+    assert_eq!((OUTLOOK.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Refuse, history.version()));
+    assert_eq!(history.money(), Money { lost: 60, at_risk: 60, ..Money::default() });
+
+    town.anchor();
+    for _ in 0..2 {
+        look(&town, &mut history, &stall, u32::MAX);
+        assert_eq!(history.money(), Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() });
+    }
+    assert_eq!(money(&town, &stall), history.money());
+}
+
+#[test]
+fn a_loss_is_net_of_what_was_recovered() {
+    let mut town = Town::new(&[1, 5000, 0]);
+    let mut stall = wallet(&town, 3);
+    let cent = town.pay(1, 2, 1);
+    town.send(2, 3, 5001);
+    claim_all(&mut town, &mut stall);
+    town.fork(1, &cent, true);
+    let expected = Money { balance: 5000, provisional: 5000, lost: 1, at_risk: 5001, ..Money::default() };
+    assert_eq!(money(&town, &stall), expected);
+}
+
+#[test]
+fn a_payment_that_never_counted_cannot_use_up_her_limit() {
+    let mut town = Town::new(&[5, 90, 0]);
+    let mut stall = wallet(&town, 3);
+    town.send(1, 3, 1_000_000);
+    let from_a_cheat = town.send(2, 3, 90);
+    town.fork(2, &from_a_cheat, false);
+    claim_all(&mut town, &mut stall);
+    assert_eq!(money(&town, &stall), Money { balance: 5, provisional: 5, at_risk: 5, ..Money::default() });
+    town.fork(2, &from_a_cheat, true);
+    assert_eq!(money(&town, &stall).at_risk, 5);
+}
+
+#[test]
+fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
+    let mut town = Town::new(&[0]);
+    let grant = Block::after(&town.heads[0], send(town.heads[1].account, 60));
+    town.sign(1, Body::Receive { source: town.fixture.network.id(&grant) });
+    town.send(1, 0, 5);
+    town.sign(0, grant.body);
+    let mut history = History::new(town.account(1));
+    look(&town, &mut history, &wallet(&town, 1), u32::MAX);
+    let latest_first: Vec<u64> = history.before(History::END).map(|number| history.entries()[number].cents).collect();
+    assert_eq!(latest_first, [5, 60]);
+}

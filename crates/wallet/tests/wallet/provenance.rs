@@ -1,0 +1,79 @@
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, BlockId, Body};
+use kestrel_wallet::provenance::{Funds, Horizon, Origin, Provenance};
+use proptest::prelude::*;
+
+fn trace(town: &Town, send: &BlockId, budget: u32) -> Funds {
+    Provenance::new(&town.lattice, Horizon::Checkpoint, budget).of(town.at(send))
+}
+
+#[test]
+fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
+    let mut town = Town::new(&[50, 0, 0, 20, 0]);
+    let first = town.pay(1, 2, 50);
+    (0..300).for_each(|hop| _ = town.pay(2 + hop % 2, 3 - hop % 2, 50));
+    town.pay(2, 4, 50);
+    let [covered, mixed] = [15, 30].map(|cents| town.send(4, 5, cents));
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, origin: Origin::Clean });
+    assert_eq!(trace(&town, &mixed, 100).origin, Origin::Untraced);
+
+    town.fork(1, &first, false);
+    assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, origin: Origin::Clean });
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, origin: Origin::Cheat });
+    town.anchor_only([1]);
+    assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
+}
+
+#[test]
+fn a_mule_cannot_hide_a_cheats_money_by_having_its_receive_anchored_first() {
+    let mut town = Town::new(&[50, 0, 0]);
+    let withheld = Block::after(&town.heads[1], send(town.heads[2].account, 50));
+    town.sign(2, Body::Receive { source: town.fixture.network.id(&withheld) });
+    town.anchor();
+    let source = town.sign(1, withheld.body);
+    let paid = town.send(2, 3, 50);
+    assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, origin: Origin::Clean });
+    town.fork(1, &source, false);
+    assert_eq!(trace(&town, &paid, 100).origin, Origin::Cheat);
+}
+
+#[test]
+fn money_that_rests_on_a_block_without_its_signature_is_untraced() {
+    let mut town = Town::new(&[50, 0, 0]);
+    let unsigned = Block::after(&town.heads[1], send(town.heads[2].account, 50));
+    town.heads[1] = town.fixture.network.id(&unsigned);
+    town.lattice.insert(&town.heads[1], &unsigned, None);
+    town.sign(2, Body::Receive { source: town.heads[1] });
+    let paid = town.send(2, 3, 50);
+    assert_eq!(trace(&town, &paid, 100).origin, Origin::Untraced);
+    town.send(1, 0, 1);
+    assert_eq!(trace(&town, &paid, 100).origin, Origin::Clean);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    /// The plain way is to play all payments forward, with those of the cheat moving nothing.
+    #[test]
+    fn clean_money_is_what_would_move_without_the_cheat(
+        payments in prop::collection::vec((1..6usize, 1..6usize, 1..60u64), 1..60),
+    ) {
+        let mut clean = [0, 100, 40, 10, 0, 0];
+        let mut town = Town::new(&clean[1..]);
+        let (first, mut expected) = (town.send(1, 0, 1), Vec::new());
+        for (payer, payee, cents) in payments {
+            let moved = if payer == 1 { 0 } else { cents.min(clean[payer]) };
+            clean[payer] -= moved;
+            clean[payee] += moved;
+            expected.push((town.pay(payer, payee, cents), moved));
+        }
+        town.fork(1, &first, false);
+        let mut shared = Provenance::new(&town.lattice, Horizon::Checkpoint, 1000);
+        for (send, moved) in expected.into_iter().rev() {
+            let (funds, is_whole) = (shared.of(town.at(&send)), moved == town.lattice.moved(town.at(&send)));
+            prop_assert_eq!((funds.clean, funds.origin), (moved, if is_whole { Origin::Clean } else { Origin::Cheat }));
+            prop_assert_eq!(funds, trace(&town, &send, 1000));
+        }
+    }
+}
