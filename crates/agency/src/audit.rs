@@ -12,8 +12,9 @@ use kestrel_lattice::{
 };
 use rayon::prelude::*;
 
+use crate::compensation::{Decision, losses_csv};
 use crate::evidence::{self, Piece};
-use crate::{DoubleSpend, Money, Postings, Trail, losses_csv};
+use crate::{Losses, Money, Postings, Trail};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
 const CHUNK: usize = 1 << 14;
@@ -52,14 +53,20 @@ pub enum Finding {
         /// What should be there.
         due: String,
     },
+    /// A row of `decisions.csv`, counted from 1, has been changed or made up.
+    #[error("decision {0} was not signed by this network's agency as it stands")]
+    Decision(usize),
+    /// That row pays for more than the evidence shows.
+    #[error("decision {0} pays more than that person has lost to that cheat")]
+    Overpaid(usize),
 }
 
 /// Evidence that has been proved, and all that follows from it.
 pub struct Audit {
     /// The rule's verdict on it.
     pub lattice: Lattice<MemoryStore>,
-    /// Both branches of each are signed by the account's key, or anchored.
-    pub double_spends: Vec<DoubleSpend>,
+    /// Both branches of each double spend are signed by the account's key, or anchored.
+    pub losses: Losses,
 }
 
 /// The figures of an export that has passed.
@@ -105,7 +112,7 @@ impl Audit {
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
         lattice.update();
         lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
-        Ok(Self { double_spends: Trail::whole(&lattice), lattice })
+        Ok(Self { losses: Trail::whole(&lattice), lattice })
     }
 
     /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may
@@ -141,12 +148,19 @@ impl Audit {
         }
     }
 
-    /// Requires exactly the payable losses.
+    /// Requires exactly the losses, the caps and the shares that the blocks give.
     pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
-        let due = losses_csv(&self.double_spends);
+        let due = losses_csv(&self.losses.claims);
         let pairs = due.lines().map(Some).chain([None]).zip(file.lines().map(Some).chain([None]));
         let wrong = pairs.zip(1..).find(|((due, said), _)| due != said);
         wrong.map_or(Ok(()), |((due, _), line)| Err(Finding::Loss { line, due: due.unwrap_or("no more").into() }))
+    }
+
+    /// Requires each decision to be the agency's, and within a loss. Returns them.
+    pub fn check_decisions(&self, file: &[u8]) -> Result<Vec<Decision>, Finding> {
+        let decisions = Decision::read_all(self.lattice.network(), file).map_err(Finding::Decision)?;
+        let overpaid = decisions.iter().position(|decision| decision.loss(&self.losses.claims).is_none());
+        overpaid.map_or(Ok(decisions), |index| Err(Finding::Overpaid(index + 1)))
     }
 
     /// Its figures.

@@ -2,10 +2,14 @@
 //!
 //! A grant is named by its programme, its payee and its reference, and not by its line or its amount. So the file can
 //! be sorted, added to or corrected between runs, and still nobody is paid twice.
+//!
+//! A file with the column `double_spender` makes losses good instead: see [`crate::compensation`].
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
 use kestrel_lattice::{Address, Amount, Hash};
+
+use crate::compensation::Compensation;
 
 /// One sound row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -18,6 +22,8 @@ pub struct Grant {
     pub to: Address,
     /// How much.
     pub amount: Amount,
+    /// If it makes a loss good. `amount` is then a total, and `request` is the key of a first payment towards it.
+    pub compensation: Option<Compensation>,
 }
 
 /// Why a row is not paid.
@@ -44,6 +50,9 @@ pub enum Fault {
     /// It was signed, and then lost or was unfunded.
     #[error("it was paid, but the payment was rejected, because the agency's key has signed on two machines")]
     Rejected,
+    /// Earlier files have used up the cheat's cap.
+    #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
+    OverCap,
     /// It may have been paid from a disk that is since lost.
     #[error("the agency has paid that account this amount before, and this data folder has no record of what for")]
     Doubtful,
@@ -60,6 +69,7 @@ impl Fault {
             Self::UnknownPayee => "unknown-payee",
             Self::Changed => "changed",
             Self::Rejected => "rejected",
+            Self::OverCap => "over-cap",
             Self::Doubtful => "doubtful",
         }
     }
@@ -86,13 +96,14 @@ impl Sheet {
         let header = reader.byte_headers().map_err(|_| NoHeader)?.clone();
         let column = |name: &str| header.iter().position(|title| title.eq_ignore_ascii_case(name.as_bytes()));
         let (address, cents) = column("address").zip(column("cents")).ok_or(NoHeader)?;
-        let reference = column("reference");
+        let [reference, cheat, cap] = ["reference", "double_spender", "cap"].map(column);
 
         let (mut sheet, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
         for row in reader.byte_records() {
             let row = row.expect("bytes in memory, with any number of columns, always read");
             let line = lines.at(row.position().map_or(0, |position| position.byte() as usize));
-            if row.iter().all(<[u8]>::is_empty) {
+            let has_no_share = cheat.is_some() && row.get(cents) == Some(b"0");
+            if row.iter().all(<[u8]>::is_empty) || has_no_share {
                 continue;
             }
             let text = |column: usize| str::from_utf8(&row[column]).unwrap_or_default();
@@ -103,10 +114,17 @@ impl Sheet {
                 let to: Address = text(address).parse().map_err(|_| Fault::Address)?;
                 let amount = text(cents).parse::<u64>().ok().and_then(|cents| cents.try_into().ok());
                 let amount = amount.ok_or(Fault::Amount)?;
-                let request = request("grant", programme, &to, reference.map_or(b"", |column| &row[column]));
+                let cheat = cheat.map(|column| text(column).parse()).transpose().map_err(|_| Fault::Address)?;
+                let cap = cap.filter(|_| cheat.is_some()).map(|column| text(column).parse());
+                let cap = cap.transpose().map_err(|_| Fault::Amount)?;
+                let compensation = cheat.map(|cheat| Compensation { cheat, cap });
+                let request = match compensation {
+                    Some(compensation) => compensation.request(&to, 0),
+                    None => request("grant", programme, &to, reference.map_or(b"", |column| &row[column])),
+                };
                 match first_lines.entry(request) {
                     Entry::Occupied(first) => Err(Fault::Duplicate(*first.get())),
-                    Entry::Vacant(first) => Ok(Grant { line: *first.insert(line), request, to, amount }),
+                    Entry::Vacant(first) => Ok(Grant { line: *first.insert(line), request, to, amount, compensation }),
                 }
             };
             match read() {

@@ -6,12 +6,14 @@
 //! | [`grants`] | reading a file of grants |
 //! | [`Money`] | where all the money is |
 //! | [`Trail`], [`DoubleSpend`] | what each double spend did, and who lost how much |
+//! | [`compensation`] | how much of that the agency pays |
 //! | [`Postings`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
 //!
 //! Whatever grows with the number of blocks is read in steps, so that a device can do its other work in between.
 
 pub mod audit;
+pub mod compensation;
 mod evidence;
 pub mod grants;
 mod losses;
@@ -21,7 +23,7 @@ mod postings;
 mod trail;
 
 pub use evidence::Evidence;
-pub use losses::{DoubleSpend, Fate, Flow, losses_csv};
+pub use losses::{DoubleSpend, Fate, Flow, Losses};
 pub use money::Money;
 pub use postings::Postings;
 pub use trail::Trail;

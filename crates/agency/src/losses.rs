@@ -1,15 +1,24 @@
 //! Who lost how much.
 //!
-//! Whoever took a rejected payment gave goods for nothing. But if she spent that money on, her own payment was
-//! rejected too, and she got goods for nothing. So a loss moves on with the money, oldest first, and stays with
-//! whoever held it last. Making good every rejected payment instead would pay one loss once for each hand it touched.
+//! Whoever took a rejected payment is short by what was not recovered. But if she spent that money on, her own payment
+//! fell short too, and she got goods for it. So a loss moves on with the money, oldest first, and stays with whoever
+//! held it last. Making good every rejected payment instead would pay one loss once for each hand it touched.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fmt::Write;
 
 use kestrel_lattice::{Address, BlockId};
 
+use crate::compensation::{self, Loss};
 use crate::trail::{Found, Step};
+
+/// All the damage that is known.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Losses {
+    /// By account and sequence number.
+    pub double_spends: Vec<DoubleSpend>,
+    /// The final losses of people who have not cheated, by cheat and victim.
+    pub claims: Vec<Loss>,
+}
 
 /// One place where an account signed twice, and all the payments that fell with it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,7 +33,7 @@ pub struct DoubleSpend {
     pub flows: Vec<Flow>,
 }
 
-/// One rejected payment.
+/// One rejected payment. If several double spends made it fall short, each has a flow for its own part.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Flow {
     /// The send.
@@ -33,15 +42,19 @@ pub struct Flow {
     pub to: Address,
     /// Its amount.
     pub cents: u64,
+    /// What it moved all the same.
+    pub recovered: u64,
+    /// How much more than that the payee's phone could have shown, because of this double spend.
+    pub exposed: u64,
     /// The flow that brought its payer the bad money. None if the cheat signed it.
     pub parent: Option<usize>,
     /// Whether it misled its payee.
     pub fate: Fate,
-    /// How much of it she did not spend on.
+    /// How much of `exposed` she took and did not spend on.
     pub lost: u64,
-    /// Whether the ledger has anchored all that this figure rests on.
+    /// Whether all that this figure rests on is final.
     pub is_final: bool,
-    /// Whether it is a final loss of somebody who has never forked, other than the agency.
+    /// Whether it is a final loss of somebody who has not cheated, other than the agency. The cap still applies.
     pub is_payable: bool,
 }
 
@@ -52,7 +65,7 @@ pub enum Fate {
     Taken,
     /// No claim of hers is known.
     Unclaimed,
-    /// The payer did not have that much even on the losing branch.
+    /// Even on the losing branch the payer had no more than was recovered.
     Uncovered,
 }
 
@@ -63,108 +76,104 @@ impl DoubleSpend {
     }
 }
 
-/// The payable losses, as a file of grants. Each is named by its payment, so a later file pays only what is new.
-pub fn losses_csv(spends: &[DoubleSpend]) -> String {
-    let flows = spends.iter().flat_map(|spend| spend.flows.iter().map(move |flow| (spend, flow)));
-    let mut rows: Vec<_> = flows.filter(|(_, flow)| flow.is_payable).collect();
-    rows.sort_by_key(|(_, flow)| (flow.to, flow.id));
-    let mut file = String::from("address,cents,reference,double_spender,seq\n");
-    for (spend, flow) in rows {
-        _ = writeln!(file, "{},{},{},{},{}", flow.to, flow.lost, flow.id, spend.account, spend.seq);
+impl Flow {
+    pub(crate) fn exposed_to(self, exposed: u64) -> Self {
+        Self { exposed, fate: if exposed > 0 { Fate::Unclaimed } else { Fate::Uncovered }, ..self }
     }
-    file
 }
 
 /// A double spend, and one of its flows.
 type Place = (usize, usize);
 
-/// The bad money that one account holds.
-#[derive(Default)]
-struct Purse {
-    flows: VecDeque<Place>,
-    cents: u128,
-    has_provisional: bool,
+/// Replays the rejected winners, each claim after its send.
+struct Replay {
+    spends: Vec<DoubleSpend>,
+    /// The flows of each send that has been replayed.
+    places: BTreeMap<BlockId, Vec<Place>>,
+    /// Each account's losses that it has not passed on, oldest first.
+    held: BTreeMap<Address, VecDeque<Place>>,
+    /// The accounts that may yet turn out to have passed a loss on, or not to have.
+    undecided: BTreeSet<Address>,
 }
 
-pub(crate) fn follow(Found { forks, mut steps, unpayable }: Found) -> Vec<DoubleSpend> {
-    let mut spends: Vec<DoubleSpend> = forks.into_values().collect();
-    let mut places: BTreeMap<BlockId, Place> = BTreeMap::new();
+pub(crate) fn follow(Found { forks, mut steps, caps, agency }: Found) -> Losses {
+    let spends: Vec<DoubleSpend> = forks.into_values().collect();
+    let mut places = BTreeMap::new();
     for (fork, spend) in spends.iter().enumerate() {
-        places.extend(spend.flows.iter().enumerate().map(|(index, flow)| (flow.id, (fork, index))));
+        places.extend(spend.flows.iter().enumerate().map(|(index, flow)| (flow.id, vec![(fork, index)])));
     }
-    let claim = |step: &Step| match step {
-        Step::Claim { account, source, .. } => Some((*account, *source)),
-        Step::Unfunded { .. } => None,
-    };
-    let claimed: BTreeSet<(Address, BlockId)> = steps.values().flatten().filter_map(claim).collect();
-
-    // Any causal order keeps each account's own, which is all that the result depends on.
-    let unfunded = |step: &Step| if let Step::Unfunded { send, .. } = step { Some(send.id) } else { None };
-    let mut to_come: BTreeSet<BlockId> = steps.values().flatten().filter_map(unfunded).collect();
-    let (mut ordered, mut blocked, mut ready) =
-        (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::from_iter(steps.keys().copied()));
-    while let Some(account) = ready.pop() {
-        let Some(steps) = steps.get_mut(&account) else { continue };
-        while let Some(step) =
-            steps.pop_front_if(|step| claim(step).is_none_or(|(_, source)| !to_come.contains(&source)))
-        {
-            ready.extend(
-                unfunded(&step)
-                    .filter(|id| to_come.remove(id))
-                    .and_then(|id| blocked.remove(&id))
-                    .into_iter()
-                    .flatten(),
-            );
-            ordered.push(step);
-        }
-        if let Some((_, source)) = steps.front().and_then(claim) {
-            blocked.entry(source).or_default().push(account);
-        }
-    }
-    let mut purses: BTreeMap<Address, Purse> = BTreeMap::new();
-    for step in ordered {
+    let (mut claimed, mut unreplayed) = (BTreeMap::new(), BTreeSet::new());
+    for (account, step) in steps.iter().flat_map(|(account, steps)| steps.iter().map(move |step| (*account, step))) {
         match step {
-            Step::Claim { account, source, is_final } => {
-                let Some(&(fork, index)) = places.get(&source) else { continue };
-                let flow = &mut spends[fork].flows[index];
-                if flow.to == account && flow.fate == Fate::Unclaimed {
-                    (flow.fate, flow.lost, flow.is_final) = (Fate::Taken, flow.cents, flow.is_final && is_final);
-                    let purse = purses.entry(account).or_default();
-                    purse.flows.push_back((fork, index));
-                    purse.cents += u128::from(flow.cents);
+            Step::Claim { source, is_final } => _ = claimed.entry((account, *source)).or_insert(*is_final),
+            Step::Unfunded(send) => _ = unreplayed.insert((send.to, send.id)),
+        }
+    }
+
+    let mut replay = Replay { spends, places, held: BTreeMap::new(), undecided: BTreeSet::new() };
+    let mut due: Vec<Address> = steps.keys().copied().collect();
+    while let Some(account) = due.pop() {
+        let Some(steps) = steps.get_mut(&account) else { continue };
+        while let Some(step) = steps.pop_front() {
+            match step {
+                Step::Claim { source, .. } if unreplayed.contains(&(account, source)) => {
+                    steps.push_front(step);
+                    break;
                 }
-            }
-            Step::Unfunded { mut send, balance } => {
-                let Some(purse) = purses.get_mut(&send.id.account) else { continue };
-                let Some(&(fork, parent)) = purse.flows.front() else { continue };
-                purse.has_provisional |= !send.is_final;
-                if u128::from(send.cents) <= u128::from(balance) + purse.cents {
-                    send.fate = Fate::Unclaimed;
-                    if claimed.contains(&(send.to, send.id)) {
-                        purse.spend(send.cents, &mut spends);
-                    }
+                Step::Claim { source, is_final } => replay.claim(account, &source, is_final),
+                Step::Unfunded(send) => {
+                    replay.fall_short(send, claimed.get(&(send.to, send.id)).copied());
+                    unreplayed.remove(&(send.to, send.id));
+                    due.push(send.to);
                 }
-                places.insert(send.id, (fork, spends[fork].flows.len()));
-                spends[fork].flows.push(Flow { parent: Some(parent), ..send });
             }
         }
     }
-    for flow in spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
-        flow.is_final &= !purses[&flow.to].has_provisional;
-        flow.is_payable = flow.is_final && !unpayable.contains(&flow.to);
+
+    let mut double_spends = replay.spends;
+    for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
+        flow.is_final &= !replay.undecided.contains(&flow.to);
+        flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    spends
+    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends }
 }
 
-impl Purse {
-    fn spend(&mut self, mut cents: u64, spends: &mut [DoubleSpend]) {
-        while let Some(&(fork, index)) = self.flows.front().filter(|_| cents > 0) {
-            let lost = &mut spends[fork].flows[index].lost;
-            let moved = cents.min(*lost);
-            (*lost, cents, self.cents) = (*lost - moved, cents - moved, self.cents - u128::from(moved));
-            if *lost == 0 {
-                self.flows.pop_front();
+impl Replay {
+    fn claim(&mut self, account: Address, source: &BlockId, is_final: bool) {
+        for &(fork, index) in self.places.get(source).into_iter().flatten() {
+            let flow = &mut self.spends[fork].flows[index];
+            if flow.to == account && flow.fate == Fate::Unclaimed {
+                (flow.fate, flow.lost, flow.is_final) = (Fate::Taken, flow.exposed, flow.is_final && is_final);
+                self.held.entry(account).or_default().push_back((fork, index));
             }
+        }
+    }
+
+    /// Explains an unfunded send by its payer's losses, which pass to its payee if she has claimed it.
+    /// `claim` says whether that claim is final.
+    fn fall_short(&mut self, send: Flow, claim: Option<bool>) {
+        let Some(held) = self.held.get_mut(&send.id.account).filter(|held| !held.is_empty()) else { return };
+        if !send.is_final || claim == Some(false) {
+            self.undecided.insert(send.id.account);
+        }
+        // By double spend: the oldest flow that the send drew on, and how much of that double spend's money it had.
+        let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
+        let mut short = send.cents - send.recovered;
+        while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
+            let lost = &mut self.spends[fork].flows[parent].lost;
+            let part = short.min(*lost);
+            parts.entry(fork).or_insert((parent, 0)).1 += part;
+            if claim.is_none() {
+                break;
+            }
+            (*lost, short) = (*lost - part, short - part);
+            if *lost == 0 {
+                held.pop_front();
+            }
+        }
+        for (fork, (parent, cents)) in parts {
+            self.places.entry(send.id).or_default().push((fork, self.spends[fork].flows.len()));
+            self.spends[fork].flows.push(Flow { parent: Some(parent), ..send.exposed_to(cents) });
         }
     }
 }

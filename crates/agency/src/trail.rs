@@ -1,13 +1,17 @@
-//! Copies out the rejected blocks that follow from double spends, a few at a time.
+//! Copies out the rejected blocks that follow from double spends, a few at a time, and works out each cheat's cap.
 //!
-//! It starts at the forked accounts and follows each rejected send to its payee, so its work goes with the damage
-//! and not with the size of the lattice. What is final reads the same whenever it is read.
+//! It starts at the cheats and follows each rejected send to its payee, so its work goes with the damage and not with
+//! the size of the lattice. What is final reads the same whenever it is read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
+use kestrel_wallet::provenance::{Horizon, Provenance};
 
-use crate::{DoubleSpend, Fate, Flow, losses};
+use crate::{DoubleSpend, Fate, Flow, Losses, losses};
+
+/// The steps for finding where one cheat's money came from. Money that is not traced by then does not raise his cap.
+const TRACE_BUDGET: u32 = 20_000;
 
 /// A search under way.
 #[derive(Default)]
@@ -23,118 +27,106 @@ pub struct Trail {
 pub(crate) struct Found {
     /// Each with the payments of its losing branches.
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
-    /// Rejected winners, account by account.
+    /// Each account's rejected winners, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
-    /// Accounts that have forked, and the agency's.
-    pub unpayable: BTreeSet<Address>,
+    /// Every cheat, with his cap.
+    pub caps: BTreeMap<Address, u64>,
+    pub agency: Address,
 }
 
 pub(crate) enum Step {
-    /// A send above `balance`.
-    Unfunded { send: Flow, balance: u64 },
-    /// The payee's phone took this send for good money.
-    Claim { account: Address, source: BlockId, is_final: bool },
+    /// A send that moved less than its amount.
+    Unfunded(Flow),
+    /// A receive of a rejected send.
+    Claim { source: BlockId, is_final: bool },
 }
 
 /// How far the account at the head of the queue has been read.
 #[derive(Default)]
 struct Walk {
     seq: u32,
-    balance: u64,
-    /// For each lost block: where its branch began, and the balance that a phone on that branch would have shown.
+    /// The balance that a phone could have shown after the winners so far, had it believed every payment to it.
+    believed: u64,
+    /// For each lost block: where its branch began, and that balance on its branch.
     branches: BTreeMap<Hash, (u32, u64)>,
-    /// The sends that have been counted in those balances.
-    counted: BTreeSet<BlockId>,
+    /// The balance after the final winners so far, and the most that it has been.
+    settled: u64,
+    peak: u64,
+    /// The sends that brought that money.
+    income: Vec<Ref>,
 }
 
 impl Trail {
-    /// Finds the forked accounts.
+    /// Finds the cheats.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
-        let forked = (0..lattice.store().addresses()).map(Acct).filter(|account| lattice.is_forked(*account));
-        let queued: BTreeSet<Address> = forked.map(|account| lattice.address(account)).collect();
-        let unpayable = queued.iter().copied().chain([lattice.network().agency().address()]).collect();
-        let found = Found { unpayable, ..Found::default() };
+        let queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
+        let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
+        let found = Found { caps, agency: lattice.network().agency().address(), ..Found::default() };
         Self { queue: queued.iter().copied().collect(), queued, found, ..Self::default() }
     }
 
     /// Reads about `most` more blocks. True once there are none left.
     pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> bool {
         let mut read = 0;
-        while let Some(address) = self.queue.front().filter(|_| read < most) {
-            let account = lattice.account(address).into_iter();
+        while let Some(&address) = self.queue.front().filter(|_| read < most) {
+            let account = lattice.account(&address).into_iter();
             let rivals: Vec<Ref> = account.flat_map(|account| lattice.at_seq(account, self.walk.seq)).collect();
             read += rivals.len().max(1);
             // The winner comes last, since the others start from the balance before it.
-            rivals.iter().rev().for_each(|at| self.read(lattice, *at));
+            rivals.iter().rev().for_each(|at| self.read(lattice, address, *at));
             self.walk.seq += 1;
             if rivals.is_empty() {
                 self.queue.pop_front();
-                self.walk = Walk::default();
+                let walk = std::mem::take(&mut self.walk);
+                if let Some(cap) = self.found.caps.get_mut(&address) {
+                    let mut provenance = Provenance::new(lattice, Horizon::Agency, TRACE_BUDGET);
+                    *cap = walk.cap(&mut provenance);
+                    read += (TRACE_BUDGET - provenance.budget()) as usize;
+                }
             }
         }
         self.queue.is_empty()
     }
 
     /// Works out who lost what. It needs no lattice, so it can run on any thread.
-    pub fn finish(self) -> Vec<DoubleSpend> {
+    pub fn finish(self) -> Losses {
         assert!(self.queue.is_empty(), "half a trail would name the wrong losers");
         losses::follow(self.found)
     }
 
     /// The whole search at one go.
-    pub fn whole(lattice: &Lattice<impl BlockStore>) -> Vec<DoubleSpend> {
+    pub fn whole(lattice: &Lattice<impl BlockStore>) -> Losses {
         let mut trail = Self::start(lattice);
         trail.step(lattice, usize::MAX);
         trail.finish()
     }
 
-    fn read(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) {
-        let status = lattice.status(at);
+    fn read(&mut self, lattice: &Lattice<impl BlockStore>, account: Address, at: Ref) {
+        let (status, record) = (lattice.status(at), lattice.record(at));
         let step = match status.verdict {
-            Verdict::Waiting => None,
-            Verdict::Lost => return self.read_loser(lattice, at, &lattice.record(at)),
-            Verdict::Applied => {
-                self.walk.balance = self.walk.balance.saturating_add_signed(lattice.change(at));
-                None
-            }
-            Verdict::Unfunded => {
-                self.payment(lattice, at).map(|send| Step::Unfunded { send, balance: self.walk.balance })
-            }
+            Verdict::Lost => return self.read_loser(lattice, at, &record),
+            Verdict::Waiting if lattice.winner(record.account, record.seq) != Some(at) => return,
+            Verdict::Waiting | Verdict::Applied => None,
+            Verdict::Unfunded => self.payment(lattice, at).map(Step::Unfunded),
             Verdict::BadSource => {
-                let (block, is_final) = (lattice.block(at), status.is_final);
-                block.source_id().map(|source| Step::Claim { account: block.account, source, is_final })
+                lattice.block(at).source_id().map(|source| Step::Claim { source, is_final: status.is_final })
             }
         };
-        if status.verdict != Verdict::Applied {
-            self.walk.balance = self.walk.balance.saturating_add_signed(lattice.change(at));
+        if let Some(step) = step {
+            self.found.steps.entry(account).or_default().push_back(step);
         }
-        self.found.steps.entry(lattice.id(at).account).or_default().extend(step);
+        self.walk.believed = believed_after(lattice, at, &record, self.walk.believed);
+        if status.is_final {
+            self.walk.settle(lattice, at, &record);
+        }
     }
 
-    /// The rule never asks whether a lost send was funded. We must, or a cheat could sign its friends any loss it liked.
+    /// The rule never asks whether a lost send was funded. We must: no phone would have shown more than its branch had.
     fn read_loser(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record) {
         let block = lattice.block(at);
-        let (seq, mut balance) = self.walk.branches.get(&block.prev).copied().unwrap_or((block.seq, self.walk.balance));
-        let mut payment = self.payment(lattice, at);
-        match (record.body, &mut payment) {
-            (_, Some(payment)) if payment.cents <= balance => {
-                (balance, payment.fate) = (balance - payment.cents, Fate::Unclaimed)
-            }
-            (LocalBody::Mint { amount }, _) => balance = balance.saturating_add(amount.cents()),
-            (LocalBody::Receive { .. }, _) => {
-                let send = lattice.source(at, record).filter(|send| {
-                    let is_hers =
-                        matches!(lattice.record(*send).body, LocalBody::Send { to, .. } if to == record.account);
-                    let is_taken = |claim: Ref| lattice.change(claim) > 0 && lattice.record(claim).seq < seq;
-                    is_hers
-                        && !lattice.claim(*send).is_some_and(is_taken)
-                        && self.walk.counted.insert(lattice.id(*send))
-                });
-                balance = balance.saturating_add(send.map_or(0, |send| lattice.change(send).unsigned_abs()));
-            }
-            _ => {}
-        }
-        self.walk.branches.insert(record.hash, (seq, balance));
+        let (seq, before) = self.walk.branches.get(&block.prev).copied().unwrap_or((block.seq, self.walk.believed));
+        self.walk.branches.insert(record.hash, (seq, believed_after(lattice, at, record, before)));
+        let payment = self.payment(lattice, at).map(|payment| payment.exposed_to(payment.cents.min(before)));
         let fork = self.found.forks.entry((block.account, seq)).or_insert_with(|| DoubleSpend {
             account: block.account,
             seq,
@@ -147,11 +139,57 @@ impl Trail {
     /// If this is a send: its flow, as yet uncovered. Its payee will be read too.
     fn payment(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Flow> {
         let LocalBody::Send { to, amount, .. } = lattice.record(at).body else { return None };
-        let (id, to, is_final) = (lattice.id(at), lattice.address(to), lattice.status(at).is_final);
+        let to = lattice.address(to);
         if self.queued.insert(to) {
             self.queue.push_back(to);
         }
-        let cents = amount.cents();
-        Some(Flow { id, to, cents, parent: None, fate: Fate::Uncovered, lost: 0, is_final, is_payable: false })
+        Some(Flow {
+            id: lattice.id(at),
+            to,
+            cents: amount.cents(),
+            recovered: lattice.moved(at),
+            exposed: 0,
+            parent: None,
+            fate: Fate::Uncovered,
+            lost: 0,
+            is_final: lattice.status(at).is_final,
+            is_payable: false,
+        })
+    }
+}
+
+impl Walk {
+    fn settle(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record) {
+        let moved = lattice.moved(at);
+        if let LocalBody::Send { .. } = record.body {
+            // A receive may have become final since it was read, between two steps.
+            self.settled = self.settled.saturating_sub(moved);
+        } else {
+            self.settled += moved;
+            self.peak = self.peak.max(self.settled);
+            self.income.extend(lattice.source(at, record).filter(|_| moved > 0));
+        }
+    }
+
+    /// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
+    /// no more than reached him without passing through a cheat, so that a ring cannot count one sum for each member.
+    fn cap(&self, provenance: &mut Provenance<'_, impl BlockStore>) -> u64 {
+        let mut clean = 0u64;
+        for source in &self.income {
+            if clean < self.peak {
+                clean = clean.saturating_add(provenance.of(*source).clean);
+            }
+        }
+        clean.min(self.peak)
+    }
+}
+
+/// It errs on the high side, so that the victim of two cheats in a row is listed. The cap bounds what that can cost.
+fn believed_after(lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record, before: u64) -> u64 {
+    match (record.body, lattice.source(at, record).map(|send| lattice.record(send).body)) {
+        (LocalBody::Send { amount, .. }, _) => before.saturating_sub(amount.cents()),
+        (LocalBody::Mint { amount }, _) => before.saturating_add(amount.cents()),
+        (_, Some(LocalBody::Send { to, amount, .. })) if to == record.account => before.saturating_add(amount.cents()),
+        _ => before,
     }
 }

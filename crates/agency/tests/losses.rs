@@ -2,169 +2,216 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_agency::audit::{Audit, Finding};
-use kestrel_agency::{Evidence, Fate, Money, Postings, Trail, losses_csv};
-use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, MemoryStore, Posting, SecretKey, StoredProof};
+use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
+use kestrel_agency::{Evidence, Fate, Money, Postings, Trail};
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, Body, Posting};
 
 const CHEAT: usize = 1;
 
-struct Town {
-    fixture: Fixture,
-    keys: Vec<SecretKey>,
-    heads: Vec<BlockId>,
-    lattice: Lattice<MemoryStore>,
+/// The cheat has 100 and account 3 has 50. He pays 2 the 100, which is anchored, and is about to sign again.
+fn town() -> Town {
+    let mut town = Town::new(&[100, 0, 50, 0, 0, 0]);
+    spend_for_good(&mut town, CHEAT, 2, 100);
+    town
 }
 
-impl Town {
-    /// The cheat has 100 and account 3 has 50. She pays 2 the 100, which is anchored, and is about to sign again.
-    fn new() -> Self {
-        let fixture = Fixture::new(1);
-        let mut lattice = Lattice::new(fixture.network.clone(), MemoryStore::default());
-        let opens: Vec<Block> = (0..7).map(|n| fixture.open(n)).collect();
-        let heads: Vec<BlockId> = opens.iter().map(|open| fixture.network.id(open)).collect();
-        heads.iter().zip(&opens).for_each(|(id, open)| _ = lattice.insert(id, open, None));
-        let mut town = Self { keys: (0..7).map(|n| fixture.key(n)).collect(), fixture, heads, lattice };
-        town.sign(0, mint(1000));
-        town.pay(0, CHEAT, 100);
-        town.pay(0, 3, 50);
-        let before = town.heads[CHEAT];
-        town.pay(CHEAT, 2, 100);
-        town.anchor();
-        town.heads[CHEAT] = before;
-        town
-    }
+/// Has a payment anchored, so that whatever its payer signs next is a rival that has lost.
+fn spend_for_good(town: &mut Town, payer: usize, payee: usize, cents: u64) {
+    let before = town.heads[payer];
+    town.pay(payer, payee, cents);
+    town.anchor();
+    town.heads[payer] = before;
+}
 
-    fn sign(&mut self, account: usize, body: Body) -> BlockId {
-        let block = Block::after(&self.heads[account], body);
-        let id = self.fixture.network.id(&block);
-        self.lattice.insert(&id, &block, Some(&StoredProof::Signed(self.keys[account].sign_block(&id))));
-        self.lattice.update();
-        self.heads[account] = id;
-        id
-    }
+/// The file of losses as (victim, lost, payable). The search must give the same in the smallest steps.
+fn claims(town: &Town) -> Vec<(usize, u64, u64)> {
+    let mut trail = Trail::start(&town.lattice);
+    while !trail.step(&town.lattice, 1) {}
+    let losses = trail.finish();
+    assert_eq!(losses, Trail::whole(&town.lattice));
+    let number = |address| town.heads.iter().position(|head| head.account == address).unwrap();
+    let mut rows: Vec<_> = losses.claims.iter().map(|loss| (number(loss.victim), loss.lost, loss.payable)).collect();
+    rows.sort_unstable();
+    rows
+}
 
-    fn pay(&mut self, payer: usize, payee: usize, cents: u64) {
-        let source = self.sign(payer, send(self.heads[payee].account, cents));
-        self.sign(payee, Body::Receive { source });
-    }
+/// Those, when all are within the cap.
+fn payable(town: &Town) -> Vec<(usize, u64)> {
+    let rows = claims(town).into_iter().inspect(|(_, lost, payable)| assert_eq!(lost, payable));
+    rows.map(|(victim, lost, _)| (victim, lost)).collect()
+}
 
-    fn anchor(&mut self) {
-        let lattice = &self.lattice;
-        let accounts = self.heads.iter().map(|head| lattice.account(&head.account).unwrap());
-        let advanced = accounts.filter(|account| lattice.winners(*account).len() > lattice.anchored(*account) as usize);
-        let mut heads: Vec<BlockId> =
-            advanced.map(|account| lattice.id(*lattice.winners(account).last().unwrap())).collect();
-        heads.sort();
-        let (number, prev) = lattice.last_checkpoint();
-        self.lattice.insert_checkpoint(&Checkpoint::sign(
-            &self.fixture.network,
-            &self.fixture.ledger,
-            number + 1,
-            prev,
-            heads,
-        ));
-        self.lattice.update();
-    }
-
-    /// The file of losses as (account, cents). The search must give the same in the smallest steps.
-    fn payable(&self) -> Vec<(usize, u64)> {
-        let mut trail = Trail::start(&self.lattice);
-        while !trail.step(&self.lattice, 1) {}
-        let spends = trail.finish();
-        assert_eq!(spends, Trail::whole(&self.lattice));
-        let row = |line: &str| {
-            let account = self.heads.iter().position(|head| line.starts_with(&head.account.to_string()));
-            (account.unwrap(), line.split(',').nth(1).unwrap().parse().unwrap())
-        };
-        let mut rows: Vec<_> = losses_csv(&spends).lines().skip(1).map(row).collect();
-        rows.sort_unstable();
-        rows
-    }
-
-    fn evidence(&self) -> Vec<u8> {
-        let mut evidence = Evidence::start(&self.lattice);
-        std::iter::from_fn(|| evidence.step(&self.lattice, 500)).flatten().collect()
-    }
+fn evidence(town: &Town) -> Vec<u8> {
+    let mut evidence = Evidence::start(&town.lattice);
+    std::iter::from_fn(|| evidence.step(&town.lattice, 500)).flatten().collect()
 }
 
 #[test]
 fn a_loss_moves_on_with_the_money_and_is_payable_once_final() {
-    let mut town = Town::new();
+    let mut town = town();
     town.pay(CHEAT, 4, 100);
     town.pay(4, 5, 70);
     town.pay(5, 6, 70);
-    assert_eq!((Trail::whole(&town.lattice)[0].lost(), town.payable()), (100, vec![]));
+    assert_eq!((Trail::whole(&town.lattice).double_spends[0].lost(), payable(&town)), (100, vec![]));
     town.anchor();
-    assert_eq!(town.payable(), [(4, 30), (6, 70)]);
+    assert_eq!(payable(&town), [(4, 30), (6, 70)]);
     town.pay(6, 5, 10);
-    assert_eq!(town.payable(), [(4, 30)]);
+    assert_eq!(payable(&town), [(4, 30)]);
     town.anchor();
-    assert_eq!(town.payable(), [(4, 30), (5, 10), (6, 60)]);
+    assert_eq!(payable(&town), [(4, 30), (5, 10), (6, 60)]);
 }
 
 #[test]
-fn a_payment_that_mixed_good_money_with_bad_is_lost_whole() {
-    let mut town = Town::new();
+fn a_payment_that_mixed_good_money_with_bad_loses_only_the_bad() {
+    let mut town = town();
     town.pay(CHEAT, 3, 100);
     town.pay(3, 2, 20);
     town.pay(3, 4, 120);
     town.anchor();
-    assert_eq!(town.payable(), [(4, 120)]);
+    assert_eq!(payable(&town), [(3, 10), (4, 90)]);
 }
 
 #[test]
 fn a_cheat_cannot_sign_a_loss_that_no_phone_would_have_believed() {
-    let mut town = Town::new();
-    town.pay(CHEAT, 4, 1_000_000);
+    let mut town = town();
     town.pay(CHEAT, CHEAT, 30);
-    town.sign(CHEAT, send(town.heads[2].account, 10));
+    town.send(CHEAT, 2, 10);
     town.pay(CHEAT, 5, 40);
+    town.pay(CHEAT, 4, 1_000_000);
     town.pay(CHEAT, 6, 60);
-    town.pay(5, 6, 41);
+    town.pay(5, 6, 1_000_000);
     town.anchor();
-    assert_eq!(town.payable(), [(5, 40)]);
-    let fates: Vec<Fate> = Trail::whole(&town.lattice)[0].flows.iter().map(|flow| flow.fate).collect();
+    assert_eq!(payable(&town), [(4, 50), (6, 40)]);
+    let fates: Vec<Fate> = Trail::whole(&town.lattice).double_spends[0].flows.iter().map(|flow| flow.fate).collect();
     use Fate::*;
-    assert_eq!(fates, [Uncovered, Unclaimed, Unclaimed, Taken, Uncovered, Uncovered]);
+    assert_eq!(fates, [Unclaimed, Unclaimed, Taken, Taken, Uncovered, Taken]);
+}
+
+#[test]
+fn the_cap_is_shared_equally_so_that_an_accomplice_cannot_crowd_a_victim_out() {
+    let mut town = town();
+    let fork = town.heads[CHEAT];
+    for (payee, cents) in [(4, 10), (5, 80)].into_iter().chain((81..100).map(|cents| (6, cents))) {
+        town.heads[CHEAT] = fork;
+        town.pay(CHEAT, payee, cents);
+    }
+    town.anchor();
+    assert_eq!(claims(&town), [(4, 10, 10), (5, 80, 45), (6, 1710, 45)]);
+}
+
+#[test]
+fn a_friend_who_pays_the_cheat_back_again_and_again_does_not_raise_his_cap() {
+    let mut town = Town::new(&[100, 500, 0]);
+    for _ in 0..5 {
+        town.pay(CHEAT, 2, 100);
+        town.pay(2, CHEAT, 100);
+    }
+    spend_for_good(&mut town, CHEAT, 2, 100);
+    let fork = town.heads[CHEAT];
+    for cents in [100, 99, 98] {
+        town.heads[CHEAT] = fork;
+        town.pay(CHEAT, 3, cents);
+    }
+    town.anchor();
+    assert_eq!(claims(&town), [(3, 297, 100)]);
+}
+
+#[test]
+fn a_ring_that_passes_one_sum_around_through_mules_has_one_cap() {
+    // Cheats 1, 3 and 5 each hold all the money in turn, with 2 and 4 between them, and each "pays" it to 7 too.
+    let mut town = Town::new(&[100, 0, 10, 0, 0, 0, 0]);
+    for (cheat, cents) in [(1, 100), (3, 110), (5, 110)] {
+        spend_for_good(&mut town, cheat, cheat + 1, cents);
+        town.pay(cheat, 7, cents);
+        town.pay(cheat + 1, cheat + 2, cents);
+    }
+    town.anchor();
+    assert_eq!(claims(&town), [(7, 100, 100), (7, 110, 0), (7, 110, 10)]);
+}
+
+#[test]
+fn a_payment_that_two_cheats_made_fall_short_is_charged_to_each_for_his_part() {
+    let mut town = Town::new(&[10, 40, 0, 0, 0]);
+    for (cheat, cents) in [(1, 10), (2, 40)] {
+        spend_for_good(&mut town, cheat, 5, cents);
+        town.pay(cheat, 3, cents);
+    }
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(payable(&town), [(4, 10), (4, 40)]);
+}
+
+#[test]
+fn an_audit_accepts_only_the_agencys_own_decisions_within_a_loss() {
+    let mut town = town();
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    let (network, [cheat, victim]) = (&town.fixture.network, [CHEAT, 4].map(|account| town.heads[account].account));
+    let audit = Audit::of(network, &evidence(&town)[..]).unwrap();
+    let decision =
+        Decision { victim, cents: 100, cheat, by: "Amal".into(), reason: "a, \"b\"".into(), time: "May".into() };
+    let file = |decision: &Decision, signer: usize| {
+        format!("{DECISIONS_HEADER}\n{}", String::from_utf8(decision.signed_row(network, &town.keys[signer])).unwrap())
+    };
+    let check = |file: String| audit.check_decisions(file.as_bytes());
+    assert_eq!(check(file(&decision, 0)), Ok(vec![decision.clone()]));
+    assert_eq!(check(file(&Decision { cents: 101, ..decision.clone() }, 0)), Err(Finding::Overpaid(1)));
+    for (honest, doctored) in
+        [(",100,", ",99,"), ("Amal", "Badr"), ("address,cents,double_spender", "double_spender,cents,address")]
+    {
+        assert_eq!(check(file(&decision, 0).replace(honest, doctored)), Err(Finding::Decision(1)));
+    }
+    assert_eq!(check(file(&decision, 4)), Err(Finding::Decision(1)));
 }
 
 #[test]
 fn the_parts_of_the_money_add_up() {
-    let mut town = Town::new();
+    let mut town = town();
     town.pay(2, 3, 30);
     town.sign(0, send(town.heads[4].account, 7));
     assert_eq!(
         Money::of(&town.lattice),
-        Money { issued: 1000, reserve: 843, settled: 120, provisional: 30, unclaimed: 7 }
+        Money { issued: 1150, reserve: 993, settled: 120, provisional: 30, unclaimed: 7 }
     );
 }
 
 #[test]
 fn an_audit_passes_an_export_and_no_doctored_one() {
-    let mut town = Town::new();
+    let mut town = town();
     town.pay(CHEAT, 4, 100);
     town.anchor();
+    let late = Block::after(&town.heads[2], send(town.heads[5].account, 9));
+    town.sign(5, Body::Receive { source: town.fixture.network.id(&late) });
+    town.anchor();
+    town.sign(2, late.body);
+    town.anchor();
     town.pay(2, 3, 5);
-    let (evidence, network) = (town.evidence(), &town.fixture.network);
+    let (evidence, network) = (evidence(&town), &town.fixture.network);
     let mut reader = Postings::start(&town.lattice);
     let rows = std::iter::from_fn(|| reader.step(&town.lattice)).flatten().map(|row| row.to_string());
     let rows: Vec<String> = [Posting::HEADER.into()].into_iter().chain(rows).collect();
-    let losses = losses_csv(&Trail::whole(&town.lattice));
+    let losses = losses_csv(&Trail::whole(&town.lattice).claims);
+    assert!(rows.last().unwrap().ends_with(",-9,9") && losses.ends_with(",100,100\n"));
 
     let audit = Audit::of(network, &evidence[..]).unwrap();
     let check = |rows: &[String]| audit.check_postings(rows.join("\n").as_bytes());
-    assert_eq!((check(&rows), audit.check_losses(&losses)), (Ok(15), Ok(())));
+    assert_eq!((check(&rows), audit.check_losses(&losses)), (Ok(17), Ok(())));
     for at in 1..rows.len() {
         let (mut changed, mut dropped, mut repeated) = (rows.clone(), rows.clone(), rows.clone());
-        changed[at].push('0');
+        changed[at].push('1');
         dropped.remove(at);
         repeated.insert(at, rows[at].clone());
         assert!([changed, dropped, repeated].iter().all(|rows| check(rows).is_err()), "line {at}");
     }
     let mut swapped = rows.clone();
-    swapped.swap(8, 9);
+    let [open, mint] = [0, 1].map(|seq| format!(",{},{seq},", town.heads[0].account));
+    let [open, mint] = [open, mint].map(|place| rows.iter().position(|row| row.contains(&place)).unwrap());
+    swapped.swap(open, mint);
     assert!(check(&swapped).is_err());
-    for doctored in [losses.replace(",100,", ",900,"), losses.repeat(2), losses_csv(&[])] {
+    let with_a_higher_cap = losses.replace(",100,100\n", ",900,100\n");
+    for doctored in [losses.replacen(",100,", ",900,", 1), with_a_higher_cap, losses.repeat(2), losses_csv(&[])] {
         assert!(audit.check_losses(&doctored).is_err());
     }
 
@@ -179,9 +226,9 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
 
 #[test]
 fn an_audit_refuses_a_fork_that_the_account_did_not_sign() {
-    let mut town = Town::new();
+    let mut town = town();
     town.keys[CHEAT] = town.keys[4].clone();
     town.pay(CHEAT, 4, 100);
-    let finding = Audit::of(&town.fixture.network, &town.evidence()[..]).err();
+    let finding = Audit::of(&town.fixture.network, &evidence(&town)[..]).err();
     assert_eq!(finding, Some(Finding::Unproved(town.heads[CHEAT])));
 }

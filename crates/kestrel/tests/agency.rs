@@ -200,8 +200,11 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
         desk.write("out/postings.csv", &postings);
         desk.run(audit);
     }
-    for (name, true_part, false_part) in [("out/postings.csv", ",-900", ",-90"), ("out/losses.csv", ",600,", ",6000,")]
-    {
+    for (name, true_part, false_part) in [
+        ("out/postings.csv", ",-900", ",-90"),
+        ("out/losses.csv", ",600,", ",6000,"),
+        ("out/losses.csv", ",900,", ",9000,"),
+    ] {
         let honest = desk.read(name);
         desk.write(name, &honest.replace(true_part, false_part));
         desk.refuses(audit, "FAILED");
@@ -212,4 +215,55 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
     let pay = "kestrel grants out/losses.csv --programme losses --data net/all --pay";
     assert!(desk.run(pay).contains("Paid 2 grants") && desk.run(pay).contains("Paid 0 grants"));
     assert_eq!(desk.get("net/all", "console")["money"]["reserve"], 4100);
+}
+
+#[test]
+fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
+    let mut desk = Desk::new();
+    // Account 1 pays its 9.00 to 2, to 3 and to 4. The ledger hears of each in turn.
+    desk.write(
+        "trace.csv",
+        &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,s2,1,2,900,1\n1,s3,1,3,900,1\n1,s4,1,4,900,1\n"),
+    );
+    desk.run("kestrel forge trace.csv net --keys 0,1,2,3,4");
+    desk.start(LEDGER);
+    desk.start(AGENCY);
+    desk.run("kestrel mint 5000 --name losses --data net/all");
+    let hear = |desk: &mut Desk, key: u64| {
+        let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
+        desk.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        PATIENCE.until(|| desk.get(&format!("net/s{key}"), "status")["provisional"] == 0);
+        PATIENCE.until(|| desk.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
+        desk.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"))
+    };
+    let pay = |file: &str| format!("kestrel grants {file}.csv --programme {file} --data net/all --pay");
+    hear(&mut desk, 2);
+    hear(&mut desk, 3);
+    assert!(desk.run(&pay("out3/losses")).contains("Paid 1 grants"));
+    assert!(hear(&mut desk, 4).contains("9.00 of losses is payable.\n9.00 more is above the caps"));
+    desk.refuses(&pay("out4/losses"), "above his cap");
+    assert!(desk.run(&format!("{} --skip-faults", pay("out4/losses"))).contains("Paid 0 grants"));
+
+    let approve = |victim: u64, signer: u64| {
+        format!(
+            "kestrel approve-loss out4 --victim $(kestrel key address --key net/keys/{victim}.key) --double-spender \
+             $(kestrel key address --key net/keys/1.key) --by Amal --reason 'She has the receipt' \
+             --network net/network.json --key net/keys/{signer}.key"
+        )
+    };
+    desk.refuses(&approve(4, 4), "not the key");
+    desk.refuses(&approve(2, 0), "no final loss");
+    desk.refuses(&format!("{} --cents 901", approve(4, 0)), "lost only 9.00");
+    desk.run(&approve(4, 0));
+    desk.run(&approve(3, 0));
+    desk.refuses(&approve(4, 0), "already has a decision");
+    let audit = "kestrel audit out4 --network net/network.json";
+    assert!(desk.run(audit).contains("She has the receipt"));
+    assert!(desk.run(&pay("out4/decisions")).contains("Paid 1 grants"), "account 3 has had all that it lost");
+    assert!(
+        desk.run(&pay("out4/decisions")).contains("Paid 0 grants") && desk.run(&pay("out4/losses")).contains("Paid 0")
+    );
+    assert_eq!(desk.get("net/all", "console")["money"]["reserve"], 3200);
+    desk.write("out4/decisions.csv", &desk.read("out4/decisions.csv").replace("Amal", "Badr"));
+    desk.refuses(audit, "FAILED");
 }

@@ -23,6 +23,8 @@ pub enum Domain {
     Bundle,
     /// A link's key belongs to this account.
     Handshake,
+    /// The agency pays a loss above its cap.
+    Decision,
     /// A key is enrolled.
     Voucher,
     /// A registrar may enrol.
@@ -41,6 +43,7 @@ impl Domain {
             Self::Receipt => b"kestrel receipt\0",
             Self::Bundle => b"kestrel bundle\0",
             Self::Handshake => b"kestrel handshake\0",
+            Self::Decision => b"kestrel decision\0",
             Self::Voucher => b"kestrel voucher\0",
             Self::Certificate => b"kestrel certificate\0",
             Self::Checkpoint => b"kestrel checkpoint\0",

@@ -5,8 +5,9 @@ use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use kestrel_agency::Postings;
 use kestrel_agency::audit::{self, Summary};
-use kestrel_agency::{Postings, losses_csv};
+use kestrel_agency::compensation::{Decision, losses_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::files;
 use reqwest::Method;
@@ -18,6 +19,7 @@ use crate::spinner::busy;
 const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
+pub(super) const DECISIONS: &str = "decisions.csv";
 
 #[derive(clap::Args)]
 pub struct Export {
@@ -48,7 +50,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     busy("copying the evidence", || Ok(answer.copy_to(&mut File::create(dir.join(EVIDENCE))?)?))?;
 
     let audit = examine(dir, network)?;
-    fs::write(dir.join(LOSSES), losses_csv(&audit.double_spends))?;
+    fs::write(dir.join(LOSSES), losses_csv(&audit.losses.claims))?;
     busy("writing the postings", || {
         let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
         writeln!(file, "{}", Posting::HEADER)?;
@@ -60,6 +62,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     })?;
     let through = audit.lattice.last_checkpoint().0;
     println!("Wrote {POSTINGS}, {LOSSES} and {EVIDENCE} in {}, through checkpoint {through}.", dir.display());
+    print_caps(&audit);
     Ok(())
 }
 
@@ -67,15 +70,20 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let audit = examine(dir, network)?;
     let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
+    let decisions = decisions(&audit, dir)?;
 
     let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
-    println!("Passed: {number} checkpoints, {postings} postings, {} double spends.", audit.double_spends.len());
+    println!("Passed: {number} checkpoints, {postings} postings, {} double spends.", audit.losses.double_spends.len());
     let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed];
     for (name, cents) in ["issued", "reserve", "settled", "provisional", "unclaimed"].iter().zip(parts) {
         println!("{name:<12}{:>15}", money(cents));
     }
-    for spend in &audit.double_spends {
+    for spend in &audit.losses.double_spends {
         println!("{} signed block {} twice; others lost {}", spend.account, spend.seq, money(spend.lost()));
+    }
+    print_caps(&audit);
+    for Decision { victim, cents, cheat, by, reason, time } in decisions {
+        println!("{by:?} decided at {time} to pay {victim} {} for {cheat}: {reason:?}", money(cents));
     }
     if uncounted > 0 {
         println!("Warning: {uncounted} later checkpoints are signed, but the evidence lacks what they need.");
@@ -91,7 +99,23 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     Ok(())
 }
 
-fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
+fn print_caps(audit: &audit::Audit) {
+    let claims = || audit.losses.claims.iter();
+    let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
+    let above = claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add);
+    println!("{} of losses is payable.", money(payable));
+    if above > 0 {
+        println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
+    }
+}
+
+/// Those that have been recorded in an export, checked.
+pub(super) fn decisions(audit: &audit::Audit, dir: &Path) -> Result<Vec<Decision>> {
+    let file = if dir.join(DECISIONS).exists() { fs::read(dir.join(DECISIONS))? } else { Vec::new() };
+    audit.check_decisions(&file).context("FAILED")
+}
+
+pub(super) fn examine(dir: &Path, network: &Path) -> Result<audit::Audit> {
     let (network, evidence) = (files::read_network(network)?, open(dir, EVIDENCE)?);
     busy("checking the evidence", || audit::Audit::of(&network, evidence).context("FAILED"))
 }

@@ -1,5 +1,6 @@
 //! The commands of the agency and its kiosks. See `docs/operators-guide.md`.
 
+mod approve;
 mod export;
 mod founding;
 mod grants;
@@ -54,6 +55,8 @@ pub enum Command {
     Export(export::Export),
     /// Check an export against the network's public keys alone
     Audit(export::Audit),
+    /// As the agency, decide to pay a loss above its cheat's cap, and record that in an export
+    ApproveLoss(approve::Args),
 }
 
 #[derive(clap::Args)]
@@ -72,6 +75,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Grants(args) => grants::run(&args),
         Command::Export(args) => export::export(&args),
         Command::Audit(args) => export::audit(&args),
+        Command::ApproveLoss(args) => approve::run(&args),
     }
 }
 

@@ -53,7 +53,7 @@ function gatewayList({ gateways, now, role }) {
   ];
 }
 
-function spendList({ count: all, lost, payable, spends }, first) {
+function spendList({ count: all, lost, payable, above_cap: above, spends }, first) {
   if (!all) return note("good", "yes", t("no-double-spends"));
   const row = (spend) => [h("a", { href: `#/spend/${spend.account}/${spend.seq}` }, person(spend.account)), finality(spend), count(spend.rejected), h("b", {}, money(spend.lost))];
   const next = first + spends.length;
@@ -61,6 +61,7 @@ function spendList({ count: all, lost, payable, spends }, first) {
     table(["signer", "verdict", "rejected#", "lost#"], spends.map(row)),
     next < all && h("a.button.small", { href: `#/overview/${next}` }, t("next")),
     h("p.soft", {}, t("losses-total", { lost: money(lost), payable: money(payable) })),
+    above > 0 && note("care", "warning", t("above-caps", { above: money(above) })),
   ];
 }
 

@@ -45,14 +45,16 @@ function picture({ spend, branches: [winner], flows }) {
 
 const holder = (address, kind, caption) => h(`div.holder.${kind}`, {}, person(address), h("b", {}, caption));
 
-function losses({ spend, losses }) {
+function losses({ spend, losses, cap, above_cap: above }) {
   if (!losses.length) return note("good", "yes", t("nobody-lost"));
-  const standing = (loss) => (loss.final && !loss.payable ? stage("rejected", t("not-payable")) : finality(loss));
-  const row = (loss) => [person(loss.to), h("span.code.soft", {}, loss.to), standing(loss), money(loss.cents), h("b", {}, money(loss.lost))];
+  const status = (loss) => (loss.final && !loss.payable ? stage("rejected", t("not-payable")) : finality(loss));
+  const row = (loss) => [person(loss.to), h("span.code.soft", {}, loss.to), status(loss), money(loss.cents), money(loss.recovered), h("b", {}, money(loss.lost))];
   const listed = losses.reduce((sum, loss) => sum + loss.lost, 0);
   return [
-    table(["account", "address", "verdict", "taken#", "lost#"], losses.map(row)),
+    table(["account", "address", "verdict", "taken#", "recovered#", "lost#"], losses.map(row)),
     listed < spend.lost && h("p", {}, t("more-losses", { lost: money(spend.lost - listed) })),
+    cap !== null && h("p", {}, t("within-cap", { cap: money(cap) })),
+    above > 0 && note("care", "warning", t("above-caps", { above: money(above) })),
     h("p.soft", {}, t("loss-means")),
   ];
 }

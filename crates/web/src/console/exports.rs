@@ -8,7 +8,8 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kestrel_agency::{Evidence, Postings, losses_csv};
+use kestrel_agency::compensation::losses_csv;
+use kestrel_agency::{Evidence, Postings};
 use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
@@ -21,7 +22,7 @@ const PART: usize = 256 << 10;
 
 /// The postings, through the last checkpoint that counts here
 #[utoipa::path(get, path = "/v1/export/postings.csv", responses(
-    (status = 200, description = "checkpoint,account,seq,id,change", body = String, content_type = "text/csv"),
+    (status = 200, description = "checkpoint,account,seq,id,change,late", body = String, content_type = "text/csv"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
@@ -37,14 +38,14 @@ pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl
     Ok((CSV, Body::from_stream(stream::iter([Ok(format!("{}\n", Posting::HEADER))]).chain(rows))))
 }
 
-/// The final losses of accounts that have never forked, as a file of grants
+/// The final losses of those who have not cheated, as a file of grants whose `cents` are within each cheat's cap
 #[utoipa::path(get, path = "/v1/export/losses.csv", responses(
-    (status = 200, description = "address,cents,reference,double_spender,seq", body = String, content_type = "text/csv"),
+    (status = 200, description = "address,cents,double_spender,cap,lost", body = String, content_type = "text/csv"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
-    let spends = console.search(true).await?;
-    Ok((CSV, super::aside(move || losses_csv(&spends)).await?))
+    let losses = console.search(true).await?;
+    Ok((CSV, super::aside(move || losses_csv(&losses.claims)).await?))
 }
 
 /// Every checkpoint and block held here, with their proofs

@@ -60,7 +60,7 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// `columns`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected` or `doubtful`.
+    /// `columns`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `over-cap` or `doubtful`.
     code: &'static str,
     detail: String,
     /// For a duplicate, the line that it repeats.
@@ -98,7 +98,7 @@ pub(super) async fn check(
     Query(terms): Query<Terms>,
     file: Bytes,
 ) -> Result<Json<DryRun>, Problem> {
-    let Plan { due, paid, faults, reserve } =
+    let Plan { due, paid, faults, reserve, .. } =
         Plan::of(&console, &terms.programme, terms.even_if_doubtful, file).await?;
     let bad_row = |(line, fault): (u64, Fault)| {
         let first_line = if let Fault::Duplicate(first) = fault { Some(first) } else { None };

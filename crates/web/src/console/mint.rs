@@ -47,14 +47,14 @@ pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<M
     console.require_agency()?;
     let (to, amount) = (console.agency, mint.amount.try_into()?);
     let order = Order { request: mint_request(plan::named(&mint.name)?, &to), to, amount, minute: minute() };
-    let is_doubtful = plan::forgotten(&console).await?.contains(&(None, amount)) && !mint.even_if_doubtful;
     let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
+        plan::is_ready(device)?;
         let is_new = device
             .already_paid(&order)
             .map_err(|_| refuse("that name has minted another amount", "name-used"))?
             .is_none();
-        if is_new && is_doubtful {
+        if is_new && !mint.even_if_doubtful && device.maybe_paid(&order)?.is_some() {
             let why = "that amount has been minted before, and this data folder has no record of under what name";
             return Err(refuse(why, "doubtful"));
         }

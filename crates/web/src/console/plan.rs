@@ -1,21 +1,18 @@
 //! Holds a file of grants against what the agency has signed, and signs nothing.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
+use kestrel_agency::compensation::Compensation;
 use kestrel_agency::grants::{Fault, Grant, Sheet};
-use kestrel_lattice::{Address, Amount, LocalBody, Verdict};
+use kestrel_lattice::{Address, Amount, Verdict};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
 use kestrel_wallet::{Order, Refusal};
 
 use super::{Console, SLICE};
-
-/// Sends, by payee and amount, and mints, which have no payee.
-type Forgotten = BTreeSet<(Option<Address>, Amount)>;
 
 /// What paying a file would do.
 #[derive(Default)]
@@ -25,23 +22,23 @@ pub(super) struct Plan {
     /// By line.
     pub faults: Vec<(u64, Fault)>,
     pub reserve: u64,
+    /// For each cheat in the file, what has been paid from his cap, and what is due from it.
+    from_caps: BTreeMap<Address, u64>,
 }
 
 impl Plan {
     pub async fn of(console: &Console, programme: &str, even_if_doubtful: bool, file: Bytes) -> Result<Self, Problem> {
         console.require_agency()?;
         let (programme, agency) = (named(programme)?.to_owned(), console.agency);
-        let forgotten = Arc::new(Some(forgotten(console).await?).filter(|_| !even_if_doubtful).unwrap_or_default());
+        console.handle.with(|device| is_ready(device)).await??;
         let sheet = super::aside(move || Sheet::read(&programme, &file)).await?;
         let sheet = sheet.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
         let mut plan = Self { faults: sheet.faults, ..Self::default() };
         for grants in sheet.grants.chunks(SLICE).map(<[Grant]>::to_vec) {
-            let forgotten = forgotten.clone();
             let turn = console.handle.with(move |device| {
-                grants.iter().for_each(|grant| plan.sort(device, grant, &forgotten));
-                plan
+                grants.iter().try_for_each(|grant| plan.sort(device, grant, even_if_doubtful)).map(|()| plan)
             });
-            plan = turn.await?;
+            plan = turn.await??;
         }
         let reserve =
             move |device: &mut Device<Folder>| device.lattice().account(&agency).map(|it| device.lattice().balance(it));
@@ -50,47 +47,52 @@ impl Plan {
         Ok(plan)
     }
 
-    fn sort(&mut self, device: &Device<Folder>, &Grant { line, request, to, amount }: &Grant, forgotten: &Forgotten) {
-        let (lattice, order) = (device.lattice(), Order { request, to, amount, minute: minute() });
+    fn sort(&mut self, device: &mut Device<Folder>, grant: &Grant, even_if_doubtful: bool) -> Result<(), Refusal> {
+        let mut order = Order { request: grant.request, to: grant.to, amount: grant.amount, minute: minute() };
+        let wallet = device.wallet().ok_or(Refusal::NotReady)?;
+        let paid_under = |prefix: &[u8]| wallet.paid_under(prefix);
+        let mut from_cap = None;
+        if let Some(compensation @ Compensation { cheat, cap }) = grant.compensation {
+            let paid = compensation.paid_to(&grant.to, paid_under);
+            let Ok(rest) = Amount::try_from(grant.amount.cents().saturating_sub(paid)) else {
+                self.paid.push(grant.amount);
+                return Ok(());
+            };
+            (order.request, order.amount) = (compensation.request(&grant.to, paid), rest);
+            let used = || compensation.paid_from_cap(paid_under);
+            from_cap = cap.map(|cap| (self.from_caps.entry(cheat).or_insert_with(used), cap));
+        }
+
+        let is_doubtful = !even_if_doubtful && device.maybe_paid(&order)?.is_some();
+        let (lattice, cents) = (device.lattice(), order.amount.cents());
+        let is_rejected = |at| matches!(lattice.status(at).verdict, Verdict::Lost | Verdict::Unfunded);
         let fault = match device.already_paid(&order) {
             Err(_) => Fault::Changed,
-            Ok(Some(id)) => match lattice.find(&id).map(|at| lattice.status(at).verdict) {
-                Some(Verdict::Lost | Verdict::Unfunded) => Fault::Rejected,
-                _ => return self.paid.push(amount),
-            },
-            Ok(None) if lattice.enrolled(&to).is_none() => Fault::UnknownPayee,
-            Ok(None) if forgotten.contains(&(Some(to), amount)) => Fault::Doubtful,
-            Ok(None) => return self.due.push(order),
+            Ok(Some(id)) if lattice.find(&id).is_some_and(is_rejected) => Fault::Rejected,
+            Ok(Some(_)) => {
+                self.paid.push(order.amount);
+                return Ok(());
+            }
+            Ok(None) if lattice.enrolled(&order.to).is_none() => Fault::UnknownPayee,
+            Ok(None) if is_doubtful => Fault::Doubtful,
+            Ok(None) if from_cap.as_ref().is_some_and(|(used, cap)| cents > cap.saturating_sub(**used)) => {
+                Fault::OverCap
+            }
+            Ok(None) => {
+                from_cap.into_iter().for_each(|(used, _)| *used += cents);
+                self.due.push(order);
+                return Ok(());
+            }
         };
-        self.faults.push((line, fault));
+        self.faults.push((grant.line, fault));
+        Ok(())
     }
 }
 
-/// What the agency has signed that its diary does not know. Only the diary has the idempotency keys, so after the
-/// loss of a disk this is all that stands between a second run and a second payment.
-pub(super) async fn forgotten(console: &Console) -> Result<Forgotten, Problem> {
-    let (agency, mut forgotten) = (console.agency, Forgotten::new());
-    for from in (0..u32::MAX).step_by(SLICE) {
-        let turn = console.handle.with(move |device| {
-            super::has_history(device)?;
-            let lattice = device.lattice();
-            let account = lattice.account(&agency).filter(|_| device.may_sign()).ok_or(Refusal::NotReady)?;
-            let chain: Vec<_> = (from..).take(SLICE).map_while(|seq| lattice.at_seq(account, seq).next()).collect();
-            let unknown = chain.iter().filter(|at| device.is_saved(&lattice.id(**at)).is_none());
-            let bodies = unknown.filter_map(|at| match lattice.record(*at).body {
-                LocalBody::Send { to, amount, .. } => Some((Some(lattice.address(to)), amount)),
-                LocalBody::Mint { amount } => Some((None, amount)),
-                LocalBody::Open | LocalBody::Receive { .. } => None,
-            });
-            Ok::<_, Problem>((bodies.collect::<Vec<_>>(), chain.len() < SLICE))
-        });
-        let (bodies, is_last) = turn.await??;
-        forgotten.extend(bodies);
-        if is_last {
-            break;
-        }
-    }
-    Ok(forgotten)
+/// The agency's node must have its whole chain before it can say what has been paid.
+pub(super) fn is_ready(device: &Device<Folder>) -> Result<(), Problem> {
+    super::has_history(device)?;
+    Ok(device.may_sign().then_some(()).ok_or(Refusal::NotReady)?)
 }
 
 /// The name of a programme or a mint, which must not be blank.

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use kestrel_agency::paper::Paper;
-use kestrel_agency::{DoubleSpend, Fate, Trail};
+use kestrel_agency::{DoubleSpend, Fate, Losses, Trail};
 use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -24,30 +24,30 @@ const FURTHEST_PROOF: usize = 4096;
 
 /// The last search. It stands for a second, or ten times as long as it took, however many pages are asking.
 pub(super) struct Kept {
-    spends: Arc<Vec<DoubleSpend>>,
+    losses: Arc<Losses>,
     until: Instant,
 }
 
 impl Console {
     /// The largest loss first.
-    pub(super) async fn search(&self, afresh: bool) -> Result<Arc<Vec<DoubleSpend>>, Problem> {
+    pub(super) async fn search(&self, afresh: bool) -> Result<Arc<Losses>, Problem> {
         let (mut kept, began) = (self.spends.lock().await, Instant::now());
         if let Some(kept) = kept.as_ref().filter(|kept| !afresh && began < kept.until) {
-            return Ok(kept.spends.clone());
+            return Ok(kept.losses.clone());
         }
         let start = self.handle.with(|device| super::has_history(device).map(|()| Trail::start(device.lattice())));
         let (mut trail, mut is_whole) = (start.await??, false);
         while !is_whole {
             (is_whole, trail) = self.handle.with(move |device| (trail.step(device.lattice(), SLICE), trail)).await?;
         }
-        let spends = super::aside(move || {
-            let mut spends = trail.finish();
-            spends.sort_by_cached_key(|spend| Reverse(spend.lost()));
-            Arc::new(spends)
+        let losses = super::aside(move || {
+            let mut losses = trail.finish();
+            losses.double_spends.sort_by_cached_key(|spend| Reverse(spend.lost()));
+            Arc::new(losses)
         });
-        let spends = spends.await?;
-        *kept = Some(Kept { spends: spends.clone(), until: began + Duration::from_secs(1) + 10 * began.elapsed() });
-        Ok(spends)
+        let losses = losses.await?;
+        *kept = Some(Kept { losses: losses.clone(), until: began + Duration::from_secs(1) + 10 * began.elapsed() });
+        Ok(losses)
     }
 }
 
@@ -63,10 +63,12 @@ pub(super) struct Paging {
 pub(super) struct Spends {
     /// How many there are in all.
     count: usize,
-    /// All that was lost, in cents.
+    /// All that was lost, in cents and net of what was recovered.
     lost: u64,
-    /// The part that is in the file of losses.
+    /// The part that the file of losses pays.
     payable: u64,
+    /// The part that is final but above the caps, and so needs a person's decision.
+    above_cap: u64,
     /// Up to 50, the largest loss first.
     spends: Vec<Spend>,
 }
@@ -87,6 +89,10 @@ struct Spend {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Case {
     spend: Spend,
+    /// The most that is payable for all of this account's double spends. Missing until one has a final loss.
+    cap: Option<u64>,
+    /// The final losses to this account that are above that.
+    above_cap: u64,
     /// The key that signed twice.
     key: Option<String>,
     /// The registrar that enrolled it, unless the agency did.
@@ -122,15 +128,17 @@ struct Flow {
     id: String,
     to: String,
     cents: u64,
+    /// How much of it was recovered for the payee.
+    recovered: u64,
     /// The place in `flows` of the payment that brought its payer the bad money.
     parent: Option<usize>,
     /// `taken` by the payee's phone, `unclaimed`, or `uncovered` even on the losing branch.
     fate: &'static str,
-    /// How much of it the payee did not spend on.
+    /// How much of the rest the payee took and did not spend on.
     lost: u64,
     #[serde(rename = "final")]
     is_final: bool,
-    /// Whether it is in the file of losses.
+    /// Whether it is in the file of losses, where the cap applies.
     payable: bool,
 }
 
@@ -143,12 +151,13 @@ pub(super) async fn list(
     State(console): State<Arc<Console>>,
     Query(Paging { skip }): Query<Paging>,
 ) -> Result<Json<Spends>, Problem> {
-    let spends = console.search(false).await?;
-    let flows = || spends.iter().flat_map(|spend| &spend.flows);
+    let losses = console.search(false).await?;
+    let Losses { double_spends: spends, claims } = &*losses;
     Ok(Json(Spends {
         count: spends.len(),
-        lost: flows().fold(0, |sum, flow| sum.saturating_add(flow.lost)),
-        payable: flows().filter(|flow| flow.is_payable).fold(0, |sum, flow| sum.saturating_add(flow.lost)),
+        lost: spends.iter().map(DoubleSpend::lost).fold(0, u64::saturating_add),
+        payable: claims.iter().map(|loss| loss.payable).fold(0, u64::saturating_add),
+        above_cap: claims.iter().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
         spends: spends.iter().skip(skip).take(PAGE).map(Spend::of).collect(),
     }))
 }
@@ -163,8 +172,9 @@ pub(super) async fn one(
     State(console): State<Arc<Console>>,
     Path((account, seq)): Path<(String, u32)>,
 ) -> Result<Json<Case>, Problem> {
-    let (address, spends): (Address, _) = (account.parse()?, console.search(false).await?);
-    let spend = spends.iter().find(|spend| (spend.account, spend.seq) == (address, seq));
+    let (address, all): (Address, _) = (account.parse()?, console.search(false).await?);
+    let claims = || all.claims.iter().filter(|loss| loss.cheat == address);
+    let spend = all.double_spends.iter().find(|spend| (spend.account, spend.seq) == (address, seq));
     let spend = spend.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such double spend is known here"))?;
     let mut losses: Vec<_> = spend.flows.iter().filter(|flow| flow.lost > 0).collect();
     losses.sort_by_key(|flow| Reverse(flow.lost));
@@ -177,6 +187,8 @@ pub(super) async fn one(
     let (enrolment, branches) = proof.await?;
     Ok(Json(Case {
         spend: Spend::of(spend),
+        cap: claims().next().map(|loss| loss.cap),
+        above_cap: claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
         key: enrolment.as_ref().map(|enrolment| Paper::Key(enrolment.key).to_string()),
         registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),
         branches,
@@ -194,13 +206,23 @@ impl Spend {
 
 impl Flow {
     fn of(flow: &kestrel_agency::Flow) -> Self {
-        let kestrel_agency::Flow { id, to, cents, parent, fate, lost, is_final, is_payable } = *flow;
+        let kestrel_agency::Flow { id, to, cents, recovered, parent, fate, lost, is_final, is_payable, .. } = *flow;
         let fate = match fate {
             Fate::Taken => "taken",
             Fate::Unclaimed => "unclaimed",
             Fate::Uncovered => "uncovered",
         };
-        Self { id: id.to_string(), to: to.to_string(), cents, parent, fate, lost, is_final, payable: is_payable }
+        Self {
+            id: id.to_string(),
+            to: to.to_string(),
+            cents,
+            recovered,
+            parent,
+            fate,
+            lost,
+            is_final,
+            payable: is_payable,
+        }
     }
 }
 

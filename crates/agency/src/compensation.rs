@@ -1,0 +1,160 @@
+//! What the agency pays for losses.
+//!
+//! The blocks cannot tell a cheat's accomplice from his victim, and he can sign her any number of losing payments. So
+//! what is paid for one cheat is capped by what he really had, and anything above needs a [`Decision`].
+//!
+//! Both files of this module are files of grants. Their `cents` is the total that a victim is to have had for one
+//! cheat, so that a later file pays only the difference.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use kestrel_lattice::{Address, Domain, Hash, Network, SecretKey, Signature};
+
+use crate::DoubleSpend;
+
+/// The first line of the file of losses.
+pub const LOSSES_HEADER: &str = "address,cents,double_spender,cap,lost";
+/// The first line of the file of decisions.
+pub const DECISIONS_HEADER: &str = "address,cents,double_spender,by,reason,time,signature";
+
+/// What one person has finally lost to one cheat, in cents and net of recovered money.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Loss {
+    /// Who signed twice.
+    pub cheat: Address,
+    /// Who lost.
+    pub victim: Address,
+    /// How much.
+    pub lost: u64,
+    /// The most that is payable to all of this cheat's victims together.
+    pub cap: u64,
+    /// Her share of that.
+    pub payable: u64,
+}
+
+/// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
+/// losses would let one accomplice take nearly all.
+pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -> Vec<Loss> {
+    let mut sums: BTreeMap<(Address, Address), u64> = BTreeMap::new();
+    for spend in spends {
+        for flow in spend.flows.iter().filter(|flow| flow.is_payable) {
+            let sum = sums.entry((spend.account, flow.to)).or_default();
+            *sum = sum.saturating_add(flow.lost);
+        }
+    }
+    let loss =
+        |((cheat, victim), lost)| Loss { cheat, victim, lost, cap: caps.get(&cheat).copied().unwrap_or(0), payable: 0 };
+    let mut losses: Vec<Loss> = sums.into_iter().map(loss).collect();
+    losses.sort_by_key(|loss| (loss.cheat, loss.lost));
+    for victims in losses.chunk_by_mut(|one, other| one.cheat == other.cheat) {
+        let (mut left, count) = (victims[0].cap, victims.len() as u64);
+        for (loss, unpaid) in victims.iter_mut().zip((1..=count).rev()) {
+            loss.payable = loss.lost.min(left / unpaid);
+            left -= loss.payable;
+        }
+    }
+    losses
+}
+
+/// The file of losses.
+pub fn losses_csv(losses: &[Loss]) -> String {
+    let mut file = format!("{LOSSES_HEADER}\n");
+    for Loss { cheat, victim, lost, cap, payable } in losses {
+        _ = writeln!(file, "{victim},{payable},{cheat},{cap},{lost}");
+    }
+    file
+}
+
+/// A person's decision to pay a victim more than her share of the cap. The agency's key signs it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Decision {
+    /// Who is to be paid.
+    pub victim: Address,
+    /// How much in all for this cheat, her share of the cap included.
+    pub cents: u64,
+    /// Who signed twice.
+    pub cheat: Address,
+    /// The name of the person who decided.
+    pub by: String,
+    /// Why she believes the victim.
+    pub reason: String,
+    /// When, as people read it.
+    pub time: String,
+}
+
+impl Decision {
+    /// Its line in the file of decisions, with the signature.
+    pub fn signed_row(&self, network: &Network, agency: &SecretKey) -> Vec<u8> {
+        let signature = hex::encode(agency.sign(Domain::Decision, &self.subject(network)).0);
+        let Self { victim, cents, cheat, by, reason, time } = self;
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        let row = [&victim.to_string(), &cents.to_string(), &cheat.to_string(), by, reason, time, &signature];
+        writer.write_record(row).expect("memory takes any text");
+        writer.into_inner().expect("memory takes any text")
+    }
+
+    /// Reads a file of decisions. The error is the number of the first that the agency did not sign as it stands.
+    pub fn read_all(network: &Network, file: &[u8]) -> Result<Vec<Self>, usize> {
+        let mut reader = csv::Reader::from_reader(file);
+        let has_header = reader.headers().is_ok_and(|header| header.iter().eq(DECISIONS_HEADER.split(',')));
+        let read = |row: csv::StringRecord| {
+            let [victim, cents, cheat, by, reason, time, signature] = row.iter().collect::<Vec<_>>()[..] else {
+                return None;
+            };
+            let (victim, cents, cheat) = (victim.parse().ok()?, cents.parse().ok()?, cheat.parse().ok()?);
+            let decision = Self { victim, cents, cheat, by: by.into(), reason: reason.into(), time: time.into() };
+            let signature = Signature(hex::decode(signature).ok()?.try_into().ok()?);
+            network.agency().signed(Domain::Decision, &decision.subject(network), &signature).then_some(decision)
+        };
+        let rows = reader.records().zip(1..);
+        rows.map(|(row, number)| row.ok().filter(|_| has_header).and_then(read).ok_or(number)).collect()
+    }
+
+    /// The loss that it is about, unless there is none or it is less than this pays.
+    pub fn loss<'a>(&self, losses: &'a [Loss]) -> Option<&'a Loss> {
+        losses.iter().find(|loss| (loss.cheat, loss.victim) == (self.cheat, self.victim) && self.cents <= loss.lost)
+    }
+
+    fn subject(&self, network: &Network) -> Hash {
+        let Self { victim, cents, cheat, by, reason, time } = self;
+        let bytes = postcard::to_stdvec(&(victim, cents, cheat, by, reason, time));
+        network.subject(&bytes.expect("plain data always serialises"))
+    }
+}
+
+/// What a row of either file is paid for.
+///
+/// A loss can move on to a new victim after it was paid, so the cap must hold over all files, and not only in each. The
+/// idempotency keys of these payments are therefore laid out so that the agency's wallet log can add them up:
+/// 12 bytes for the cheat, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid before.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Compensation {
+    /// Who signed twice.
+    pub cheat: Address,
+    /// His cap. A decision has none.
+    pub cap: Option<u64>,
+}
+
+impl Compensation {
+    /// The idempotency key of the payment to a victim who has had `paid` cents for this cheat.
+    pub fn request(&self, victim: &Address, paid: u64) -> Hash {
+        let key = [self.prefix(self.cap.is_some(), Some(victim)), paid.to_be_bytes().into()].concat();
+        Hash(key.try_into().expect("the parts add up to 32 bytes"))
+    }
+
+    /// What this victim has had for this cheat. `paid_under` adds up the payments whose keys start with some bytes.
+    pub fn paid_to(&self, victim: &Address, paid_under: impl Fn(&[u8]) -> u64) -> u64 {
+        paid_under(&self.prefix(true, Some(victim))).saturating_add(paid_under(&self.prefix(false, Some(victim))))
+    }
+
+    /// What all his victims have had out of the cap.
+    pub fn paid_from_cap(&self, paid_under: impl Fn(&[u8]) -> u64) -> u64 {
+        paid_under(&self.prefix(true, None))
+    }
+
+    fn prefix(&self, is_capped: bool, victim: Option<&Address>) -> Vec<u8> {
+        let cheat = blake3::derive_key("kestrel 2027 compensation", &self.cheat.0);
+        [&cheat[..12], &[u8::from(is_capped)], victim.map_or(&[], |victim| &victim.0[..11])].concat()
+    }
+}

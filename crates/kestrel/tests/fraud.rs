@@ -1,0 +1,132 @@
+//! Cheats and their accomplices try to take goods from a stall, and money from the agency, on real processes.
+#![allow(clippy::unwrap_used)]
+
+use std::cmp::Reverse;
+use std::fs;
+
+use kestrel_adversary::cheat::{Cheat, minute, send};
+use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually, settle};
+use kestrel_lattice::{BlockId, Body};
+use serde_json::Value;
+
+const STALL: usize = 2;
+const CHEAT: usize = 3;
+const FRIEND: usize = 6;
+/// Somebody whose phone is off.
+const AWAY: usize = 10;
+
+fn cluster() -> Cluster {
+    Cluster::new(env!("CARGO_BIN_EXE_kestrel").as_ref())
+}
+
+fn on_her_page(stall: &Process, payment: &BlockId) -> Value {
+    stall.get(&format!("history/{payment}")).1
+}
+
+fn her_money(stall: &Process) -> Value {
+    stall.get("wallet").1["money"].take()
+}
+
+/// Exports and audits the ledger, and returns the rows of the file of losses as (victim, payable, lost).
+fn audited_losses(cluster: &Cluster) -> Vec<(String, u64, u64)> {
+    cluster.command(&["export", "out", "--network", "network.json", "--data", "ledger"]);
+    cluster.command(&["audit", "out", "--network", "network.json"]);
+    let file = fs::read_to_string(cluster.folder().join("out/losses.csv")).unwrap();
+    let rows = file.lines().skip(1).map(|row| row.split(',').collect::<Vec<_>>());
+    rows.map(|row| (row[0].into(), row[1].parse().unwrap(), row[4].parse().unwrap())).collect()
+}
+
+/// A cheat pays the same 50.00 to a mule ten times, each with a lower hash, and the mule buys with it each time.
+#[test]
+fn a_known_cheat_cannot_go_on_buying_through_a_mule() {
+    let cluster = cluster();
+    let (_neighbour, stall) = (cluster.start(1, &[]), cluster.start(STALL, &[1]));
+    eventually("she may sign", || stall.status()["may_sign"] == true);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, FRIEND));
+    let (mut head, own_grant) = mule.sign(&mule.head, vec![send(cluster.addresses[AWAY], GRANT, 0)]);
+    mule.give(&stall, [own_grant]);
+    let mut rivals: Vec<_> = (0..10).map(|n| cheat.sign(&cheat.head, vec![send(head.account, GRANT, n)])).collect();
+    rivals.sort_by_key(|(id, _)| Reverse(id.hash));
+
+    for (round, (source, rival)) in rivals.into_iter().enumerate() {
+        cheat.give(&stall, [rival]);
+        let (paid, run) =
+            mule.sign(&head, vec![Body::Receive { source }, send(cluster.addresses[STALL], GRANT, minute())]);
+        mule.give(&stall, [run]);
+        head = paid;
+        let page = on_her_page(&stall, &paid);
+        let (advice, origin) = if round == 0 { ("accept", "clean") } else { ("risky", "cheat") };
+        assert_eq!([&page["advice"], &page["origin"]], [advice, origin], "round {round}: {page}");
+        assert_eq!(page["covered"], 0);
+    }
+}
+
+/// Each cheat is unknown when he buys, and undoes his payment afterwards.
+#[test]
+fn money_lost_to_flips_counts_against_her_limit_across_a_restart() {
+    let cluster = cluster();
+    let (_neighbour, mut stall) = (cluster.start(1, &[]), cluster.start(STALL, &[1]));
+    for (account, advice) in [(CHEAT, "accept"), (4, "risky"), (5, "risky")] {
+        eventually("she may sign", || stall.status()["may_sign"] == true);
+        let cheat = Cheat::new(&cluster, account);
+        let (paid, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+        cheat.give(&stall, [run]);
+        assert_eq!(on_her_page(&stall, &paid)["advice"], advice, "her own grant is provisional too");
+        let mut rivals = (0..).map(|n| cheat.sign(&cheat.head, vec![send(cluster.addresses[AWAY], GRANT, n)]));
+        cheat.give(&stall, [rivals.find(|(id, _)| id.hash < paid.hash).unwrap().1]);
+        assert_eq!(on_her_page(&stall, &paid)["advice"], "refuse");
+        if account == CHEAT {
+            drop(stall);
+            stall = cluster.start(STALL, &[1]);
+        }
+    }
+    assert_eq!(her_money(&stall)["lost"], 3 * GRANT);
+}
+
+/// A cheat double spends 0.01 to a friend who has 50.00, and the friend buys goods for 50.01.
+#[test]
+fn one_bad_cent_costs_a_stall_one_cent() {
+    let cluster = cluster();
+    let (ledger, gateway) = (cluster.start(0, &[]), cluster.start(1, &[0]));
+    let (cheat, friend) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, FRIEND));
+    cheat.give(&gateway, [cheat.sign(&cheat.head, vec![send(cluster.addresses[AWAY], 1, minute())]).1]);
+    settle(&[&ledger, &gateway]);
+
+    let (neighbour, stall) = (cluster.start(4, &[]), cluster.start(STALL, &[4]));
+    eventually("she may sign", || stall.status()["may_sign"] == true);
+    let (source, cent) = cheat.sign(&cheat.head, vec![send(friend.head.account, 1, minute())]);
+    let goods = vec![Body::Receive { source }, send(cluster.addresses[STALL], GRANT + 1, minute())];
+    let (paid, goods) = friend.sign(&friend.head, goods);
+    cheat.give(&stall, [cent]);
+    friend.give(&stall, [goods]);
+    eventually("she has claimed it", || her_money(&stall)["balance"] == 2 * GRANT + 1);
+
+    drop(neighbour);
+    let _neighbour = cluster.start(4, &[1]);
+    eventually("it is final", || on_her_page(&stall, &paid)["can_flip"] == false);
+    settle(&[&ledger, &gateway, &stall]);
+    let (page, money) = (on_her_page(&stall, &paid), her_money(&stall));
+    assert_eq!((&page["verdict"], &page["moved"]), (&"unfunded".into(), &GRANT.into()));
+    assert_eq!([&money["final"], &money["lost"]], [2 * GRANT, 1]);
+    assert_eq!(ledger.get(&format!("accounts/{}", friend.head.account)).1["balance"], 0);
+    assert!(cluster.command(&["history", "--data", "2"]).contains("50.00 was recovered; that is final"));
+    assert_eq!(audited_losses(&cluster), [(cluster.addresses[STALL].to_string(), 1, 1)]);
+}
+
+/// A cheat whose one grant is spent and final signs 400 rivals that pay it to a friend, who claims them all.
+#[test]
+fn one_grant_cannot_be_farmed_into_payable_losses() {
+    let cluster = cluster();
+    let (ledger, gateway) = (cluster.start(0, &[]), cluster.start(1, &[0]));
+    let (cheat, friend) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, FRIEND));
+    cheat.give(&gateway, [cheat.sign(&cheat.head, vec![send(cluster.addresses[AWAY], GRANT, minute())]).1]);
+    settle(&[&ledger, &gateway]);
+    let rivals = (0..400).map(|n| cheat.sign(&cheat.head, vec![send(friend.head.account, GRANT, n)]));
+    let (sources, rivals): (Vec<_>, Vec<_>) = rivals.unzip();
+    cheat.give(&gateway, rivals);
+    let claims = sources.into_iter().map(|source| Body::Receive { source }).collect();
+    friend.give(&gateway, [friend.sign(&friend.head, claims).1]);
+    eventually("the ledger has them all", || ledger.status()["blocks"] == gateway.status()["blocks"]);
+    settle(&[&ledger, &gateway]);
+    assert_eq!(audited_losses(&cluster), [(friend.head.account.to_string(), GRANT, 400 * GRANT)]);
+}
