@@ -37,7 +37,7 @@ impl Mesh {
         while self.disks_lost(node) == disk && self.history.now() < deadline {
             let call = self.pay_once(node, order).await;
             last = call.told.or(last);
-            if call.status == 422 || last.as_ref().is_some_and(|paid: &Paid| paid.saved) {
+            if [409, 422].contains(&call.status) || last.as_ref().is_some_and(|paid: &Paid| paid.saved) {
                 break;
             }
             tokio::time::sleep(RETRY_AFTER).await;

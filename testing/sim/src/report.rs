@@ -136,7 +136,7 @@ impl Report {
                 sent: pay.call.sent,
                 ..Timed::default()
             });
-            payment.refused |= pay.call.status == 422;
+            payment.refused |= [409, 422].contains(&pay.call.status);
             if let Some(paid) = &pay.call.told {
                 payment.id = Some(&paid.id);
                 payment.saved = payment.saved.or(paid.saved.then_some(entry.t));

@@ -112,8 +112,15 @@ fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut 
         let is_payable = (1..=funds.all_money).contains(&amount) && funds.enrolled.contains(order.to.as_str());
         require(is_payable || call.told.is_none(), "which cannot be paid");
         // 401 is a token that a restart has replaced.
-        let is_known = call.told.is_some() || [0, 401, 422, 503].contains(&call.status);
+        let is_known = call.told.is_some() || [0, 401, 409, 422, 503].contains(&call.status);
         require(is_known, "which is no answer of the contract");
+        if call.status == 409 {
+            let is_forgotten = |send: &Block| key.disk > 0 || record.before.contains_key(&send.id);
+            let mut alike = record.ledger.values().filter(|send| terms(send) == wanted(key.log, order));
+            require(alike.any(is_forgotten), "which is like no payment that it can have forgotten");
+            let is_answered = |(answered, pay): &(f64, &Pay)| *answered < call.sent && pay.call.told.is_some();
+            require(!key.tries.iter().any(is_answered), "whose key it knew");
+        }
         if call.status == 422 {
             let signed = |(answered, pay): &(f64, &Pay)| {
                 *answered < call.sent && pay.call.told.is_some() && is_same(&pay.order, order)
@@ -133,7 +140,7 @@ fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings
     for key in keys {
         let ids = key.ids();
         if ids.is_empty() {
-            let open = key.tries.iter().filter(|(_, pay)| ![401, 422, 503].contains(&pay.call.status));
+            let open = key.tries.iter().filter(|(_, pay)| ![401, 409, 422, 503].contains(&pay.call.status));
             for terms in open.map(|(_, pay)| wanted(key.log, &pay.order)).collect::<BTreeSet<_>>() {
                 *unanswered.entry(terms).or_default() += 1;
             }

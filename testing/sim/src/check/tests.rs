@@ -310,6 +310,7 @@ fn a_key_must_sign_one_block_and_a_refusal_none() {
             ("cannot be paid", &[("history", "'amount':50", "'amount':0")]),
             ("cannot be paid", &[("history", "'to':'A','amount':50", "'to':'Z','amount':50")]),
             ("a good payment", &[("history", "'amount':0", "'amount':3")]),
+            ("can have forgotten", &[("history", "'status':422", "'status':409")]),
             ("no answer of the contract", &[("history", "'status':422", "'status':500")]),
             ("did not say what", &[("history", "'moved':10,", "")]),
             ("with saved=false", &[("history", "'status':202", "'status':201")]),
