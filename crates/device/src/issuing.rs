@@ -2,7 +2,6 @@
 
 use kestrel_lattice::{Block, BlockId, Enrolment, PublicKey};
 use kestrel_store::Disk;
-use kestrel_sync::gossip::Item;
 use kestrel_wallet::{Order, Refusal};
 
 use super::Device;
@@ -25,7 +24,7 @@ impl<D: Disk> Device<D> {
             }
             Ok(())
         });
-        last.into_iter().for_each(|at| self.gossip.announce(Item::head(&self.lattice, at), None));
+        last.into_iter().for_each(|at| self.gossip.announce(at, None));
         outcome
     }
 
@@ -35,7 +34,7 @@ impl<D: Disk> Device<D> {
         let open = Block::open(enrolment.clone());
         let id = self.lattice.network().id(&open);
         let at = self.admit(|lattice| lattice.insert(&id, &open, None));
-        self.gossip.announce(Item::head(&self.lattice, at), None);
+        self.gossip.announce(at, None);
         // If the disk is full, the phone still brings its own `open` when it starts.
         self.keep_all();
         Some(enrolment)

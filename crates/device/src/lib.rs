@@ -60,8 +60,6 @@ pub struct Device<D: Disk> {
     /// The latest time that it was told, and when it next wants waking.
     clock: Clock,
     actions: Vec<Action>,
-    /// Receipts, which may leave only if the next commit succeeds.
-    promises: Vec<Action>,
     /// The blocks below this are durable in the log, or are this wallet's own and in its diary.
     grounded: u32,
     /// The log has a block of this wallet's that may not be durable there. Tools read only the log.
@@ -70,6 +68,8 @@ pub struct Device<D: Disk> {
     failure: Option<io::Error>,
     storage_full: bool,
     alarmed: bool,
+    /// The uncounted checkpoint that was last logged.
+    uncounted: Option<u64>,
     heard: BTreeMap<&'static str, u64>,
     /// Only the ledger has one.
     ledger: Option<settlement::Ledger>,
@@ -80,7 +80,7 @@ pub struct Device<D: Disk> {
 struct Owner<D: Disk> {
     wallet: Wallet,
     diary: Diary<D::File>,
-    memory: recall::Memory,
+    recall: recall::Recall,
     /// How many payments of each payer have been claimed lately.
     claimed: Meter,
     last_signed: Option<BlockId>,
@@ -90,8 +90,9 @@ struct Owner<D: Disk> {
 
 struct Neighbour {
     key: PublicKey,
-    recall: recall::Conversation,
-    witness: witness::Conversation,
+    recall: recall::Exchange,
+    witness: witness::Witness,
+    payer: witness::Payer,
     heard_at: Option<Duration>,
 }
 
@@ -115,9 +116,9 @@ impl<D: Disk> Device<D> {
                 wallet.record(&mut lattice, note);
             }
             lattice.update();
-            let memory = recall::Memory::new(lattice.store().is_caught_up());
+            let recall = recall::Recall::new(lattice.store().is_caught_up());
             owner =
-                Some(Owner { wallet, diary, memory, claimed: paying::claims(), last_signed: None, has_signed: false });
+                Some(Owner { wallet, diary, recall, claimed: paying::claims(), last_signed: None, has_signed: false });
         }
         let ledger = (identity.key.public() == *network.ledger()).then(settlement::Ledger::new);
         let role = Role::of(network, &identity.address());
@@ -126,7 +127,7 @@ impl<D: Disk> Device<D> {
             budgets: Budgets::default(),
             config: Config::DEFAULT,
             sessions: Sessions::open(&lattice, disk.pieces(), identity.key.clone(), identity.enrolment.clone(), &seed),
-            gossip: Gossip::new(role),
+            gossip: Gossip::new(role, &seed),
             identity,
             lattice,
             owner,
@@ -137,12 +138,12 @@ impl<D: Disk> Device<D> {
             jobs: Vec::new(),
             clock: Clock::default(),
             actions: Vec::new(),
-            promises: Vec::new(),
             grounded: 0,
             must_sync,
             failure: None,
             storage_full: false,
             alarmed: false,
+            uncounted: None,
             heard: BTreeMap::new(),
             ledger,
             disk,
@@ -160,9 +161,9 @@ impl<D: Disk> Device<D> {
         if !self.lets_in(&key) {
             return self.actions.push(Action::Close(peer));
         }
-        self.neighbours
-            .insert(peer, Neighbour { key, recall: Default::default(), witness: Default::default(), heard_at: None });
-        self.gossip.link_up(peer, Role::of(self.lattice.network(), &key.address()));
+        let (recall, witness, payer) = Default::default();
+        self.neighbours.insert(peer, Neighbour { key, recall, witness, payer, heard_at: None });
+        self.gossip.link_up(&self.clock, peer, key.address(), Role::of(self.lattice.network(), &key.address()));
         self.feed.link_up(peer);
         self.sessions.link_up(&self.clock, &self.lattice, peer, key.address());
     }
@@ -184,7 +185,7 @@ impl<D: Disk> Device<D> {
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
-        let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message, now));
+        let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message));
         self.lattice.update();
         if let Err(offence) = handled {
             tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
@@ -197,25 +198,28 @@ impl<D: Disk> Device<D> {
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.clock.advance(now);
         self.poll_sessions();
-        self.recall(now);
+        self.recall();
         self.claim();
-        self.seek_witnesses(now);
+        self.seek_witnesses();
         self.watch_for_equivocation();
 
         self.commit();
-        if !self.storage_full && (std::mem::take(&mut self.must_sync) || !self.promises.is_empty()) {
-            self.sync_log();
-            self.actions.append(&mut self.promises);
+        if !self.storage_full {
+            let receipts = self.take_due_receipts();
+            if std::mem::take(&mut self.must_sync) || !receipts.is_empty() {
+                self.sync_log();
+                self.actions.extend(receipts);
+            }
         }
-        self.promises.clear();
         self.failure.take().map_or(Ok(()), Err)?;
-        for (peer, message) in self.feed.poll(now, &self.lattice, |at| self.gossip.withholds(at)) {
+        for (peer, message) in self.gossip.poll(&self.clock, &self.lattice, self.feed.upstream(&self.clock)) {
+            self.send(peer, Message::Gossip(message));
+        }
+        for (peer, message) in self.feed.poll(&self.clock, &self.lattice, &self.gossip) {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
-        for (peer, message) in self.gossip.poll(now, &self.lattice, self.feed.upstream(now)) {
-            self.send(peer, Message::Gossip(message));
-        }
+        self.log_uncounted();
         Ok(std::mem::take(&mut self.actions))
     }
 
@@ -254,7 +258,13 @@ impl<D: Disk> Device<D> {
 
     /// Whether checkpoints are arriving.
     pub fn is_fed(&self) -> bool {
-        self.feed.is_flowing(self.clock.now())
+        self.feed.is_flowing(&self.clock)
+    }
+
+    /// The number of the next checkpoint, if that or a later one has been held for some seconds and none has counted.
+    /// Nothing more becomes final here until it does.
+    pub fn uncounted_checkpoint(&self) -> Option<u64> {
+        self.gossip.uncounted_checkpoint()
     }
 
     /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
@@ -262,37 +272,31 @@ impl<D: Disk> Device<D> {
         self.storage_full
     }
 
-    fn handle(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
-        if !message.has_runs() {
-            return self.dispatch(peer, message, now);
+    fn handle(&mut self, peer: Peer, message: Message) -> Result<(), Offence> {
+        let (key, known, is_charged) = (self.neighbours[&peer].key.address(), self.lattice.len(), message.has_runs());
+        let handled = self.dispatch(peer, message);
+        if is_charged {
+            self.budgets.charge(self.clock.now(), &self.lattice, key, known);
         }
-        let (key, known) = (self.neighbours[&peer].key.address(), self.lattice.len());
-        if !self.budgets.has_some(self.clock.now(), &key) {
-            return Ok(());
-        }
-        let handled = self.dispatch(peer, message, now);
-        self.budgets.charge(self.clock.now(), &self.lattice, key, known);
         handled
     }
 
-    fn dispatch(&mut self, peer: Peer, message: Message, now: Duration) -> Result<(), Offence> {
+    fn dispatch(&mut self, peer: Peer, message: Message) -> Result<(), Offence> {
+        let sender = self.sender(peer);
         match message {
-            Message::Keep(_)
-            | Message::Feed(feed::Message::Settled(_))
-            | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoint(_))
+            Message::Feed(feed::Message::Push(..))
+            | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoints(_))
                 if self.storage_full => {}
+            Message::Session(_) if message.has_runs() && sender.allowance == 0 => {}
             Message::Optional { .. } => {}
-            Message::Keep(run) => self.keep(peer, &run)?,
-            Message::KeepFrom(seq) => self.resend_from(peer, seq),
+            Message::Keep(run) => self.keep(peer, run)?,
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
-            Message::WantVoucher => self.return_voucher(peer),
-            Message::Voucher(_) => {}
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
             }
-            Message::Gossip(message) => self.gossip.receive(now, &mut self.lattice, peer, message)?,
-            Message::Feed(message) => self.feed.receive(now, &mut self.lattice, peer, message),
+            Message::Gossip(message) => self.gossip.receive(&self.clock, &mut self.lattice, sender, message)?,
+            Message::Feed(message) => self.feed.receive(&self.clock, &mut self.lattice, peer, message),
             Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
         }
         Ok(())
@@ -306,6 +310,21 @@ impl<D: Disk> Device<D> {
                 "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
             );
         }
+    }
+
+    fn log_uncounted(&mut self) {
+        match (std::mem::replace(&mut self.uncounted, self.gossip.uncounted_checkpoint()), self.uncounted) {
+            (before, Some(number)) if before != Some(number) => {
+                tracing::warn!(number, "a checkpoint cannot be counted, so nothing more is final here until it is")
+            }
+            (Some(number), None) => tracing::info!(number, "the checkpoint has been counted"),
+            _ => {}
+        }
+    }
+
+    fn sender(&self, peer: Peer) -> gossip::Sender {
+        let key = self.neighbours[&peer].key.address();
+        gossip::Sender { peer, allowance: self.budgets.allowance(self.clock.now(), &self.lattice, &key) }
     }
 
     /// Writes the log, once the diary is sure of every block in it that was signed here.

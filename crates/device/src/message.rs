@@ -1,7 +1,7 @@
 //! All that one device can say to another. `docs/protocol.md` has the table.
 
-use kestrel_lattice::{Checkpoint, Enrolment, PublicKey};
-use kestrel_sync::gossip::{self, Item};
+use kestrel_lattice::{BlockId, Checkpoint, PublicKey};
+use kestrel_sync::gossip::{self, Name};
 use kestrel_sync::{Run, feed, session, transfer};
 use kestrel_wallet::Receipt;
 use serde::{Deserialize, Serialize};
@@ -19,26 +19,20 @@ pub enum Message {
     },
     /// Be the witness of these blocks of mine.
     Keep(Run),
-    /// I cannot yet: start from this sequence number.
-    KeepFrom(u32),
     /// They are on my disk.
     Receipt(Receipt),
     /// What do you hold of my account? I hold a chain this long.
     Recall(u32),
-    /// The answer.
+    /// The answer. If the sender has not caught up, it answers again when it has.
     Recalled {
         /// Whether I have caught up since I was last empty. If not, my not knowing of a block means nothing.
         caught_up: bool,
         /// Your highest head, if I hold any block of yours.
-        head: Option<Item>,
+        head: Option<BlockId>,
         /// Why you should believe me, if it is beyond your chain.
         evidence: Option<Box<Evidence>>,
     },
-    /// I have lost my voucher: give me the one in my `open`.
-    WantVoucher,
-    /// The answer.
-    Voucher(Box<Enrolment>),
-    /// The live path.
+    /// Announcing and fetching blocks and checkpoints.
     Gossip(gossip::Message),
     /// Checkpoints, as they start to count.
     Feed(feed::Message),
@@ -84,9 +78,9 @@ impl Message {
     pub fn purpose(&self) -> &'static str {
         match self {
             Self::Gossip(gossip::Message::Have(_) | gossip::Message::Want(_)) => "news",
-            Self::Gossip(_) => "runs",
+            Self::Gossip(gossip::Message::Runs(_)) => "runs",
             Self::Optional { .. } => "skipped",
-            Self::Feed(_) => "feed",
+            Self::Gossip(_) | Self::Feed(_) => "feed",
             Self::Session(session::Message::Transfer(_)) => "transfer",
             Self::Session(_) => "session",
             _ => "wallet",
@@ -105,8 +99,7 @@ impl Message {
     pub fn can_wait(&self) -> bool {
         matches!(
             self,
-            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_))
-                | Self::Feed(feed::Message::Counted(_))
+            Self::Gossip(gossip::Message::Have(_) | gossip::Message::Runs(_) | gossip::Message::Tip { .. })
                 | Self::Session(session::Message::Status(_))
         )
     }
@@ -114,19 +107,22 @@ impl Message {
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Keep(_) | Self::KeepFrom(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => {
-                Lane::Urgent
-            }
-            Self::WantVoucher | Self::Voucher(_) => Lane::Urgent,
+            Self::Keep(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => Lane::Urgent,
             Self::Optional { .. } => Lane::Bulk,
-            Self::Feed(feed::Message::Settled(_)) => Lane::News,
-            Self::Gossip(gossip::Message::Want(_)) | Self::Feed(_) => Lane::Urgent,
+            Self::Feed(feed::Message::Push(..)) => Lane::News,
+            Self::Gossip(gossip::Message::Want(_) | gossip::Message::Tip { .. }) | Self::Feed(_) => Lane::Urgent,
             Self::Session(session::Message::Transfer(transfer::Message::Want(..))) => Lane::Urgent,
             Self::Session(session::Message::Transfer(transfer::Message::Piece(..))) => Lane::Bulk,
             // They go before their bundle's pieces, and what is said about that bundle goes past them.
             Self::Session(session::Message::Forks(_)) => Lane::Bulk,
+            // A witness or a checkpoint may be waiting for a block that was asked for by its whole id.
+            Self::Gossip(gossip::Message::Runs(runs))
+                if runs.iter().any(|(name, _)| matches!(name, Name::Whole(_))) =>
+            {
+                Lane::News
+            }
             // On a full link these pile up, and the session that would put an end to that must not wait behind them.
-            Self::Gossip(gossip::Message::Runs(_)) => Lane::Bulk,
+            Self::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoints(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Session(_) => Lane::News,
         }
     }

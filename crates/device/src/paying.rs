@@ -5,7 +5,6 @@ use std::time::Duration;
 use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::Meter;
-use kestrel_sync::gossip::Item;
 use kestrel_wallet::{Note, Order, Refusal, Wallet};
 
 use super::Device;
@@ -92,7 +91,7 @@ impl<D: Disk> Device<D> {
 
     pub(super) fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
         let at = self.sign_quietly(note)?;
-        self.gossip.announce(Item::head(&self.lattice, at), None);
+        self.gossip.announce(at, None);
         Ok(self.lattice.id(at))
     }
 

@@ -4,7 +4,6 @@ use kestrel_lattice::Lattice;
 use kestrel_store::{Disk, File, Log};
 use kestrel_sync::Config;
 use kestrel_sync::bundle::Admission;
-use kestrel_sync::gossip::Item;
 use kestrel_sync::session::{Context, Finished, Health, Job, Output, Sessions};
 use kestrel_sync::transfer::Progress;
 
@@ -48,9 +47,9 @@ impl<D: Disk> Device<D> {
         self.config = config;
     }
 
-    /// Whether it has once had all that a peer had.
+    /// Whether it has once had all that a peer had, and has no [`Device::uncounted_checkpoint`].
     pub fn is_caught_up(&self) -> bool {
-        self.lattice.store().is_caught_up()
+        self.lattice.store().is_caught_up() && self.uncounted_checkpoint().is_none()
     }
 
     /// How far a large merge has got, if one is under way.
@@ -70,10 +69,11 @@ impl<D: Disk> Device<D> {
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
         let most = MOST_BACKLOG * if self.is_fed() { 4 } else { 1 };
         for &peer in self.neighbours.keys() {
-            if self.gossip.give_up_if_swamped(peer, most) {
+            if self.gossip.drop_backlog(peer, most) {
                 self.sessions.fall_behind(peer);
             }
             self.gossip.hold(peer, self.sessions.is_paused_by(peer));
+            self.gossip.pause(peer, self.storage_full || self.sessions.is_bringing(&self.clock, peer));
         }
         self.take_outputs();
         self.with_sessions(|sessions, cx| sessions.poll(cx));
@@ -95,12 +95,8 @@ impl<D: Disk> Device<D> {
             match output {
                 Output::Send(peer, message) => self.send(peer, Message::Session(message)),
                 Output::Run(job) => self.jobs.push(job),
-                Output::Started(peer) => {
-                    let numbers = self.lattice.equivocation().into_iter().chain([self.lattice.last_checkpoint().0]);
-                    let checkpoints = numbers.flat_map(|number| self.lattice.checkpoints_numbered(number));
-                    self.gossip.cover(peer, checkpoints.map(|checkpoint| Item::checkpoint(&self.lattice, &checkpoint)));
-                }
-                Output::Announce(peer, at) => self.gossip.announce(Item::head(&self.lattice, at), Some(peer)),
+                Output::Started(peer) => self.gossip.drop_held(peer),
+                Output::Announce(peer, at) => self.gossip.announce(at, Some(peer)),
                 Output::Sync => self.sync_admitted(),
                 Output::CaughtUp => self.lattice.store_mut().set_caught_up(true),
             }

@@ -88,7 +88,7 @@ impl<D: Disk> Device<D> {
 
     /// Each neighbour that has said how many checkpoints it has, and that number. A restarted ledger waits for these.
     pub fn peer_checkpoints(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.neighbours.iter().filter_map(|(peer, it)| Some((it.key.address(), self.feed.claimed_by(*peer)?)))
+        self.neighbours.iter().filter_map(|(peer, it)| Some((it.key.address(), self.gossip.tip(*peer)?)))
     }
 
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.

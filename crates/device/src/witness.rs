@@ -1,123 +1,98 @@
-//! "Saved": the payer asks every neighbour to keep its block, and the first receipt is enough.
+//! "Saved": the payer asks every neighbour to keep her block, and the first receipt is enough.
+//!
+//! She asks each link once. From then on it is the witness that fetches whatever it lacks, by whole id: the blocks
+//! before hers, and the sends that her money comes from. So a witness can pass on all that the payment rests on.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Body, Ref};
+use kestrel_lattice::{BlockId, Proof, Ref};
 use kestrel_store::Disk;
-use kestrel_sync::gossip::{self, Item};
-use kestrel_sync::{BadRun, Peer, Run};
+use kestrel_sync::gossip::{self, missing_funds};
+use kestrel_sync::{Peer, Run, Timer};
 use kestrel_wallet::{Note, Receipt};
 
 use super::{Action, Device, Message, Offence};
 
-const ASK_AGAIN: Duration = Duration::from_secs(2);
-/// While a request is unanswered, the next waits this long, so that a busy stall's payments share one.
-const GATHER: Duration = Duration::from_millis(100);
-/// A neighbour that lacks much of our chain is sent it only if no other has answered in this long.
-const LAST_RESORT: Duration = Duration::from_millis(400);
 /// Gossip has usually given a neighbour our earlier blocks. Sending a few anyway often saves a round trip.
 const SPARE_BLOCKS: u32 = 8;
+/// A witness remembers so many of one link's requests, and asks for so many sources on their behalf.
+const MOST_REQUESTS: usize = 64;
+const MOST_SOURCES: usize = 4096;
 
 /// How far one neighbour has got as our witness.
 #[derive(Default)]
-pub(super) struct Conversation {
+pub(super) struct Witness {
     /// It is known to hold our chain below this.
     height: u32,
-    /// It has said that it lacks all above that.
-    is_behind: bool,
+    /// It has shown that it lacks little of our chain, and so can be a witness at little cost.
+    is_current: bool,
+    /// Since when a payment has waited that it was not asked to keep.
+    spared_since: Option<Duration>,
+    /// The last block that it was asked to keep, and when.
     asked: Option<(Ref, Duration)>,
-    /// The oldest unsaved payment, and since when it has been that.
-    oldest: Option<(BlockId, Duration)>,
 }
 
-impl Conversation {
-    pub fn learn_height(&mut self, head: Option<u32>) {
-        self.height = head.map_or(0, |seq| seq + 1);
+/// What one neighbour has asked us to keep, and has no receipt for yet.
+#[derive(Default)]
+pub(super) struct Payer {
+    /// Oldest first.
+    requests: VecDeque<BlockId>,
+    /// When the last came, or was asked for again.
+    heard_at: Duration,
+    /// The sources that it has been asked for.
+    sources: BTreeSet<BlockId>,
+}
+
+impl Witness {
+    /// It holds our chain, which is `ours` long, below `height`.
+    pub fn holds(&mut self, height: u32, ours: u32) {
+        (self.height, self.is_current) = (height, height + SPARE_BLOCKS >= ours);
     }
 }
 
+/// The payer's side.
 impl<D: Disk> Device<D> {
     /// Asks for the newest payment only, since its receipt covers those before it.
-    pub(super) fn seek_witnesses(&mut self, now: Duration) {
+    pub(super) fn seek_witnesses(&mut self) {
         let Some(owner) = &self.owner else { return };
         let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
-        let (me, seq) = (self.identity.address(), self.lattice.record(newest).seq);
-        let oldest = owner.wallet.unsaved().first();
-        let all_behind = self.neighbours.values().all(|neighbour| neighbour.witness.is_behind);
-        let spare = seq.saturating_sub(SPARE_BLOCKS);
-        for (&peer, neighbour) in &mut self.neighbours {
-            let talk = &mut neighbour.witness;
-            talk.oldest = talk.oldest.filter(|(id, _)| Some(id) == oldest).or(oldest.map(|id| (*id, now)));
-            // Long runs go one at a time, or each new payment would add another to a link that is already full.
-            let flying = talk.asked.map(|(asked, at)| (self.lattice.record(asked).seq, at));
-            let flying = flying.filter(|(sent, at)| (talk.height..seq).contains(sent) && now < *at + ASK_AGAIN);
-            let has_room = !talk.is_behind && flying.is_none_or(|(_, at)| now >= at + GATHER);
-            let due = talk.asked.is_none_or(|(asked, at)| asked != newest && has_room || now >= at + ASK_AGAIN);
-            let is_needed = !talk.is_behind || all_behind || talk.oldest.is_some_and(|(_, at)| now >= at + LAST_RESORT);
-            if due && is_needed && neighbour.key.address() != me {
-                talk.asked = Some((newest, now));
-                // Sending again what is on its way would make each request longer the fuller the link is.
-                let next = flying.map_or(talk.height.max(spare), |(sent, _)| sent + 1);
-                let from = if talk.is_behind { talk.height } else { next };
-                let run = Run::own(&self.lattice, newest, from, &self.identity.key);
-                self.actions.extend(run.map(|run| Action::Send(peer, Message::Keep(run))));
+        let has_choice = self.neighbours.values().any(|neighbour| neighbour.witness.is_current);
+        let id = self.lattice.id(newest);
+        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, it)| it.key.address() != id.account) {
+            let witness = &mut neighbour.witness;
+            if witness.asked.is_some_and(|(asked, _)| asked == newest) {
+                continue;
             }
-        }
-    }
-
-    pub(super) fn keep(&mut self, peer: Peer, run: &Run) -> Result<(), Offence> {
-        if run.account != self.neighbours[&peer].key.address() {
-            return Err(Offence::NotItsOwn);
-        }
-        let known = self.lattice.len();
-        match Run::admit(&mut self.lattice, [run].into_iter())[0] {
-            // It came in part of a large bundle, and the run's signature cannot be added to it now.
-            Ok(last) if !self.lattice.is_provable(last) => {}
-            Ok(last) => {
-                if last.0 >= known {
-                    self.gossip.announce(Item::head(&self.lattice, last), Some(peer));
-                    self.press_payees(run);
+            // One that would have to fetch much of our chain is asked only if the others do not answer.
+            if has_choice && !witness.is_current {
+                let since = *witness.spared_since.get_or_insert(self.clock.now());
+                if !self.clock.expired(Timer::LastResortWitness, since) {
+                    continue;
                 }
-                let receipt = Receipt::sign(&self.identity.key, self.lattice.id(last));
-                self.promises.push(Action::Send(peer, Message::Receipt(receipt)));
             }
-            Err(BadRun::Unrooted) => self.send(peer, Message::KeepFrom(run.earlier_start(&self.lattice))),
-            Err(BadRun::Unchecked) => {}
-            Err(bad) => return Err(gossip::Offence::Run(bad).into()),
-        }
-        Ok(())
-    }
-
-    /// A payee who is out of the payer's range, but in ours, should not have to wait for the gossip's beat.
-    fn press_payees(&mut self, run: &Run) {
-        for (&peer, neighbour) in &self.neighbours {
-            let address = neighbour.key.address();
-            if run.bodies.iter().any(|body| matches!(body, Body::Send { to, .. } if *to == address)) {
-                self.gossip.press(peer);
-            }
-        }
-    }
-
-    pub(super) fn resend_from(&mut self, peer: Peer, seq: u32) {
-        let talk = self.neighbours.get_mut(&peer).map(|neighbour| &mut neighbour.witness);
-        if let Some(talk) = talk.filter(|talk| !talk.is_behind || talk.height != seq) {
-            (talk.height, talk.is_behind, talk.asked) = (seq, true, None);
+            let unanswered = witness.asked.map(|(asked, at)| (self.lattice.record(asked).seq, at));
+            let from = match unanswered.filter(|(seq, _)| (witness.height..id.seq).contains(seq)) {
+                // A busy stall's payments share one request.
+                Some((_, at)) if !self.clock.expired(Timer::WitnessBatch, at) => continue,
+                Some((seq, _)) => seq + 1,
+                None => witness.height.max(id.seq.saturating_sub(SPARE_BLOCKS)),
+            };
+            witness.asked = Some((newest, self.clock.now()));
+            // The block may have come back from a peer without its signature.
+            let signed = self.lattice.signed(newest).unwrap_or_else(|| self.identity.key.sign_block(&id));
+            let run = Run { proof: Some(Proof::Signed(signed)), ..Run::ending_at(&self.lattice, newest, from) };
+            self.actions.push(Action::Send(peer, Message::Keep(run)));
         }
     }
 
     pub(super) fn take_receipt(&mut self, peer: Peer, receipt: Receipt) -> Result<(), Offence> {
         let (Some(owner), Some(neighbour)) = (&mut self.owner, self.neighbours.get_mut(&peer)) else { return Ok(()) };
         // The signature covers only the hash, so the rest of the id is checked against the block that we hold.
-        let ours =
-            self.lattice.find(&receipt.id).filter(|at| self.lattice.record(*at).account == owner.wallet.account());
-        let Some(kept) = ours else { return Ok(()) };
-        let talk = &mut neighbour.witness;
-        talk.is_behind &= talk.asked.is_some_and(|(asked, _)| asked != kept);
-        if talk.is_behind && talk.height <= receipt.id.seq {
-            // A long chain goes in several runs, and the next need not wait.
-            talk.asked = None;
+        if receipt.id.account != self.identity.address() || self.lattice.find(&receipt.id).is_none() {
+            return Ok(());
         }
-        talk.height = receipt.id.seq + 1;
+        neighbour.witness.holds(receipt.id.seq + 1, receipt.id.seq + 1);
         if owner.wallet.unsaved().first().is_none_or(|oldest| oldest.seq > receipt.id.seq) {
             return Ok(());
         }
@@ -128,6 +103,71 @@ impl<D: Disk> Device<D> {
         // If this note is lost, the wallet just asks again after its next start.
         _ = owner.diary.write(&note);
         self.actions.extend(owner.wallet.record(&mut self.lattice, note).into_iter().map(Action::Saved));
+        self.neighbours.values_mut().for_each(|neighbour| neighbour.witness.spared_since = None);
         Ok(())
+    }
+}
+
+/// The witness's side.
+impl<D: Disk> Device<D> {
+    pub(super) fn keep(&mut self, peer: Peer, run: Run) -> Result<(), Offence> {
+        if run.account != self.neighbours[&peer].key.address() {
+            return Err(Offence::NotItsOwn);
+        }
+        let sender = self.sender(peer);
+        let id = if self.storage_full || sender.allowance == 0 {
+            run.last_id(self.lattice.network())
+        } else {
+            self.gossip.receive_run(&self.clock, &mut self.lattice, sender, run)
+        };
+        let payer = &mut self.neighbours.get_mut(&peer).expect("only a neighbour is heard").payer;
+        payer.requests.truncate(MOST_REQUESTS - 1);
+        payer.requests.push_back(id.map_err(gossip::Offence::Run)?);
+        payer.heard_at = self.clock.now();
+        Ok(())
+    }
+
+    /// The receipts that are due. They may leave only once the log, which has just been written, is synced.
+    pub(super) fn take_due_receipts(&mut self) -> Vec<Action> {
+        let asking = self.neighbours.iter().filter(|(_, it)| !it.payer.requests.is_empty()).map(|(peer, _)| *peer);
+        let asking: Vec<Peer> = asking.collect();
+        let receipt = |peer| {
+            let id = self.take_kept(peer)?;
+            Some(Action::Send(peer, Message::Receipt(Receipt::sign(&self.identity.key, id))))
+        };
+        asking.into_iter().filter_map(receipt).collect()
+    }
+
+    /// The latest request of a peer that has been met, if any has. Otherwise it asks for what is lacking.
+    fn take_kept(&mut self, peer: Peer) -> Option<BlockId> {
+        let (has_budget, lattice) = (self.sender(peer).allowance > 0, &self.lattice);
+        let payer = &mut self.neighbours.get_mut(&peer)?.payer;
+        // A block that came in a slice of a large bundle has no proof until a later slice.
+        let held = |(index, id)| Some((index, lattice.find(id).filter(|at| lattice.is_provable(*at))?));
+        let Some((index, at)) = payer.requests.iter().enumerate().rev().find_map(held) else {
+            // The run may have come when there was no room or budget for it.
+            if self.clock.expired(Timer::WitnessRefetch, payer.heard_at) {
+                payer.heard_at = self.clock.now();
+                self.clock.expired(Timer::WitnessRefetch, payer.heard_at);
+                let missing = payer.requests.back().filter(|id| has_budget && lattice.find(id).is_none());
+                self.gossip.fetch(peer, *missing?);
+            }
+            return None;
+        };
+        // While this node catches up from the payer in bulk, her whole past is on its way, and may be minutes long.
+        let funds = if self.gossip.is_paused(peer) { Vec::new() } else { missing_funds(lattice, at) };
+        for source in &funds {
+            if payer.sources.len() < MOST_SOURCES && payer.sources.insert(*source) {
+                self.gossip.fetch(peer, *source);
+            }
+        }
+        if funds.iter().any(|source| self.gossip.is_fetching(peer, *source)) {
+            return None;
+        }
+        let id = payer.requests.drain(..=index).next_back();
+        if payer.requests.is_empty() {
+            payer.sources.clear();
+        }
+        id
     }
 }

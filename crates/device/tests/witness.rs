@@ -1,10 +1,11 @@
-//! A receipt is worth something only if the witness could pass the block on.
+//! A receipt is worth something only if the witness could pass the block on, and all that it rests on.
+#![allow(clippy::unwrap_used)]
 
 use std::time::Duration;
 
 use kestrel_device::{Action, Device, Message};
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, Proof};
+use kestrel_lattice::{Block, Body, Proof, StoredProof, Verdict};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Peer, Run};
 use kestrel_wallet::Identity;
@@ -27,4 +28,48 @@ fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
         let actions = witness.flush(Duration::ZERO).unwrap();
         assert_eq!(actions.iter().any(|action| matches!(action, Action::Send(_, Message::Receipt(_)))), is_kept);
     }
+}
+
+#[test]
+fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_gives_a_receipt() {
+    let fixture = Fixture::new(1);
+    let [mut payer, mut witness] = [2, 3].map(|who| {
+        let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
+        let mut device = Device::open(MemoryDisk::default(), &fixture.network, identity, [0; 32]).unwrap();
+        device.link_up(Peer(0), fixture.key(5 - who).public());
+        device
+    });
+    let payment = payer.admit(|lattice| {
+        let mut sign = |who: u64, bodies: Vec<Body>| {
+            let mut head = lattice.insert(&fixture.network.id(&fixture.open(who)), &fixture.open(who), None);
+            for body in bodies {
+                let block = Block::after(&lattice.id(head), body);
+                let id = fixture.network.id(&block);
+                head = lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(who).sign_block(&id))));
+            }
+            lattice.id(head)
+        };
+        let grant = sign(0, vec![kestrel_lattice::fixture::mint(9), send(fixture.address(1), 9)]);
+        let wage = sign(1, vec![Body::Receive { source: grant }, send(fixture.address(2), 9)]);
+        sign(2, vec![Body::Receive { source: wage }, send(fixture.address(3), 9)])
+    });
+    let request = Run::ending_at(payer.lattice(), payer.lattice().find(&payment).unwrap(), payment.seq);
+    witness.receive(Peer(0), &Message::Keep(request).encode(), Duration::ZERO);
+
+    // Only gossip gets through, and no time passes.
+    let has_receipt = (0..20).any(|_| {
+        let said = witness.flush(Duration::ZERO).unwrap();
+        for action in &said {
+            let Action::Send(peer, message @ Message::Gossip(_)) = action else { continue };
+            payer.receive(*peer, &message.encode(), Duration::ZERO);
+        }
+        let is_done = said.iter().any(|action| matches!(action, Action::Send(_, Message::Receipt(_))));
+        for action in payer.flush(Duration::ZERO).unwrap().into_iter().filter(|_| !is_done) {
+            let Action::Send(peer, message @ Message::Gossip(_)) = action else { continue };
+            witness.receive(peer, &message.encode(), Duration::ZERO);
+        }
+        is_done
+    });
+    let lattice = witness.lattice();
+    assert!(has_receipt && lattice.status(lattice.find(&payment).unwrap()).verdict == Verdict::Applied);
 }

@@ -49,9 +49,9 @@ impl Default for Budgets {
 }
 
 impl Budgets {
-    /// Whether to take live blocks from this key now. One message can leave it in debt.
-    pub fn has_some(&self, now: Duration, key: &Address) -> bool {
-        self.blocks.left(now, key) > 0
+    /// How many more blocks of its own account a key may bring now. One message can leave it in debt.
+    pub fn allowance<S: BlockStore>(&self, now: Duration, lattice: &Lattice<S>, key: &Address) -> u64 {
+        if is_agency(lattice, key) { u64::MAX } else { self.blocks.left(now, key) }
     }
 
     /// Charges a key for those of its own blocks that have arrived since the lattice held `since`.

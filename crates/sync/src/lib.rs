@@ -24,7 +24,7 @@ pub use config::{Config, Role};
 pub use meter::Meter;
 pub use missing_set::MissingSet;
 pub use request::Requests;
-pub use run::{BadRun, Run};
+pub use run::{BadRun, Run, VerifiedRun};
 pub use timer::{Clock, Timer};
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.

@@ -1,32 +1,26 @@
-//! Consecutive blocks of one account, whole, under one signature.
+//! Consecutive blocks of one account, whole, under one proof: the unit that gossip and witnesses send.
 
 use kestrel_lattice::{
-    Acct, Address, Aggregate, Batch, Block, BlockId, BlockStore, Body, Domain, Hash, Inadmissible, Lattice, Proof,
-    PublicKey, Ref, SecretKey,
+    Address, Aggregate, Batch, Block, BlockId, BlockStore, Body, Domain, Hash, Inadmissible, Lattice, Network, Proof,
+    PublicKey, Ref,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::at_most;
 
-/// A run is cut at the last proof within this many blocks,
-const USUAL_LENGTH: usize = 256;
-/// or else at the first within this many.
+/// The most blocks that a run may have.
 const LONGEST: usize = 4096;
-/// The most blocks that are looked at in one go. No honest message has as many.
-const MOST_BLOCKS: usize = 2 * LONGEST;
-/// An aggregate takes as long to check as a thousand signatures, so only this many are checked at a time.
-const MOST_AGGREGATES: usize = 4;
 
 /// Why a run was not taken. Nothing of it is then held.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum BadRun {
-    /// An honest peer can cause this, and the next.
-    #[error("the block before it is not held")]
-    Unrooted,
-    /// It cannot be judged here and now, which is no fault of its sender.
-    #[error("it needs a key that is not held, or came with too many aggregates")]
-    Unchecked,
-    /// It has no block, or more than a run may have.
+    /// It can be checked once these accounts' `open` blocks are held. An honest peer can cause this, and the next.
+    #[error("its proof needs keys that are not held")]
+    UnknownKeys(Vec<Address>),
+    /// It has no proof, and nothing here vouches for its last block.
+    #[error("it has no proof")]
+    Unproved,
+    /// It has no block, or more than a run or a message may have.
     #[error("it is empty or too long")]
     Length,
     /// Its proof is false.
@@ -37,7 +31,7 @@ pub enum BadRun {
     Inadmissible(#[from] Inadmissible),
 }
 
-/// The last block's signature covers the rest, since each hash covers the one before.
+/// The last block's proof covers the rest, since each hash covers the one before.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     /// Whose blocks they are.
@@ -49,185 +43,140 @@ pub struct Run {
     /// What each one says.
     #[serde(deserialize_with = "at_most::<_, _, LONGEST>")]
     pub bodies: Vec<Body>,
-    /// The last one's proof. A lone `open` has its voucher instead.
+    /// The last one's proof. There is none on a lone `open`, or on a block whose id the receiver already trusts.
     pub proof: Option<Proof>,
 }
 
-/// A run that is sound but for its proof.
-struct Unsigned<'a> {
-    blocks: Vec<(BlockId, Block)>,
-    claim: Option<(PublicKey, Hash, &'a Proof)>,
+/// A run that is well formed and authentic.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedRun {
+    run: Run,
+    last: BlockId,
 }
 
 impl Run {
-    /// The blocks from sequence number `from` towards `head`, as far as a proof held here can vouch for.
-    pub fn towards(lattice: &Lattice<impl BlockStore>, head: Ref, from: u32) -> Option<Self> {
-        Self::path(lattice, head, from, None)
-    }
+    /// The most blocks that an honest node puts in a run: at most 70 KB, which is seconds of a slow link.
+    pub const PAGE: u32 = 1024;
 
-    /// [`Run::towards`] for the account's owner, who can sign again a block that came back without its signature.
-    pub fn own(lattice: &Lattice<impl BlockStore>, head: Ref, from: u32, key: &SecretKey) -> Option<Self> {
-        Self::path(lattice, head, from, Some(key))
-    }
-
-    fn path(lattice: &Lattice<impl BlockStore>, head: Ref, from: u32, key: Option<&SecretKey>) -> Option<Self> {
-        let record = lattice.record(head);
-        let (winner, from) = (|seq| lattice.winner(record.account, seq), from.min(record.seq));
-        let (mut branch, mut end) = (Vec::new(), record.seq + 1);
-        let mut next = Some(head);
-        while let Some(at) = next.filter(|at| end > from && winner(end - 1) != Some(*at)) {
-            branch.push(at);
-            (next, end) = (lattice.prev(at, &lattice.record(at)), end - 1);
-        }
-        let trunk = (from..end).map(|seq| next.and(winner(seq)));
-        let path: Vec<Ref> = trunk.chain(branch.into_iter().rev().map(Some)).take(LONGEST).collect::<Option<_>>()?;
-
-        let usual = path.len().min(USUAL_LENGTH);
-        let can_prove = |last: &usize| key.is_some() || lattice.stored_proof(path[*last]).is_some();
-        let proved = (0..usual).rev().chain(usual..path.len()).find(can_prove);
-        let last = proved.or((record.seq == 0).then_some(0))?;
-        let Block { account, seq, prev, .. } = lattice.block(path[0]);
-        Some(Self {
-            account,
-            seq,
-            prev,
-            bodies: path[..=last].iter().map(|at| lattice.block(*at).body).collect(),
-            proof: match (key, lattice.signed(path[last])) {
-                (Some(key), None) => Some(Proof::Signed(key.sign_block(&lattice.id(path[last])))),
-                _ => lattice.proof(path[last]),
-            },
-        })
-    }
-
-    /// Checks each run, and inserts those that are sound. Returns where each one's last block is held.
-    pub fn admit<'a>(
-        lattice: &mut Lattice<impl BlockStore>,
-        runs: impl Iterator<Item = &'a Self>,
-    ) -> Vec<Result<Ref, BadRun>> {
-        let runs: Vec<&Self> = runs.collect();
-        let mut blocks = 0;
-        let examine = |run: &&'a Self| {
-            blocks += run.bodies.len().min(LONGEST);
-            if blocks <= MOST_BLOCKS { run.examine(lattice) } else { Err(BadRun::Unchecked) }
-        };
-        let examined: Vec<_> = runs.iter().map(examine).collect();
-        let signed = |run: &Unsigned| match run.claim? {
-            (key, hash, Proof::Signed(signed)) => Some((key, hash, signed.signature)),
-            (.., Proof::Aggregated(_)) => None,
-        };
-        let claims: Vec<_> = examined.iter().flatten().filter_map(signed).collect();
-        let all_signed = claims.len() > 1 && {
-            let mut batch = Batch::default();
-            claims.iter().for_each(|(key, hash, signature)| batch.add(key, Domain::Block, hash, signature));
-            batch.holds()
-        };
-        let mut aggregates_left = MOST_AGGREGATES;
-        let admit = |(run, examined): (&'a Self, Result<Unsigned<'a>, BadRun>)| {
-            // An earlier run of the same batch may have rooted this one.
-            let (unsigned, trusted) = match examined {
-                Err(BadRun::Unrooted) => (run.examine(lattice)?, false),
-                examined => (examined?, all_signed),
-            };
-            let ((last_id, last), before) = unsigned.blocks.split_last().ok_or(BadRun::Length)?;
-            let is_proved = match unsigned.claim {
-                None => true,
-                Some((key, hash, Proof::Signed(own))) => trusted || key.signed(Domain::Block, &hash, &own.signature),
-                Some((key, _, Proof::Aggregated(aggregate))) => {
-                    aggregates_left = aggregates_left.checked_sub(1).ok_or(BadRun::Unchecked)?;
-                    aggregates(lattice, aggregate, last_id, &key)?
-                }
-            };
-            if !is_proved {
-                return Err(BadRun::Signature);
-            }
-            for (id, block) in before {
-                lattice.insert(id, block, None);
-            }
-            let proof = unsigned.claim.map(|(.., proof)| proof);
-            Ok(lattice.insert_with_proof(last_id, last, proof))
-        };
-        runs.into_iter().zip(examined).map(admit).collect()
-    }
-
-    /// The blocks from sequence number `from` to `last`, or the later of them if they are too many, with its proof.
+    /// The blocks from sequence number `from` to `last`, or the last [`Run::PAGE`] of them, with the proof of `last`.
     pub fn ending_at(lattice: &Lattice<impl BlockStore>, last: Ref, from: u32) -> Self {
-        let chain = lattice.lineage(last);
-        let wanted = |at: &Ref| *at == last || lattice.record(*at).seq >= from;
-        let blocks: Vec<Block> = chain.take_while(wanted).take(LONGEST).map(|at| lattice.block(at)).collect();
+        let length = (lattice.record(last).seq.saturating_sub(from) + 1).min(Self::PAGE);
+        let blocks: Vec<Block> = lattice.lineage(last).take(length as usize).map(|at| lattice.block(at)).collect();
         let Block { account, seq, prev, .. } = blocks[blocks.len() - 1];
         let bodies = blocks.into_iter().rev().map(|block| block.body).collect();
         Self { account, seq, prev, bodies, proof: lattice.proof(last) }
     }
 
+    /// The id of the block before the first, unless the first is an `open`.
+    pub fn prev_id(&self) -> Option<BlockId> {
+        Some(BlockId { account: self.account, seq: self.seq.checked_sub(1)?, hash: self.prev })
+    }
+
     /// The id of the last block, if the run is well formed. Its proof is not checked.
-    pub fn last_id(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
-        self.blocks(lattice).ok()?.pop().map(|(id, _)| id)
-    }
-
-    /// The accounts whose keys it takes to check.
-    pub fn signers(&self) -> impl Iterator<Item = Address> {
-        let aggregated = if let Some(Proof::Aggregated(aggregate)) = &self.proof { &aggregate.heads[..] } else { &[] };
-        std::iter::once(self.account).chain(aggregated.iter().take(Aggregate::MOST_HEADS).map(|head| head.account))
-    }
-
-    /// Where to ask for this run to start instead, when it is unrooted: where our copy of the account ends, or if
-    /// it has forked, twice as far back each time.
-    pub fn earlier_start(&self, lattice: &Lattice<impl BlockStore>) -> u32 {
-        match lattice.account(&self.account).map_or(0, |account| height(lattice, account)) {
-            held if held < self.seq => held,
-            held => self.seq.saturating_sub((held - self.seq).max(4)),
-        }
-    }
-
-    fn examine(&self, lattice: &Lattice<impl BlockStore>) -> Result<Unsigned<'_>, BadRun> {
-        let blocks = self.blocks(lattice)?;
-        let ((_, first), (last, _)) = blocks.first().zip(blocks.last()).ok_or(BadRun::Length)?;
-        if first.prev_id().is_some_and(|prev| lattice.find(&prev).is_none()) {
-            return Err(BadRun::Unrooted);
-        }
-        if last.seq == 0 || lattice.find(last).is_some() {
-            return Ok(Unsigned { blocks, claim: None });
-        }
-        let key = match &first.body {
-            Body::Open(enrolment) => enrolment.key,
-            _ => lattice.account(&self.account).and_then(|account| lattice.key(account)).ok_or(BadRun::Unchecked)?,
-        };
-        Ok(Unsigned { claim: Some((key, last.hash, self.proof.as_ref().ok_or(BadRun::Signature)?)), blocks })
-    }
-
-    pub(crate) fn blocks(&self, lattice: &Lattice<impl BlockStore>) -> Result<Vec<(BlockId, Block)>, BadRun> {
+    pub fn last_id(&self, network: &Network) -> Result<BlockId, BadRun> {
         if self.bodies.len() > LONGEST || self.seq > u32::MAX - LONGEST as u32 {
             return Err(BadRun::Length);
         }
-        let mut prev = self.prev;
-        let link = |(body, seq): (&Body, u32)| {
-            let block = Block { account: self.account, seq, prev, body: body.clone() };
-            lattice.network().admits(&block)?;
-            let id = lattice.network().id(&block);
-            prev = id.hash;
-            Ok((id, block))
+        let admitted = |_, (id, block)| network.admits(&block).map(|()| Some(id));
+        self.blocks(network).try_fold(None, admitted)?.ok_or(BadRun::Length)
+    }
+
+    /// Checks the run. It needs no proof if its last block `is_trusted`: a checkpoint or an authentic block names it.
+    pub fn verify(
+        self,
+        lattice: &Lattice<impl BlockStore>,
+        is_trusted: impl Fn(&BlockId) -> bool,
+    ) -> Result<VerifiedRun, BadRun> {
+        Self::verify_all(lattice, vec![self], is_trusted).pop().expect("each run has a result")
+    }
+
+    /// [`Run::verify`] for each, with the signatures checked in one batch.
+    pub fn verify_all(
+        lattice: &Lattice<impl BlockStore>,
+        runs: Vec<Self>,
+        is_trusted: impl Fn(&BlockId) -> bool,
+    ) -> Vec<Result<VerifiedRun, BadRun>> {
+        let examine = |mut run: Self| {
+            let last = run.last_id(lattice.network())?;
+            let needs_none = last.seq == 0 || lattice.find(&last).is_some();
+            if needs_none {
+                run.proof = None;
+            } else if run.proof.is_none() && !is_trusted(&last) {
+                return Err(BadRun::Unproved);
+            }
+            Ok((run.keys(lattice)?, VerifiedRun { run, last }))
         };
-        self.bodies.iter().zip(self.seq..).map(link).collect()
+        let examined: Vec<Result<_, BadRun>> = runs.into_iter().map(examine).collect();
+        let all_signed = examined.len() > 1 && {
+            let mut batch = Batch::default();
+            for (keys, VerifiedRun { run, last }) in examined.iter().flatten() {
+                if let Some(Proof::Signed(signed)) = &run.proof {
+                    batch.add(&keys[0], Domain::Block, &last.hash, &signed.signature);
+                }
+            }
+            batch.holds()
+        };
+        let prove = |(keys, it): (Vec<PublicKey>, VerifiedRun)| {
+            let is_proved = match &it.run.proof {
+                None => true,
+                Some(Proof::Signed(own)) => all_signed || keys[0].signed(Domain::Block, &it.last.hash, &own.signature),
+                Some(Proof::Aggregated(aggregate)) => aggregate.heads.contains(&it.last) && aggregate.holds(&keys),
+            };
+            is_proved.then_some(it).ok_or(BadRun::Signature)
+        };
+        examined.into_iter().map(|examined| examined.and_then(prove)).collect()
+    }
+
+    /// The keys that check its proof.
+    fn keys(&self, lattice: &Lattice<impl BlockStore>) -> Result<Vec<PublicKey>, BadRun> {
+        let signers = match &self.proof {
+            None => Vec::new(),
+            Some(Proof::Signed(_)) => vec![self.account],
+            Some(Proof::Aggregated(it)) if it.heads.len() > Aggregate::MOST_HEADS => return Err(BadRun::Signature),
+            Some(Proof::Aggregated(it)) => it.heads.iter().map(|head| head.account).collect(),
+        };
+        let key = |signer: &Address| match self.bodies.first() {
+            Some(Body::Open(enrolment)) if *signer == self.account => Some(enrolment.key),
+            _ => lattice.key(lattice.account(signer)?),
+        };
+        let unknown = || BadRun::UnknownKeys(signers.iter().filter(|signer| key(signer).is_none()).copied().collect());
+        signers.iter().map(key).collect::<Option<_>>().ok_or_else(unknown)
+    }
+
+    fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
+        self.bodies.iter().zip(self.seq..).scan(self.prev, |prev, (body, seq)| {
+            let block = Block { account: self.account, seq, prev: *prev, body: body.clone() };
+            let id = network.id(&block);
+            *prev = id.hash;
+            Some((id, block))
+        })
     }
 }
 
-/// Whether `aggregate` proves `head`, whose owner has `key`.
-fn aggregates(
-    lattice: &Lattice<impl BlockStore>,
-    aggregate: &Aggregate,
-    head: &BlockId,
-    key: &PublicKey,
-) -> Result<bool, BadRun> {
-    if aggregate.heads.len() > Aggregate::MOST_HEADS || !aggregate.heads.contains(head) {
-        return Ok(false);
+impl VerifiedRun {
+    /// The run.
+    pub fn run(&self) -> &Run {
+        &self.run
     }
-    let enrolled = |other: &BlockId| lattice.key(lattice.account(&other.account)?);
-    let keys = aggregate.heads.iter().map(|other| if other == head { Some(*key) } else { enrolled(other) });
-    Ok(aggregate.holds(&keys.collect::<Option<Vec<_>>>().ok_or(BadRun::Unchecked)?))
-}
 
-/// The length of an account's longest branch.
-pub(crate) fn height(lattice: &Lattice<impl BlockStore>, account: Acct) -> u32 {
-    let others = lattice.others(account).next_back().map_or(0, |at| lattice.record(at).seq + 1);
-    others.max(lattice.height(account))
+    /// The id of its last block.
+    pub fn last(&self) -> BlockId {
+        self.last
+    }
+
+    /// The block before it, if that is not held. A node never holds a block without the one before it.
+    pub fn missing_parent(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
+        self.run.prev_id().filter(|prev| lattice.find(prev).is_none())
+    }
+
+    /// Inserts the blocks, and returns where the last is held. There must be no [`VerifiedRun::missing_parent`].
+    pub fn insert(&self, lattice: &mut Lattice<impl BlockStore>) -> Ref {
+        assert_eq!(self.missing_parent(lattice), None, "a run follows a held block");
+        let network = lattice.network().clone();
+        let insert = |(id, block): (BlockId, Block)| match &self.run.proof {
+            Some(proof) if id == self.last => lattice.insert_with_proof(&id, &block, Some(proof)),
+            _ => lattice.insert(&id, &block, None),
+        };
+        self.run.blocks(&network).map(insert).last().expect("a run is not empty")
+    }
 }

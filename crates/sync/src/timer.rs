@@ -38,7 +38,47 @@ timers! {
 
     // Witnesses and recall.
 
+    /// While a request to be a witness is unanswered, the next one waits this long, and covers more payments.
+    WitnessBatch = 100,
+    /// A neighbour that lacks much of our chain is asked to be a witness only if no other has answered in this long.
+    LastResortWitness = 400,
+    /// A witness that still lacks a block asks its payer for it this often, once it has the room and the budget.
+    WitnessRefetch = 2_000,
+    /// After a start a wallet waits this long for links. The peer that knows best may take five seconds to dial it.
+    RecallLinks = 6_000,
+    /// It waits this long if its disk is known to have lost something.
+    RecallLinksAfterLoss = 12_000,
+    /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
+    RecallProof = 8_000,
+
     // Gossip and the feed.
+
+    /// The least time between two announcements to a peer, so that a busy mesh sends few, full packets.
+    Announce = 300,
+    /// In a wide mesh, an announcement that is not urgent waits this long for the next checkpoint's packet.
+    LazyAnnounce = 1_200,
+    /// A deferred block that is not anchored after this long has found no gateway, and is announced to all.
+    DeferredAnnounce = 10_000,
+    /// A peer has this long to answer a request for a block.
+    BlockRequest = 4_000,
+    /// A block that has not come this long after the first request is asked of all who announced it.
+    AskEverybody = 15_000,
+    /// Runs whose parent is missing are dropped once their link has brought no more of them for this long.
+    Orphans = 60_000,
+    /// A waiting receive's source is asked for after one to two of these.
+    MissingSource = 6_000,
+    /// Each key may be asked once in this long for a source that it turns out not to have: 14 bytes a second.
+    SourceMiss = 10_000,
+    /// While a peer is ahead and no checkpoint counts, one peer is asked for whole ones this often.
+    CheckpointStall = 5_000,
+    /// It has this long to answer.
+    CheckpointRequest = 60_000,
+    /// A checkpoint that has been held this long without counting is reported.
+    Uncounted = 10_000,
+    /// Checkpoints have stopped flowing once none has been pushed for this long, and another source is tried.
+    FeedSilence = 5_000,
+    /// A block that has been held this long has been announced to every peer, and most likely fetched.
+    Gossiped = 1_000,
 
     // Budgets.
 

@@ -14,7 +14,7 @@ fn run(fixture: &Fixture, account: u64, signer: u64, body: &Body) -> Run {
         lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(signer).sign_block(&id))));
         block = Block::after(&id, body.clone());
     }
-    Run::towards(&lattice, Ref(3), 0).unwrap()
+    Run::ending_at(&lattice, Ref(3), 0)
 }
 
 #[test]
@@ -27,14 +27,16 @@ fn a_bad_run_changes_nothing_and_does_not_spoil_its_batch() {
     for (bad, why) in [
         (altered, BadRun::Signature),
         (run(&ours, 2, 3, &pay), BadRun::Signature),
-        (Run { proof: None, ..run(&ours, 2, 2, &pay) }, BadRun::Signature),
+        (Run { proof: None, ..run(&ours, 2, 2, &pay) }, BadRun::Unproved),
         (run(&theirs, 2, 2, &pay), Inadmissible::NotEnrolled.into()),
         (run(&ours, 2, 2, &mint(5)), Inadmissible::NotAgency.into()),
-        (Run { seq: 9, bodies: vec![pay.clone()], ..good.clone() }, BadRun::Unrooted),
+        (Run { seq: 9, bodies: vec![pay.clone()], ..good.clone() }, BadRun::UnknownKeys(vec![good.account])),
         (Run { bodies: Vec::new(), ..good.clone() }, BadRun::Length),
     ] {
         let mut lattice = Lattice::new(ours.network.clone(), MemoryStore::default());
-        assert_eq!(Run::admit(&mut lattice, [&bad, &good].into_iter()), [Err(why), Ok(Ref(3))]);
+        let verified = Run::verify_all(&lattice, vec![bad, good.clone()], |_| false).into_iter();
+        let inserted: Vec<_> = verified.map(|run| Ok(run?.insert(&mut lattice))).collect();
+        assert_eq!(inserted, [Err(why), Ok(Ref(3))]);
         assert_eq!(lattice.len(), 4);
     }
 }

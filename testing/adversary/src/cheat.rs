@@ -7,6 +7,7 @@ use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredPro
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::{Disk, File, MemoryDisk};
+use kestrel_sync::gossip::{self, Answer};
 use kestrel_sync::{Peer, Run};
 
 use crate::cluster::{Cluster, Member, PATIENCE, Process};
@@ -69,17 +70,22 @@ impl Cheat {
     }
 
     /// Gives a node runs of this account, each of at most 4,096 blocks, and waits for its receipt for each.
-    /// The node must hold the block before each run.
+    /// The node must hold the block before each run. Whatever else it asks for is withheld.
     pub fn give(&self, node: &Process, runs: impl IntoIterator<Item = Run>) {
         on_link(&self.member, node, async |links, link, _, events| {
             for run in runs {
-                let id = run.last_id(self.device.lattice()).unwrap();
+                let id = run.last_id(&self.member.network).unwrap();
                 transmit(links, link, &Message::Keep(run));
                 loop {
                     let event = events.recv().await.unwrap();
                     let Event::Message { bytes, .. } = event else { panic!("the node hung up:\n{}", node.log()) };
-                    if matches!(Message::decode(&bytes), Some(Message::Receipt(receipt)) if receipt.id == id) {
-                        break;
+                    match Message::decode(&bytes) {
+                        Some(Message::Receipt(receipt)) if receipt.id == id => break,
+                        Some(Message::Gossip(gossip::Message::Want(wants))) => {
+                            let withheld = wants.iter().map(|want| (want.name, Answer::Nothing)).collect();
+                            transmit(links, link, &Message::Gossip(gossip::Message::Runs(withheld)));
+                        }
+                        _ => {}
                     }
                 }
             }
@@ -95,6 +101,13 @@ impl Cheat {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
         });
+    }
+
+    /// Sends a node one message, and waits until it has read as many bytes of that kind.
+    pub fn tell(&self, node: &Process, message: &Message) {
+        let heard = || node.status()["heard_bytes"][message.purpose()].as_u64().unwrap_or(0);
+        let due = heard() + message.encode().len() as u64;
+        self.say(node, std::slice::from_ref(message), || heard() >= due);
     }
 
     /// Puts a run of any length into its own device, for [`Cheat::synchronise`].

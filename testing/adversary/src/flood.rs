@@ -13,8 +13,8 @@ use kestrel_lattice::{
 use kestrel_link::{Event, LinkId, Links};
 use kestrel_node::{Action, Device, Evidence, Message};
 use kestrel_store::{Disk, File, MemoryDisk};
-use kestrel_sync::gossip::{self, Answer, Item, Wish};
-use kestrel_sync::{Peer, Run, feed};
+use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
+use kestrel_sync::{Peer, Run};
 use kestrel_wallet::Identity;
 
 use crate::cluster::Member;
@@ -79,6 +79,9 @@ impl Flood {
 
 /// The cheat's own lattice takes no more blocks than this, to spare the machine that runs the test.
 const MOST_BLOCKS: u32 = 2 << 20;
+
+/// The name of no block.
+const NOBODY: Name = Name::Short { account: [0; 8], seq: 0, salt: 0, check: [0; 3] };
 
 struct Cheat {
     device: Device<MemoryDisk>,
@@ -175,8 +178,8 @@ impl Cheat {
             Flood::Dust | Flood::Orphans => [1, 1, 1, 1, 200].map(|length| Message::Keep(self.run(length))).into(),
             Flood::Forks | Flood::RelayedDust | Flood::RelayedOrphans => {
                 let length = if self.flood == Flood::Forks { 1 } else { 64 };
-                let news = Item::Head { account: [0; 8], seq: 0, hash: [0; 4] };
-                let runs = (0..64).map(|_| (news, Answer::Whole(self.run(length)))).collect();
+                let news = NOBODY;
+                let runs = (0..64).map(|_| (news, Answer::Full(self.run(length)))).collect();
                 vec![Message::Gossip(gossip::Message::Runs(runs))]
             }
             Flood::Forgeries => {
@@ -188,8 +191,8 @@ impl Cheat {
             Flood::Bloat => {
                 let run =
                     Run { bodies: vec![kestrel_lattice::fixture::mint(1); 4096], seq: u32::MAX / 2, ..self.run(1) };
-                let runs = vec![(Item::Checkpoint { number: 0, hash: [0; 4] }, Answer::Whole(run)); 128];
-                let news = vec![Item::Checkpoint { number: 1, hash: [0; 4] }; 690_000];
+                let runs = vec![(NOBODY, Answer::Full(run)); 128];
+                let news = vec![NOBODY; 250_000];
                 [gossip::Message::Runs(runs), have(news)].map(Message::Gossip).into()
             }
             Flood::BundledForks => self.stockpile(now, 500, 1),
@@ -289,20 +292,24 @@ impl Cheat {
         self.serial += 5;
         let lattice = self.device.lattice();
         let agency = lattice.winners(lattice.account(&lattice.network().agency().address()).unwrap());
-        let longest = (Item::head(lattice, *agency.last().unwrap()), Wish { from: 0, whole: true });
-        let rumours =
-            (0..8192).map(|seq| Item::Head { account: self.payee.prefix().to_be_bytes(), seq, hash: rand::random() });
+        let longest = Want { name: Name::Whole(lattice.id(*agency.last().unwrap())), from: 0, form: Form::Full };
+        let rumours = (0..8192).map(|seq| Name::Short {
+            account: self.payee.prefix().to_be_bytes(),
+            seq,
+            salt: 0,
+            check: rand::random(),
+        });
         vec![
             Message::Gossip(gossip::Message::Want(vec![longest; 16])),
             Message::Gossip(have(rumours.collect())),
-            Message::Feed(feed::Message::Counted(u64::MAX)),
+            Message::Gossip(gossip::Message::Tip { number: u64::MAX, hash: [0; 4] }),
             Message::Recall(0),
-            Message::KeepFrom(0),
+            Message::Gossip(gossip::Message::WantCheckpoints { from: 1, most_heads: u32::MAX }),
         ]
     }
 }
 
-/// News that claims to be from next door, so that it is never rationed.
-fn have(items: Vec<Item>) -> gossip::Message {
+/// News that claims to be from next door, so that it is never deferred.
+fn have(items: Vec<Name>) -> gossip::Message {
     gossip::Message::Have(items.into_iter().map(|item| (item, 0)).collect())
 }

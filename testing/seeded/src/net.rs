@@ -199,7 +199,7 @@ impl World {
 /// Which of the rarer ways of travelling a message shows to have been taken.
 fn path_of(message: &Message) -> Option<Seen> {
     let Message::Session(message) = message else {
-        return matches!(message, Message::Feed(feed::Message::Settled(_))).then_some(Seen::Pushed);
+        return matches!(message, Message::Feed(feed::Message::Push(..))).then_some(Seen::Pushed);
     };
     match message {
         session::Message::Frame(_, Frame::Answer { has_more: true, .. }) => Some(Seen::Continued),

@@ -116,7 +116,7 @@ fn a_drowned_gateway_delays_a_crashed_ledger_and_stops_a_restored_one_until_the_
 fn a_cheat_that_claims_later_checkpoints_only_delays_a_restarted_ledger() {
     let cluster = Cluster::new(BINARY.as_ref());
     let (ledger, cheat) = (cluster.start(0, &[]), Cheat::new(&cluster, 1));
-    let claim = kestrel_node::Message::Feed(kestrel_sync::feed::Message::Counted(u64::MAX));
+    let claim = kestrel_node::Message::Gossip(kestrel_sync::gossip::Message::Tip { number: u64::MAX, hash: [0; 4] });
     let awaited = json!([cluster.addresses[1].to_string()]);
     cheat.say(&ledger, std::slice::from_ref(&claim), || ledger.status()["awaited_gateways"] == awaited);
     std::thread::sleep(Duration::from_secs(3));

@@ -50,6 +50,11 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("newer_peers", "Peers that this node is too old to link to", device.incompatible_peers().newer as i64),
             ("unsaved_payments", "Own payments that no witness has yet", device.unsaved() as i64),
             ("caught_up", "1 once it has had all that a peer had", device.is_caught_up().into()),
+            (
+                "uncounted_checkpoint",
+                "The number of a checkpoint that cannot be counted, or 0",
+                device.uncounted_checkpoint().unwrap_or(0) as i64,
+            ),
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
             ("equivocation", "1 if the ledger has signed one number twice", lattice.equivocation().is_some().into()),

@@ -30,8 +30,11 @@ pub struct Status {
     /// Links that are up.
     peers: usize,
     protocol: Protocol,
-    /// Whether it has once had all that a peer had.
+    /// Whether it has once had all that a peer had, and has no uncounted checkpoint.
     caught_up: bool,
+    /// The next checkpoint's number, if it has been known for some seconds and cannot be counted for lack of blocks or
+    /// of an earlier one. Nothing more becomes final here until it is.
+    uncounted_checkpoint: Option<u64>,
     may_sign: bool,
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.
@@ -102,6 +105,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
                 newer_peers: device.incompatible_peers().newer,
             },
             caught_up: device.is_caught_up(),
+            uncounted_checkpoint: device.uncounted_checkpoint(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.store().dropped(),

@@ -9,8 +9,9 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use kestrel_lattice::{Enrolment, Network, PublicKey, SecretKey};
+use kestrel_lattice::{Body, Enrolment, Network, PublicKey, SecretKey};
 use kestrel_link::{Event, Links};
+use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_wallet::Credential;
 use tokio::sync::mpsc;
 
@@ -75,18 +76,18 @@ pub fn fetch_voucher(
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (links, mut events) = Links::start(any, WithoutVoucher { network: network.clone(), key: key.clone() })?;
         peers.iter().for_each(|peer| _ = links.dial(peer.clone()));
+        let open = Want { name: Name::Whole(network.open_id(key.public().address())), from: 0, form: Form::Full };
+        let want = Message::Gossip(gossip::Message::Want(vec![open]));
         let asking = async {
             loop {
                 match events.recv().await? {
-                    Event::Up { link, .. } => {
-                        links.send(link, crate::lane(&Message::WantVoucher), Message::WantVoucher.encode())
-                    }
-                    Event::Message { bytes, .. } => match Message::decode(&bytes) {
-                        Some(Message::Voucher(ours)) if ours.key == key.public() && network.enrols(&ours) => {
-                            return Some(*ours);
+                    Event::Up { link, .. } => links.send(link, crate::lane(&want), want.encode()),
+                    Event::Message { bytes, .. } => {
+                        if let Some(ours) = voucher_in(&bytes).filter(|it| it.key == key.public() && network.enrols(it))
+                        {
+                            return Some(ours);
                         }
-                        _ => {}
-                    },
+                    }
                     Event::Incompatible { versions, .. } => {
                         tracing::warn!("a peer speaks protocol version {versions}, and this build {}", super::VERSIONS)
                     }
@@ -98,6 +99,13 @@ pub fn fetch_voucher(
         links.shutdown().await;
         Ok(voucher)
     })
+}
+
+/// The enrolment in a message that answers a request for an `open`.
+fn voucher_in(bytes: &[u8]) -> Option<Enrolment> {
+    let Message::Gossip(gossip::Message::Runs(mut answers)) = Message::decode(bytes)? else { return None };
+    let (_, Answer::Full(mut run)) = answers.pop()? else { return None };
+    if let Body::Open(enrolment) = run.bodies.pop()? { Some(*enrolment) } else { None }
 }
 
 struct WithoutVoucher {

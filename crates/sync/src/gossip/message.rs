@@ -1,42 +1,70 @@
-//! The gossip's messages.
+//! Gossip's messages.
 
 use kestrel_lattice::Checkpoint;
 use serde::{Deserialize, Serialize};
 
-use super::{Brief, Item, WINDOW};
+use super::checkpoints::MOST_CHECKPOINTS;
+use super::{BACKLOG, CompactRun, Name, WINDOW};
 use crate::bounded::at_most;
 use crate::{BadRun, Run};
 
 /// What peers say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    /// I hold these, and each has made so many hops.
-    Have(Vec<(Item, u8)>),
-    /// Send me these.
-    Want(Vec<(Item, Wish)>),
-    /// Blocks towards each head that was wanted.
-    Runs(#[serde(deserialize_with = "at_most::<_, _, WINDOW>")] Vec<(Item, Answer)>),
-    /// A checkpoint that was wanted.
-    Checkpoint(Checkpoint),
+    /// I hold these blocks, and each has made so many hops.
+    Have(#[serde(deserialize_with = "at_most::<_, _, BACKLOG>")] Vec<(Name, u8)>),
+    /// Send me these blocks.
+    Want(#[serde(deserialize_with = "at_most::<_, _, WINDOW>")] Vec<Want>),
+    /// One answer for each block that was wanted.
+    Runs(#[serde(deserialize_with = "at_most::<_, _, WINDOW>")] Vec<(Name, Answer)>),
+    /// The last checkpoint that counts here. It is sent when a link comes up, and whenever it changes.
+    Tip {
+        /// Its number, or 0 if none counts.
+        number: u64,
+        /// The start of its hash, which shows when the ledger has signed one number twice.
+        hash: [u8; 4],
+    },
+    /// Send me the checkpoints from this number on, whole.
+    WantCheckpoints {
+        /// The first one's number.
+        from: u64,
+        /// Stop before they name more heads than this, even if that leaves none.
+        most_heads: u32,
+    },
+    /// Checkpoints in order. Each is signed, or leads up to one here that is.
+    Checkpoints(#[serde(deserialize_with = "at_most::<_, _, MOST_CHECKPOINTS>")] Vec<Checkpoint>),
 }
 
-/// How a head is wanted.
+/// A request for a block and those before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wish {
-    /// The sequence number to start from.
+pub struct Want {
+    /// The block.
+    pub name: Name,
+    /// The sequence number from which the asker lacks its account.
     pub from: u32,
-    /// A brief will not do, since one has been tried.
-    pub whole: bool,
+    /// What kind of answer will do.
+    pub form: Form,
 }
 
-/// What a wanted head is answered with.
+/// What kind of answer will do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    /// A [`CompactRun`], if one can be made.
+    Compact,
+    /// A [`Run`] with a proof.
+    Full,
+    /// A [`Run`], which needs no proof if it ends at the block: a checkpoint or a signed descendant names that.
+    Trusted,
+}
+
+/// What a wanted block is answered with.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Answer {
-    /// The usual case.
-    Brief(Brief),
-    /// It may stop short of the head.
-    Whole(Run),
-    /// I cannot vouch for any of it.
+    /// The usual case. It ends at the block.
+    Compact(CompactRun),
+    /// It ends where a proof is, which may be before the block or after it, and has at most [`Run::PAGE`] blocks.
+    Full(Run),
+    /// The block is not held, or nothing but a checkpoint proves it.
     Nothing,
 }
 

@@ -75,13 +75,13 @@ fn an_aggregate_is_passed_on_whole_to_a_peer_that_lacks_one_head_of_it() {
 #[test]
 fn an_aggregate_alone_proves_one_branch_of_a_fork_and_nothing_else() {
     let world = World::new(1, PEOPLE as u64);
-    let (mut holder, mut other, mut stranger) = (world.enrolled(), world.enrolled(), world.empty());
+    let (mut holder, mut other, stranger) = (world.enrolled(), world.enrolled(), world.empty());
     unpack(&pack(&busy(&world, |_, share| Some(share)), &holder), &mut holder).unwrap();
     let cheat = world.extend(&mut other, 9, send(world.opens[1].account, 6)).account;
     let head = holder.winners(holder.account(&cheat).unwrap())[1];
-    let run = Run::towards(&holder, head, 0).unwrap();
+    let run = Run::ending_at(&holder, head, 0);
     assert!(postcard::to_stdvec(&run).unwrap().len() < 4_600);
-    assert_eq!(run.last_id(&other), Some(holder.id(head)));
+    assert_eq!(run.last_id(other.network()), Ok(holder.id(head)));
 
     let mut changed = run.clone();
     changed.bodies[1] = send(world.opens[2].account, 5);
@@ -89,10 +89,11 @@ fn an_aggregate_alone_proves_one_branch_of_a_fork_and_nothing_else() {
     let Some(Proof::Aggregated(aggregate)) = &mut spliced.proof else { panic!("an aggregated head has no signature") };
     let forged = world.fixture.network.id(&world.next(&world.enrolled(), 9, changed.bodies[1].clone()));
     *aggregate.heads.iter_mut().find(|head| head.account == cheat).unwrap() = forged;
-    assert_eq!(Run::admit(&mut other, [&changed, &spliced].into_iter()), [Err(BadRun::Signature); 2]);
-    assert_eq!(Run::admit(&mut stranger, [&run].into_iter()), [Err(BadRun::Unchecked)]);
+    assert_eq!(Run::verify_all(&other, vec![changed, spliced], |_| false), vec![Err(BadRun::Signature); 2]);
+    assert!(matches!(run.clone().verify(&stranger, |_| false), Err(BadRun::UnknownKeys(_))));
 
-    assert!(Run::admit(&mut other, [&run].into_iter())[0].is_ok() && other.is_forked(other.account(&cheat).unwrap()));
+    run.verify(&other, |_| false).unwrap().insert(&mut other);
+    assert!(other.is_forked(other.account(&cheat).unwrap()));
     other.update();
     let mut next = world.enrolled();
     assert_eq!(unpack(&pack(&other, &next), &mut next).unwrap().blocks, 2);

@@ -1,4 +1,4 @@
-//! A run without the long names, for a peer that most likely holds all that it names.
+//! A run without its hashes and long addresses, for a peer that most likely holds all that it names.
 //!
 //! The reader fills them in by guessing. A wrong guess fails the signature, and the run is then asked for whole.
 
@@ -13,43 +13,42 @@ use crate::Run;
 const LONGEST: usize = 256;
 
 /// The start of an address.
-type Nickname = [u8; 6];
+type ShortAddress = [u8; 6];
 
-/// The blocks that lead up to a head, which is named beside it.
+/// The blocks that lead up to a head, whose [`super::Name`] is beside it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Brief {
-    steps: Vec<Step>,
+pub struct CompactRun {
+    bodies: Vec<CompactBody>,
     signed: Signed,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum Step {
-    Send { to: Nickname, amount: Amount, minute: u32 },
-    Receive { from: Nickname, seq: u32 },
+enum CompactBody {
+    Send { to: ShortAddress, amount: Amount, minute: u32 },
+    Receive { from: ShortAddress, seq: u32 },
 }
 
-/// The blocks of the briefs that came earlier in the same message, which are not in the lattice yet.
+/// The blocks of the compact runs that came earlier in the same message, which are not in the lattice yet.
 #[derive(Default)]
 pub(super) struct Earlier(BTreeMap<(Address, u32), BlockId>);
 
-impl Brief {
+impl CompactRun {
     /// Shortens a run, unless it is out of the ordinary.
     pub(super) fn of(lattice: &Lattice<impl BlockStore>, run: &Run) -> Option<Self> {
         let Some(Proof::Signed(signed)) = run.proof else { return None };
         let is_plain = |address: &Address| {
             lattice.account(address).is_some_and(|account| !lattice.is_forked(account))
-                && guess(lattice, &nickname(address)) == Some(*address)
+                && guess(lattice, &shorten(address)) == Some(*address)
         };
-        let step = |body: &Body| match *body {
-            Body::Send { to, amount, minute } => {
-                (guess(lattice, &nickname(&to)) == Some(to)).then(|| Step::Send { to: nickname(&to), amount, minute })
-            }
+        let compact = |body: &Body| match *body {
+            Body::Send { to, amount, minute } => (guess(lattice, &shorten(&to)) == Some(to))
+                .then(|| CompactBody::Send { to: shorten(&to), amount, minute }),
             Body::Receive { source } => (is_plain(&source.account) && lattice.find(&source).is_some())
-                .then(|| Step::Receive { from: nickname(&source.account), seq: source.seq }),
+                .then(|| CompactBody::Receive { from: shorten(&source.account), seq: source.seq }),
             Body::Open(_) | Body::Mint { .. } => None,
         };
-        let steps = run.bodies.iter().map(step).collect::<Option<_>>()?;
-        (is_plain(&run.account) && run.bodies.len() <= LONGEST).then_some(Self { steps, signed })
+        let bodies = run.bodies.iter().map(compact).collect::<Option<_>>()?;
+        (is_plain(&run.account) && run.bodies.len() <= LONGEST).then_some(Self { bodies, signed })
     }
 
     /// The run that this seems to mean, if it ends at `seq` in the account whose address starts with `account`.
@@ -60,13 +59,13 @@ impl Brief {
         seq: u32,
         earlier: &mut Earlier,
     ) -> Option<Run> {
-        let account = guess(lattice, account).filter(|_| self.steps.len() <= LONGEST)?;
-        let base = earlier.at(lattice, account, seq.checked_sub(u32::try_from(self.steps.len()).ok()?)?)?;
+        let account = guess(lattice, account).filter(|_| self.bodies.len() <= LONGEST)?;
+        let base = earlier.at(lattice, account, seq.checked_sub(u32::try_from(self.bodies.len()).ok()?)?)?;
         let (mut bodies, mut prev) = (Vec::new(), base);
-        for step in &self.steps {
-            let body = match *step {
-                Step::Send { to, amount, minute } => Body::Send { to: guess(lattice, &to)?, amount, minute },
-                Step::Receive { from, seq } => {
+        for body in &self.bodies {
+            let body = match *body {
+                CompactBody::Send { to, amount, minute } => Body::Send { to: guess(lattice, &to)?, amount, minute },
+                CompactBody::Receive { from, seq } => {
                     Body::Receive { source: earlier.at(lattice, guess(lattice, &from)?, seq)? }
                 }
             };
@@ -86,7 +85,7 @@ impl Earlier {
     }
 }
 
-fn nickname(address: &Address) -> Nickname {
+fn shorten(address: &Address) -> ShortAddress {
     std::array::from_fn(|i| address.0[i])
 }
 

@@ -1,0 +1,147 @@
+//! Taking in the runs that a peer has sent, and asking for whatever they lack: keys, a parent, or the rest.
+
+use kestrel_lattice::{BlockId, BlockStore, Lattice, Proof, Ref};
+
+use super::compact::Earlier;
+use super::fetch::{Fetcher, Link};
+use super::orphans::{MOST_WEIGHT, Orphan, Orphans};
+use super::{Answer, Name};
+use crate::{BadRun, Clock, Peer, Run, VerifiedRun};
+
+/// The most blocks in one message. No honest one has a quarter as many.
+const MOST_BLOCKS: usize = 8192;
+/// Where an account has forked, the search for the common ancestor first goes this far back, and then doubles.
+const FIRST_STEP_BACK: u32 = 4;
+
+/// Takes in one message from one peer.
+pub(super) struct Admission<'a, S> {
+    pub clock: &'a Clock,
+    pub lattice: &'a mut Lattice<S>,
+    pub fetcher: &'a mut Fetcher,
+    pub peer: Peer,
+    /// How many blocks of its own account the peer's budget allows.
+    pub allowance: u64,
+    /// The last blocks of the new runs.
+    pub inserted: Vec<Ref>,
+}
+
+impl<S: BlockStore> Admission<'_, S> {
+    /// Takes the answers to requests. Each names its request, so one that comes late is as good as any.
+    pub fn take_answers(&mut self, answers: Vec<(Name, Answer)>) -> Result<(), BadRun> {
+        let (mut earlier, mut names, mut runs) = (Earlier::default(), Vec::new(), Vec::new());
+        for (name, answer) in answers {
+            let (clock, is_guess) = (self.clock, matches!(answer, Answer::Compact(_)));
+            self.link().requests.answered(clock, &name);
+            let run = match answer {
+                Answer::Compact(compact) => compact.expand(self.lattice, &name.slot().0, name.slot().1, &mut earlier),
+                Answer::Full(run) => Some(run),
+                Answer::Nothing => None,
+            };
+            match (run, name) {
+                (Some(run), _) => {
+                    names.push((name, is_guess));
+                    runs.push(run);
+                }
+                (None, _) if is_guess => self.link().need(name, None),
+                (None, Name::Whole(id)) if self.link().orphans.awaits(&id) => {
+                    self.link().orphans.drop_account(&id.account)
+                }
+                (None, _) => {}
+            }
+        }
+        let aggregates = runs.iter().filter(|run| matches!(run.proof, Some(Proof::Aggregated(_)))).count();
+        if aggregates > 1 || runs.iter().map(|run| run.bodies.len()).sum::<usize>() > MOST_BLOCKS {
+            return Err(BadRun::Length);
+        }
+        let verified = Run::verify_all(self.lattice, runs, |id| self.is_trusted(id));
+        for ((name, is_guess), verified) in names.into_iter().zip(verified) {
+            match verified {
+                Ok(run) => self.take(run, Some(name)),
+                Err(_) if is_guess => self.link().need(name, None),
+                Err(why) => self.reject(name, why)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a run that was not asked for.
+    pub fn take_pushed(&mut self, run: Run) -> Result<BlockId, BadRun> {
+        let last = run.last_id(self.lattice.network())?;
+        match run.verify(self.lattice, |_| false) {
+            Ok(run) => self.take(run, None),
+            Err(why) => self.reject(Name::Whole(last), why)?,
+        }
+        Ok(last)
+    }
+
+    fn reject(&mut self, name: Name, why: BadRun) -> Result<(), BadRun> {
+        match why {
+            // Whoever holds a proof has checked it, and so holds its keys.
+            BadRun::UnknownKeys(signers) => {
+                let opens: Vec<_> = signers.into_iter().map(|signer| self.lattice.network().open_id(signer)).collect();
+                opens.into_iter().map(Name::Whole).chain([name]).for_each(|name| self.link().need(name, None));
+                Ok(())
+            }
+            // Its orphans were dropped, or its checkpoint has counted, while it was on its way.
+            BadRun::Unproved => Ok(()),
+            offence => Err(offence),
+        }
+    }
+
+    fn take(&mut self, run: VerifiedRun, wanted: Option<Name>) {
+        let orphan = Orphan { run, wanted };
+        if !self.is_within_budget(&orphan) {
+            return;
+        }
+        let Some(parent) = orphan.run.missing_parent(self.lattice) else { return self.insert(orphan) };
+        let (now, held) = (self.clock.now(), Name::Whole(parent).height_held(self.lattice));
+        let link = self.link();
+        if link.orphans.add(now, parent, orphan) && !link.orphans.ends_at(&parent) {
+            let step_back = || (held - parent.seq).max(FIRST_STEP_BACK);
+            let from = if held <= parent.seq { held } else { parent.seq.saturating_sub(step_back()) };
+            link.need(Name::Whole(parent), Some(from));
+        }
+        let links = &mut self.fetcher.links;
+        if links.values().map(|link| link.orphans.weight()).sum::<usize>() > MOST_WEIGHT
+            && let Some(heaviest) = links.values_mut().max_by_key(|link| link.orphans.weight())
+        {
+            heaviest.orphans = Orphans::default();
+        }
+    }
+
+    /// Inserts a run whose parent is held, and then all the orphans that follow it.
+    fn insert(&mut self, first: Orphan) {
+        let mut ready = vec![first];
+        while let Some(Orphan { run, wanted }) = ready.pop() {
+            let (known, last) = (self.lattice.len(), run.last());
+            let at = run.insert(self.lattice);
+            if at.0 >= known && (last.seq == 0 || run.run().proof.is_some()) {
+                self.inserted.push(at);
+            }
+            ready.extend(self.link().orphans.take_children(&last));
+            match wanted.map(|name| (name, name.find(self.lattice))) {
+                Some((Name::Whole(id), Some(_))) => ready.extend(self.link().orphans.take_children(&id)),
+                Some((name, None)) if last.seq < name.slot().1 => self.link().need(name, Some(last.seq + 1)),
+                _ => {}
+            }
+        }
+    }
+
+    /// A budget holds back only what a key brings of its own account, and never what a checkpoint needs.
+    fn is_within_budget(&self, orphan: &Orphan) -> bool {
+        let (link, account) = (&self.fetcher.links[&self.peer], orphan.run.last().account);
+        let is_anchored =
+            || self.fetcher.anchored.iter().any(|head| head.account == account && orphan.run.last().seq <= head.seq);
+        account != link.address
+            || (link.orphans.weight_of(&account) as u64) < self.allowance
+            || orphan.wanted.is_some() && is_anchored()
+    }
+
+    fn is_trusted(&self, id: &BlockId) -> bool {
+        self.fetcher.anchored.contains(id) || self.fetcher.links[&self.peer].orphans.awaits(id)
+    }
+
+    fn link(&mut self) -> &mut Link {
+        self.fetcher.links.get_mut(&self.peer).expect("only a linked peer is heard")
+    }
+}

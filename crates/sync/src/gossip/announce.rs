@@ -1,0 +1,201 @@
+//! Telling peers of new blocks.
+//!
+//! In a small mesh every peer is told of every block. In a wide one a block that was signed far away would reach a
+//! node later than its checkpoint does, and at twenty times the bytes. So while checkpoints flow there, such a block
+//! is announced only towards the ledger, and is *deferred* for the other peers. See `journal/thousand-phones.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Acct, Address, BlockStore, Lattice, LocalBody, Ref};
+
+use super::{BACKLOG, Message, Name};
+use crate::{Clock, Peer, Role, Timer};
+
+/// A block that has made no more hops than this is near, and is never deferred.
+const NEAR: u8 = 2;
+/// Whether the mesh is wide is judged afresh after so many new blocks.
+const SAMPLE: u32 = 128;
+/// In a wide mesh, fewer than one new block in so many is near. That is from about a hundred phones up.
+const ONE_IN: u32 = 3;
+
+/// A block to announce.
+pub(super) struct News {
+    pub at: Ref,
+    pub hops: u8,
+    /// The peers that are known to hold it.
+    pub holders: Vec<Peer>,
+}
+
+pub(super) struct Announcer {
+    role: Role,
+    /// The secret from which salts are drawn.
+    salt_key: [u8; 32],
+    links: BTreeMap<Peer, Link>,
+    fresh: Vec<News>,
+    /// Each with its hops, and the time at which it came.
+    deferred: BTreeMap<Ref, (u8, Duration)>,
+    width: Width,
+}
+
+struct Link {
+    address: Address,
+    role: Role,
+    /// The blocks that it has yet to be told of, with their hops.
+    queue: BTreeMap<Ref, u8>,
+    /// Some of them are on their way to the ledger or to their payee, or show a fork.
+    is_urgent: bool,
+    is_on_hold: bool,
+    /// When it was last told of any, and how many checkpoints counted at the last poll.
+    told_at: Option<Duration>,
+    counted: u64,
+}
+
+/// Whether the mesh is wide, judged by how few of the new blocks are near.
+#[derive(Default)]
+struct Width {
+    blocks: u32,
+    near: u32,
+    is_wide: bool,
+}
+
+impl Announcer {
+    pub fn new(role: Role, seed: &[u8; 32]) -> Self {
+        let (links, fresh, deferred, width) = Default::default();
+        Self { role, salt_key: blake3::derive_key("kestrel 2027 gossip salts", seed), links, fresh, deferred, width }
+    }
+
+    pub fn link_up(&mut self, peer: Peer, address: Address, role: Role) {
+        let (queue, is_urgent, is_on_hold, told_at, counted) = Default::default();
+        self.links.insert(peer, Link { address, role, queue, is_urgent, is_on_hold, told_at, counted });
+    }
+
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+    }
+
+    pub fn add(&mut self, news: News) {
+        self.width.near = self.width.near.saturating_add(u32::from(news.hops <= NEAR));
+        self.fresh.push(news);
+    }
+
+    /// A peer has shown that it holds this block.
+    pub fn cancel(&mut self, peer: Peer, at: Ref) {
+        self.links.entry(peer).and_modify(|link| _ = link.queue.remove(&at));
+    }
+
+    pub fn hold(&mut self, peer: Peer, is_on_hold: bool) {
+        self.links.entry(peer).and_modify(|link| link.is_on_hold = is_on_hold);
+    }
+
+    pub fn drop_held(&mut self, peer: Peer) {
+        self.links.get_mut(&peer).into_iter().filter(|link| link.is_on_hold).for_each(|link| link.queue.clear());
+    }
+
+    pub fn is_deferred(&self, at: Ref) -> bool {
+        self.deferred.contains_key(&at)
+    }
+
+    /// Sends the announcements that are due. `upstream` is the peer that checkpoints are arriving from, if they are.
+    pub fn poll<S: BlockStore>(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<S>,
+        upstream: Option<Peer>,
+        out: &mut Vec<(Peer, Message)>,
+    ) {
+        let upstream = upstream.filter(|_| self.width.is_wide);
+        for news in std::mem::take(&mut self.fresh) {
+            self.route(clock, lattice, upstream, &news);
+        }
+        self.release(clock, lattice, upstream.is_some());
+        self.width.judge(lattice.len());
+
+        let counted = lattice.last_checkpoint().0;
+        for (&peer, link) in &mut self.links {
+            // In a wide mesh, what is not urgent shares a datagram with the `Tip` of the next checkpoint.
+            let has_company = std::mem::replace(&mut link.counted, counted) != counted && upstream.is_some();
+            let timer = if upstream.is_none() || link.is_urgent { Timer::Announce } else { Timer::LazyAnnounce };
+            if link.queue.is_empty() || link.is_on_hold {
+                continue;
+            }
+            if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
+                let names = names(lattice, &self.salt_key, std::mem::take(&mut link.queue));
+                (link.told_at, link.is_urgent) = (Some(clock.now()), false);
+                out.extend((!names.is_empty()).then_some((peer, Message::Have(names))));
+            }
+        }
+    }
+
+    fn route(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, upstream: Option<Peer>, news: &News) {
+        let record = lattice.record(news.at);
+        let is_fork = lattice.is_forked(record.account);
+        if !is_fork && !self.role.relays_blocks() {
+            return;
+        }
+        let is_deferred = !is_fork && news.hops > NEAR && upstream.is_some() && self.deferred.len() < BACKLOG;
+        if is_deferred {
+            self.deferred.insert(news.at, (news.hops, clock.now()));
+        }
+        let payee = if let LocalBody::Send { to, .. } = record.body { Some(lattice.address(to)) } else { None };
+        for (peer, link) in self.links.iter_mut().filter(|(peer, _)| !news.holders.contains(peer)) {
+            let is_upward = !link.role.relays_blocks() || Some(*peer) == upstream;
+            let is_urgent = is_fork || is_upward || payee == Some(link.address);
+            if is_urgent || !is_deferred {
+                link.add(news.at, news.hops, is_urgent);
+            }
+        }
+    }
+
+    /// Announces the deferred blocks that have not become final in time, or all of them if checkpoints have stopped.
+    fn release(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, is_fed: bool) {
+        while let Some(oldest) = self.deferred.first_entry() {
+            let (at, (hops, since)) = (*oldest.key(), *oldest.get());
+            if is_fed && !clock.expired(Timer::DeferredAnnounce, since) {
+                return;
+            }
+            oldest.remove();
+            let links = self.links.values_mut().filter(|link| link.role.relays_blocks() && is_news(lattice, at));
+            links.for_each(|link| link.add(at, hops, true));
+        }
+    }
+}
+
+impl Link {
+    fn add(&mut self, at: Ref, hops: u8, is_urgent: bool) {
+        if self.queue.len() < BACKLOG {
+            self.queue.insert(at, hops);
+            self.is_urgent |= is_urgent;
+        }
+    }
+}
+
+impl Width {
+    fn judge(&mut self, blocks: u32) {
+        let new = blocks.saturating_sub(self.blocks);
+        if new >= SAMPLE {
+            *self = Self { blocks, near: 0, is_wide: self.near < new / ONE_IN };
+        }
+    }
+}
+
+/// Checkpoints bring what they anchor, but not the rivals that have lost.
+fn is_news(lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
+    !lattice.is_anchored(at) || lattice.is_forked(lattice.record(at).account)
+}
+
+/// Names every block of a forked account in full, and of any other only the last, which brings the rest with it.
+fn names(lattice: &Lattice<impl BlockStore>, salt_key: &[u8; 32], queue: BTreeMap<Ref, u8>) -> Vec<(Name, u8)> {
+    let (mut names, mut heads) = (Vec::new(), BTreeMap::<Acct, _>::new());
+    for (at, hops) in queue.into_iter().filter(|(at, _)| is_news(lattice, *at)) {
+        let (account, id) = (lattice.record(at).account, lattice.id(at));
+        if lattice.is_forked(account) {
+            names.push((Name::Whole(id), hops));
+        } else {
+            let salt = blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0];
+            heads.insert(account, (Name::short(&id, salt), hops));
+        }
+    }
+    names.extend(heads.into_values());
+    names
+}

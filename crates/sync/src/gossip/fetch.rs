@@ -1,0 +1,186 @@
+//! Deciding which block to ask which peer for. Every request for a block is made here, whatever its reason.
+//!
+//! A block that several peers have announced is asked of one at a time. A block that is *needed* is asked of the peer
+//! that the caller names, ahead of all announcements.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
+
+use super::name::Slot;
+use super::orphans::Orphans;
+use super::{BACKLOG, Form, Message, Name, WINDOW, Want};
+use crate::{Clock, Peer, Requests, Timer};
+
+#[derive(Default)]
+pub(super) struct Fetcher {
+    pub links: BTreeMap<Peer, Link>,
+    claims: BTreeMap<Slot, Claim>,
+    /// The heads of the checkpoints that are held and do not count. They need no proof.
+    pub anchored: BTreeSet<BlockId>,
+}
+
+pub(super) struct Link {
+    pub address: Address,
+    pub orphans: Orphans,
+    /// Each with the sequence number to start from, if an earlier answer has shown that.
+    needed: BTreeMap<Name, Option<u32>>,
+    /// What the peer has announced, with its hops, and has not been asked for yet.
+    offered: VecDeque<(Name, u8)>,
+    pub requests: Requests<Name>,
+}
+
+/// An announced slot that is being fetched.
+struct Claim {
+    since: Duration,
+    hops: u8,
+    /// Who has announced it, and by what name. The first is being asked.
+    offers: VecDeque<(Peer, Name)>,
+}
+
+impl Link {
+    /// Queues a block that is needed.
+    pub fn need(&mut self, name: Name, from: Option<u32>) {
+        if self.needed.len() < BACKLOG {
+            self.needed.insert(name, from);
+        }
+    }
+
+    /// Whether the block is queued, asked for, or on its way page by page.
+    pub fn is_fetching(&self, name: &Name) -> bool {
+        self.requests.contains(name) || self.needed.contains_key(name) || self.orphans.has_account_of(name)
+    }
+}
+
+impl Fetcher {
+    pub fn link_up(&mut self, peer: Peer, address: Address) {
+        let (orphans, needed, offered) = Default::default();
+        self.links
+            .insert(peer, Link { address, orphans, needed, offered, requests: Requests::new(Timer::BlockRequest) });
+    }
+
+    /// Notes that a peer has announced a block that is not held.
+    pub fn offer(&mut self, peer: Peer, name: Name, hops: u8) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| link.offered.len() < BACKLOG) {
+            link.offered.push_back((name, hops));
+        }
+    }
+
+    /// Asks a peer for a block by its whole id, unless it is being asked already.
+    pub fn fetch(&mut self, peer: Peer, id: BlockId) {
+        if let Some(link) = self.links.get_mut(&peer).filter(|link| !link.is_fetching(&Name::Whole(id))) {
+            link.need(Name::Whole(id), None);
+        }
+    }
+
+    pub fn is_fetching(&self, peer: Peer, id: BlockId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.is_fetching(&Name::Whole(id)))
+    }
+
+    /// Forgets a peer's announcements if more than `most` are unfetched, and says whether it did.
+    pub fn drop_backlog(&mut self, peer: Peer, most: usize) -> bool {
+        let link = self.links.get_mut(&peer).filter(|link| link.offered.len() + link.requests.len() > most);
+        link.map(|link| link.offered.clear()).is_some()
+    }
+
+    /// How many hops a block has made, and which peers are known to hold it.
+    pub fn provenance(&self, id: &BlockId) -> (u8, Vec<Peer>) {
+        let Some(claim) = self.claims.get(&Name::Whole(*id).slot()) else { return (0, Vec::new()) };
+        (claim.hops, claim.offers.iter().filter(|(_, name)| name.matches(id)).map(|(peer, _)| *peer).collect())
+    }
+
+    /// Gives up on what has timed out, and sends the requests that there is room for.
+    pub fn poll(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, out: &mut Vec<(Peer, Message)>) {
+        for link in self.links.values_mut() {
+            // An answer that comes later is still taken, or a very slow link would carry nothing.
+            link.requests.expired(clock);
+            if link.orphans.weight() > 0 && clock.expired(Timer::Orphans, link.orphans.added_at) {
+                link.orphans = Orphans::default();
+            }
+        }
+        self.pass_claims_on(clock, lattice);
+        for (&peer, link) in &mut self.links {
+            let mut wants = Vec::new();
+            while link.requests.len() < WINDOW {
+                let want = if let Some((name, from)) = link.needed.pop_first() {
+                    needed(lattice, link, &self.anchored, name, from)
+                } else if let Some((name, hops)) = link.offered.pop_front() {
+                    claim(clock, lattice, &mut self.claims, peer, name, hops)
+                } else {
+                    break;
+                };
+                wants.extend(want.filter(|want| link.requests.ask(clock, want.name)));
+            }
+            out.extend((!wants.is_empty()).then_some((peer, Message::Want(wants))));
+        }
+    }
+
+    /// Where the peer that was asked has finished or failed, asks the next that announced a block which is not held.
+    /// Anybody can announce any slot, so after a while all are asked at once.
+    fn pass_claims_on(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>) {
+        self.claims.retain(|_, claim| {
+            let (peer, name) = claim.offers[0];
+            let is_overdue = claim.offers.len() > 1 && clock.expired(Timer::AskEverybody, claim.since);
+            if !is_overdue && self.links.get(&peer).is_some_and(|link| link.is_fetching(&name)) {
+                return true;
+            }
+            claim.offers.pop_front();
+            claim.offers.retain(|(peer, name)| self.links.contains_key(peer) && name.find(lattice).is_none());
+            for (peer, name) in claim.offers.iter().take(if is_overdue { usize::MAX } else { 1 }) {
+                self.links.entry(*peer).and_modify(|link| link.need(*name, None));
+            }
+            !is_overdue && !claim.offers.is_empty()
+        });
+    }
+}
+
+/// The request for a needed block, unless it has come meanwhile.
+fn needed(
+    lattice: &Lattice<impl BlockStore>,
+    link: &Link,
+    anchored: &BTreeSet<BlockId>,
+    name: Name,
+    from: Option<u32>,
+) -> Option<Want> {
+    // Orphans go in when their parent comes on this link, so that is asked for even if it has come on another.
+    let (has_orphans, is_anchored) = match &name {
+        Name::Whole(id) => (link.orphans.awaits(id), anchored.contains(id)),
+        Name::Short { .. } => (false, false),
+    };
+    let form = if has_orphans || is_anchored { Form::Trusted } else { Form::Full };
+    (has_orphans || name.find(lattice).is_none()).then(|| Want {
+        name,
+        from: from.unwrap_or_else(|| name.height_held(lattice)),
+        form,
+    })
+}
+
+/// The request for an announced block, unless it has come meanwhile or another peer is being asked for its slot.
+fn claim(
+    clock: &Clock,
+    lattice: &Lattice<impl BlockStore>,
+    claims: &mut BTreeMap<Slot, Claim>,
+    peer: Peer,
+    name: Name,
+    hops: u8,
+) -> Option<Want> {
+    if name.find(lattice).is_some() {
+        return None;
+    }
+    let slot = name.slot();
+    if let Some(claim) = claims.get_mut(&slot) {
+        // A peer's second name for one slot is a rival's, and does not wait for the first.
+        if claim.offers.iter().any(|(other, _)| *other == peer) {
+            return Some(Want { name, from: name.height_held(lattice), form: Form::Full });
+        }
+        claim.offers.push_back((peer, name));
+        clock.expired(Timer::AskEverybody, claim.since);
+        return None;
+    }
+    // Answers come in order, so an earlier part of the account that this peer is sending need not be asked for again.
+    let earlier = claims.range((slot.0, 0)..slot).rev().take(WINDOW).find(|(_, claim)| claim.offers[0].0 == peer);
+    let from = name.height_held(lattice).max(earlier.map_or(0, |((_, seq), _)| seq + 1));
+    claims.insert(slot, Claim { since: clock.now(), hops, offers: [(peer, name)].into() });
+    Some(Want { name, from, form: Form::Compact })
+}

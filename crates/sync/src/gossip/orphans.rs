@@ -1,0 +1,103 @@
+//! Authentic runs from one peer whose parent is not held yet.
+//!
+//! A stretch of any length under one proof arrives as pages, newest first. Each page is authentic because the one
+//! after it names its last block. They all go into the lattice in one step, so no block is held without its proof.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId};
+
+use super::Name;
+use crate::VerifiedRun;
+
+/// The most orphans of one link. Their blocks are limited for all links together, by [`MOST_WEIGHT`].
+const MOST_ORPHANS: usize = 8192;
+/// What an orphan weighs beside its blocks.
+const OVERHEAD: usize = 32;
+/// Enough for the longest stretch that a node can have taken by any other way, which is one whole bundle.
+pub(super) const MOST_WEIGHT: usize = 6_000_000;
+
+pub(super) struct Orphan {
+    pub run: VerifiedRun,
+    /// The block that was wanted, if the run came as an answer.
+    pub wanted: Option<Name>,
+}
+
+#[derive(Default)]
+pub(super) struct Orphans {
+    /// By the id of the parent, and then of the last block.
+    runs: BTreeMap<BlockId, BTreeMap<BlockId, Orphan>>,
+    count: usize,
+    weight: usize,
+    /// When the last one came.
+    pub added_at: Duration,
+}
+
+impl Orphans {
+    /// Keeps a run until `parent` is held. Returns false if there is no room.
+    pub fn add(&mut self, now: Duration, parent: BlockId, orphan: Orphan) -> bool {
+        if self.count == MOST_ORPHANS {
+            return false;
+        }
+        (self.count, self.weight, self.added_at) = (self.count + 1, self.weight + weight(&orphan), now);
+        let replaced = self.runs.entry(parent).or_default().insert(orphan.run.last(), orphan);
+        self.count_out(replaced.iter());
+        true
+    }
+
+    /// Removes and returns those that follow this block.
+    pub fn take_children(&mut self, parent: &BlockId) -> Vec<Orphan> {
+        let children: Vec<_> = self.runs.remove(parent).into_iter().flat_map(BTreeMap::into_values).collect();
+        self.count_out(children.iter());
+        children
+    }
+
+    /// Drops all of an account's, since none can go in without the others.
+    pub fn drop_account(&mut self, account: &Address) {
+        let dropped: Vec<_> = self.runs.extract_if(.., |parent, _| parent.account == *account).collect();
+        self.count_out(dropped.iter().flat_map(|(_, children)| children.values()));
+    }
+
+    /// Whether an orphan follows this block, which shows that the block is authentic.
+    pub fn awaits(&self, parent: &BlockId) -> bool {
+        self.runs.contains_key(parent)
+    }
+
+    /// Whether this block is the last of an orphan.
+    pub fn ends_at(&self, last: &BlockId) -> bool {
+        self.runs.values().any(|children| children.contains_key(last))
+    }
+
+    /// Whether any is of the account that this name is in.
+    pub fn has_account_of(&self, name: &Name) -> bool {
+        let mut account = Address::default();
+        account.0[..8].copy_from_slice(&name.slot().0);
+        let first = self.runs.range(BlockId { account, seq: 0, hash: Default::default() }..).next();
+        first.is_some_and(|(parent, _)| parent.account.prefix() == account.prefix())
+    }
+
+    /// About how many blocks there are.
+    pub fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// The same for one account.
+    pub fn weight_of(&self, account: &Address) -> usize {
+        let own = self.runs.iter().filter(|(parent, _)| parent.account == *account);
+        own.flat_map(|(_, children)| children.values()).map(weight).sum()
+    }
+
+    fn count_out<'a>(&mut self, orphans: impl Iterator<Item = &'a Orphan>) {
+        orphans.for_each(|orphan| (self.count, self.weight) = (self.count - 1, self.weight - weight(orphan)));
+    }
+}
+
+fn weight(orphan: &Orphan) -> usize {
+    OVERHEAD + orphan.run.run().bodies.len()
+}
+
+const _: () = {
+    let pages = crate::Config::DEFAULT.bundle_blocks.div_ceil(crate::Run::PAGE as usize);
+    assert!(pages <= MOST_ORPHANS && pages * (crate::Run::PAGE as usize + OVERHEAD) <= MOST_WEIGHT);
+};

@@ -1,0 +1,153 @@
+//! Fetching the sends that waiting receives name.
+//!
+//! A cheat can invent any number of them. So each peer is asked for each one once, the claimants' accounts take turns,
+//! and requests that find nothing are rate limited. Those that find something are free. A peer that gets the send
+//! later will announce it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
+
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
+
+use super::fetch::Fetcher;
+use crate::{Clock, Meter, Peer, Timer};
+
+/// So many requests to one key may find nothing at once, and then one in each [`Timer::SourceMiss`].
+const MISSES: u32 = 128;
+/// The search for what one payment waits for looks at no more blocks than this.
+const MOST_VISITS: usize = 4096;
+
+pub(super) struct Sources {
+    /// The receives whose source has been missing for a while, by account.
+    waiting: BTreeSet<(Acct, Ref)>,
+    /// The blocks below this have been looked at. Those below `mark` will be next, and were held at `marked_at`.
+    scanned: u32,
+    mark: u32,
+    marked_at: Duration,
+    links: BTreeMap<Peer, Link>,
+    misses: Meter,
+}
+
+#[derive(Default)]
+struct Link {
+    /// For each account, the last receive whose source was asked for; and the account whose turn it was last.
+    asked: BTreeMap<Acct, Ref>,
+    turn: Option<Acct>,
+    /// Every receive below this has had its turn.
+    done: u32,
+    open: Vec<BlockId>,
+}
+
+impl Sources {
+    pub fn new() -> Self {
+        let (waiting, scanned, mark, marked_at, links) = Default::default();
+        Self { waiting, scanned, mark, marked_at, links, misses: Meter::new(MISSES, Timer::SourceMiss.period()) }
+    }
+
+    pub fn link_up(&mut self, peer: Peer) {
+        self.links.insert(peer, Link::default());
+    }
+
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+    }
+
+    /// Asks for what the limit allows. A peer that `is_bringing` blocks in bulk is left to do so.
+    pub fn poll(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<impl BlockStore>,
+        fetcher: &mut Fetcher,
+        is_bringing: impl Fn(Peer) -> bool,
+    ) {
+        self.scan(clock, lattice);
+        for (&peer, link) in &mut self.links {
+            let key = fetcher.links[&peer].address;
+            let ended = link.open.extract_if(.., |source| !fetcher.is_fetching(peer, *source));
+            ended.filter(|source| lattice.find(source).is_some()).for_each(|_| self.misses.refund(key));
+            while link.done < self.scanned && !is_bringing(peer) {
+                if self.misses.left(clock.now(), &key) == 0 {
+                    clock.reached(clock.now() + Timer::SourceMiss.period());
+                    break;
+                }
+                let Some((account, at)) = link.next(&self.waiting) else {
+                    link.done = self.scanned;
+                    break;
+                };
+                if let Some(source) = missing_source(lattice, at) {
+                    self.misses.spend(clock.now(), key, 1);
+                    fetcher.fetch(peer, source);
+                    link.open.push(source);
+                } else {
+                    self.waiting.remove(&(account, at));
+                }
+            }
+        }
+    }
+
+    /// Most sources come by themselves within seconds, so a receive is noted only when it has waited a while.
+    fn scan(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>) {
+        if lattice.waiting().next().is_none() {
+            self.waiting.clear();
+            self.links.values_mut().for_each(|link| link.asked.clear());
+            (self.scanned, self.mark, self.marked_at) = (lattice.len(), lattice.len(), clock.now());
+        }
+        while self.scanned < lattice.len() && clock.expired(Timer::MissingSource, self.marked_at) {
+            let ripe = lattice.waiting().filter(|at| (self.scanned..self.mark).contains(&at.0));
+            let ripe = ripe.filter(|at| missing_source(lattice, *at).is_some());
+            self.waiting.extend(ripe.map(|at| (lattice.record(at).account, at)));
+            (self.scanned, self.mark, self.marked_at) = (self.mark, lattice.len(), clock.now());
+        }
+    }
+}
+
+impl Link {
+    /// The next account's next receive that this peer has not been asked about.
+    fn next(&mut self, waiting: &BTreeSet<(Acct, Ref)>) -> Option<(Acct, Ref)> {
+        let first_after = |account: Option<Acct>| {
+            let start = account.map_or(Unbounded, |account| Excluded((account, Ref(u32::MAX))));
+            waiting.range((start, Unbounded)).next().map(|(account, _)| *account)
+        };
+        let accounts_after = |account| std::iter::successors(first_after(account), |last| first_after(Some(*last)));
+        let unasked = |account: Acct| {
+            let first = self.asked.get(&account).map_or(0, |at| at.0 + 1);
+            waiting.range((account, Ref(first))..=(account, Ref(u32::MAX))).next().copied()
+        };
+        let (account, at) = accounts_after(self.turn).chain(accounts_after(None)).find_map(unasked)?;
+        self.asked.insert(account, at);
+        self.turn = Some(account);
+        Some((account, at))
+    }
+}
+
+/// The missing sends that a waiting payment's money would come from, directly or by way of other waiting payments.
+pub fn missing_funds(lattice: &Lattice<impl BlockStore>, payment: Ref) -> Vec<BlockId> {
+    let is_waiting = |at: &Ref| lattice.status(*at).verdict == Verdict::Waiting;
+    let (mut sends, mut seen, mut missing) = (vec![payment], BTreeSet::new(), Vec::new());
+    while let Some(send) = sends.pop() {
+        for at in lattice.lineage(send).take(if is_waiting(&send) { usize::MAX } else { 0 }) {
+            if seen.len() == MOST_VISITS || !seen.insert(at) {
+                break;
+            }
+            let record = lattice.record(at);
+            if matches!(record.body, LocalBody::Receive { .. }) && is_waiting(&at) {
+                match lattice.source(at, &record) {
+                    Some(source) => sends.insert(0, source),
+                    None => missing.extend(lattice.block(at).source_id()),
+                }
+            }
+            if lattice.is_anchored(at) {
+                break;
+            }
+        }
+    }
+    missing
+}
+
+fn missing_source(lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<BlockId> {
+    let record = lattice.record(at);
+    let is_unknown = matches!(record.body, LocalBody::Receive { source: None, .. });
+    let source = is_unknown.then(|| lattice.block(at).source_id()).flatten();
+    source.filter(|source| lattice.status(at).verdict == Verdict::Waiting && lattice.find(source).is_none())
+}
