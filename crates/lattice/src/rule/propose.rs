@@ -67,7 +67,8 @@ impl<S: BlockStore> Lattice<S> {
         self.waiting().filter(|at| matches!(self.record(*at).body, LocalBody::Send { .. }) && self.is_winner(*at))
     }
 
-    /// How many of an account's winners there are up to the last decided one before its first waiting send.
+    /// How many of an account's winners there are up to the last decided one before its first waiting send. In a forked
+    /// account the waiting receives after that count too, or a rival that waits for ever would keep a loser provisional.
     fn decided_height(&self, account: Acct) -> u32 {
         let is_waiting = |at: &Ref| self.status(*at).verdict == Verdict::Waiting;
         let is_waiting_send = |at: &Ref| is_waiting(at) && matches!(self.record(*at).body, LocalBody::Send { .. });
@@ -75,7 +76,8 @@ impl<S: BlockStore> Lattice<S> {
         if self.of(account).waiting_sends > 0 {
             unanchored = unanchored.split(is_waiting_send).next().unwrap_or_default();
         }
-        self.anchored(account) + unanchored.iter().rposition(|at| !is_waiting(at)).map_or(0, |last| last as u32 + 1)
+        let is_due = |at: &Ref| !is_waiting(at) || self.is_forked(account);
+        self.anchored(account) + unanchored.iter().rposition(is_due).map_or(0, |last| last as u32 + 1)
     }
 
     /// The oldest overdue send that is the first to wait in its account. But if it waits for another such send, that

@@ -110,6 +110,19 @@ fn a_source_that_never_comes_holds_up_nothing_that_other_money_covers() {
 }
 
 #[test]
+fn a_rival_that_waits_for_ever_does_not_keep_the_loser_provisional() {
+    let mut town = Town::new(&[(CHEAT, 5000)]);
+    let fork = town.heads[CHEAT];
+    let rival = town.claim_invented(CHEAT);
+    let loses = |cents: &u64| town.fixture.network.id(&Block::after(&fork, town.send(STALL, *cents))) > rival;
+    let cents = (1..=5000).find(loses).expect("some hash is higher");
+    town.heads[CHEAT] = fork;
+    let payment = town.pay(CHEAT, STALL, cents);
+    town.settle(false);
+    assert_eq!([rival, payment].map(|id| town.result(id)), [(Verdict::Waiting, 0, false), (Verdict::Lost, 0, true)]);
+}
+
+#[test]
 fn a_send_waits_for_slow_money_and_is_not_rejected() {
     let mut town = Town::new(&[(STALL, 5)]);
     let (source, slow) = town.sign(AGENCY, town.send(STALL, 70));
