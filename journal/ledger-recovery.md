@@ -35,3 +35,8 @@ The evidence is written to the database, so a second restart does not lose it.
 A send's wait is counted in the ledger's own running time, which the database keeps. The calendar was the other choice.
 But a ledger that came back from a two-week outage, or with a wrong date, would then reject honest payments in its first
 second, before any gateway could bring their money. A longer wait does no such harm.
+
+At first the database kept one running clock, and the time on it at which each send began to wait. The deterministic
+simulation found that two ledger processes then mix their clocks: one writes the start and the other the clock, and the
+next to start forces the send early (2 seeds of 2,000). Now it keeps the length of each wait, which any process can only
+understate. That costs a write for each waiting send, so it is saved every 20 minutes, where the clock was every minute.

@@ -2,42 +2,31 @@
 //!
 //! Time is counted only while the ledger runs, and is kept in the database. So a restart does not reset the wait, and
 //! neither an outage nor a wrong calendar can cut it short.
+//!
+//! What is kept is the length of each wait, and not a time on some clock. Several ledger processes may share a
+//! database, and each can only write a length that has really passed.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, BlockStore, Hash, Lattice, Ref};
 
 use crate::database::{Note, NoteCache};
 
-/// The clock is saved after this share of the deadline, which is the most that a crash can add to a wait.
-const SAVES_A_DEADLINE: u32 = 20_000;
+/// A wait is saved after this share of the deadline, which is the most that a crash can add to it.
+const SAVES_A_DEADLINE: u32 = 1000;
 
 pub(crate) struct Deadline {
     limit: Duration,
-    /// When this process started, by its own clock and by the ledger's.
-    started: Duration,
-    offset: Duration,
     looked_at: Option<Duration>,
-    clock: Duration,
-    /// The sends that waited at the last look, each with the time since which it has, oldest first.
-    waiting: Vec<(Duration, BlockId)>,
+    /// The sends that waited at the last look, each with how long it had.
+    waits: BTreeMap<BlockId, Duration>,
 }
 
 impl Deadline {
-    pub fn new(limit: Duration, now: Duration) -> Self {
-        Self {
-            limit,
-            started: now,
-            looked_at: None,
-            offset: Duration::ZERO,
-            clock: Duration::ZERO,
-            waiting: Vec::new(),
-        }
-    }
-
-    /// Sets the clock by the notes that have just been read.
-    pub fn resume(&mut self, cache: &NoteCache) {
-        self.offset = time_of(cache, Note::Clock).unwrap_or_default();
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, looked_at: None, waits: BTreeMap::new() }
     }
 
     /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`.
@@ -45,7 +34,7 @@ impl Deadline {
         if self.looked_at.is_some_and(|at| now < at + gap) {
             return;
         }
-        (self.looked_at, self.clock) = (Some(now), self.offset + (now - self.started));
+        let elapsed = now - self.looked_at.replace(now).unwrap_or(now);
         // A send that is not held keeps its note: the block log may have been lost, and gateways will bring it again.
         let is_over = |note: &Note| match note {
             Note::Waiting(id) | Note::Forced(id) => lattice.find(id).is_some_and(|at| lattice.status(at).is_final),
@@ -54,18 +43,14 @@ impl Deadline {
         let over: Vec<Note> = cache.notes.keys().copied().filter(is_over).collect();
         over.into_iter().for_each(|note| cache.remove(note));
 
-        let mut has_news = false;
-        self.waiting.clear();
+        let before = std::mem::take(&mut self.waits);
         for id in lattice.waiting_sends().map(|at| lattice.id(at)) {
-            let since = time_of(cache, Note::Waiting(id));
-            has_news |= since.is_none();
-            cache.set(Note::Waiting(id), millis(since.unwrap_or(self.clock)));
-            self.waiting.push((since.unwrap_or(self.clock), id));
-        }
-        self.waiting.sort_unstable();
-        let is_due = self.clock >= time_of(cache, Note::Clock).unwrap_or_default() + self.limit / SAVES_A_DEADLINE;
-        if has_news || is_due && !self.waiting.is_empty() {
-            cache.set(Note::Clock, millis(self.clock));
+            let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
+            let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
+            if waited > saved + self.limit / SAVES_A_DEADLINE {
+                cache.set(Note::Waiting(id), waited.as_millis() as u64);
+            }
+            self.waits.insert(id, waited);
         }
     }
 
@@ -75,19 +60,13 @@ impl Deadline {
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
         lattice.is_cheat(lattice.record(send).account)
             || cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some()
-            || time_of(cache, Note::Waiting(id)).is_some_and(|since| self.clock >= since + self.limit)
+            || self.waits.get(&id).is_some_and(|waited| *waited >= self.limit)
     }
 
     /// The sends that wait, oldest first, each with how long it has.
     pub fn waiting(&self) -> impl ExactSizeIterator<Item = (BlockId, Duration)> {
-        self.waiting.iter().map(|(since, id)| (*id, self.clock.saturating_sub(*since)))
+        let mut waits: Vec<_> = self.waits.iter().map(|(id, waited)| (*id, *waited)).collect();
+        waits.sort_by_key(|(_, waited)| Reverse(*waited));
+        waits.into_iter()
     }
-}
-
-fn time_of(cache: &NoteCache, note: Note) -> Option<Duration> {
-    cache.notes.get(&note).copied().map(Duration::from_millis)
-}
-
-fn millis(time: Duration) -> u64 {
-    time.as_millis() as u64
 }

@@ -66,7 +66,7 @@ impl Settlement {
             has_read_notes: false,
             linked: BTreeMap::new(),
             listening: Some(Listening::new(now)),
-            deadline: Deadline::new(settings.deadline, now),
+            deadline: Deadline::new(settings.deadline),
             kept: BTreeSet::new(),
             history: PostingHistory::default(),
         }
@@ -197,7 +197,6 @@ impl Settlement {
             Ok(Done::Read(tip, entries, notes)) => {
                 if let Some(notes) = notes {
                     self.notes.notes.extend(notes);
-                    self.deadline.resume(&self.notes);
                     self.has_read_notes = true;
                 }
                 if known.is_none_or(|known| tip.number < known.number) {

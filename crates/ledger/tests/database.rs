@@ -180,9 +180,9 @@ fn a_backup_is_restored_into_any_kind_of_database() {
     let (network, saved) = (economy.fixture.network.clone(), tempfile::tempdir().unwrap());
     let gateway = economy.fixture.address(1);
     let mut source = Place::all(&network).pop().map(|place| (place.connect(), place)).unwrap();
-    let notes = [(Note::Gateway(gateway), Some(0)), (Note::Clock, Some(7))];
+    let notes = [(Note::Gateway(gateway), Some(0)), (Note::Restored, Some(7))];
     source.0.write_notes(&notes.into()).unwrap();
-    source.0.write_notes(&[(Note::Clock, None)].into()).unwrap();
+    source.0.write_notes(&[(Note::Restored, None)].into()).unwrap();
     let process = settle(&mut economy, &mut *source.0);
     assert_eq!(back_up(&mut *source.0, saved.path()), source.0.tip());
     for place in Place::all(&network) {

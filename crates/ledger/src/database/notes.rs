@@ -6,16 +6,14 @@ use kestrel_lattice::{Address, BlockId};
 
 use super::DatabaseError;
 
-/// The key of a note. Its value is a time on the ledger's [`Note::Clock`], or else 0.
+/// The key of a note. Its value is 0 unless said here.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Note {
     /// The database has gone back in time, and the ledger has not heard all its gateways since.
     Restored,
     /// This key has linked to the ledger, so it may hold checkpoints.
     Gateway(Address),
-    /// Milliseconds for which the ledger has run, over all its starts.
-    Clock,
-    /// This send was first seen waiting at that time.
+    /// This send has been waiting for at least so many milliseconds.
     Waiting(BlockId),
     /// The agency has said to anchor this send without waiting any longer.
     Forced(BlockId),
@@ -33,7 +31,6 @@ impl Note {
         match self {
             Self::Restored => ("restored", String::new()),
             Self::Gateway(address) => ("gateway", address.to_string()),
-            Self::Clock => ("clock", String::new()),
             Self::Waiting(id) => ("waiting", id.to_string()),
             Self::Forced(id) => ("forced", id.to_string()),
         }
@@ -43,7 +40,6 @@ impl Note {
         let note = match kind {
             "restored" => Some(Self::Restored),
             "gateway" => subject.parse().ok().map(Self::Gateway),
-            "clock" => Some(Self::Clock),
             "waiting" => subject.parse().ok().map(Self::Waiting),
             "forced" => subject.parse().ok().map(Self::Forced),
             _ => None,
