@@ -1,4 +1,6 @@
-//! Enrolled people who sign whatever they like, and show each branch to a different victim.
+//! Enrolled people who sign whatever they like, and show each branch to a different victim, or to nobody.
+//!
+//! Here they act at random. The attacks that take a plan are in [`crate::attacks`].
 
 use std::time::Duration;
 
@@ -11,11 +13,12 @@ use kestrel_wallet::Identity;
 use crate::world::World;
 use crate::{Checked, Seen};
 
+/// A cheat, or an accomplice. An accomplice never signs anything that would prove him a cheat.
 pub struct Cheat {
     pub identity: Identity,
     pub address: Address,
-    /// Its blocks, in the order signed.
-    blocks: Vec<BlockId>,
+    /// Its blocks that descend from its `open`, in the order signed.
+    pub blocks: Vec<BlockId>,
 }
 
 impl Cheat {
@@ -26,42 +29,37 @@ impl Cheat {
     pub fn remember(&mut self, ids: impl Iterator<Item = BlockId>) {
         self.blocks.extend(ids.filter(|id| id.account == self.address));
     }
+
+    pub fn last(&self) -> BlockId {
+        *self.blocks.last().expect("it has had its grant")
+    }
 }
 
 impl World {
     /// Signs one or more branches from one block, which may be anywhere in the cheat's past.
     pub fn cheat(&mut self) -> Checked {
-        let cheat = self.dice.below(self.cheats.len());
-        let blocks = &self.cheats[cheat].blocks;
-        let base = blocks[if self.dice.percent(50) { blocks.len() - 1 } else { self.dice.below(blocks.len()) }];
-        let height = blocks.iter().map(|id| id.seq).max().unwrap_or(0);
+        let cheat = self.dice.below(self.plan.cheats);
+        let base = self.any_base(cheat);
         for _ in 0..self.dice.skewed(1..=5) {
-            let rivals: Vec<BlockId> = self.truth.children(&base).collect();
-            if !rivals.is_empty() {
-                self.coverage.note(Seen::CheatFork);
-                self.coverage.note_if(height >= base.seq + 5, Seen::DeepFork);
-                self.coverage.note_if(rivals.len() >= 2, Seen::WideFork);
-                self.coverage.note_if(rivals.iter().any(|id| self.truth.is_anchored(id)), Seen::ForkAfterAnchor);
-            }
             let mut head = base;
             for _ in 0..self.dice.skewed(1..=10) {
-                let block = Block::after(&head, self.cheat_body(cheat));
-                head = self.truth.register(&self.fixture.network, &block);
-                trace!(self, "a cheat signs {head:?} after {:?}: {:?}", block.prev, block.body);
-                self.cheats[cheat].blocks.push(head);
+                let body = self.any_body(cheat);
+                head = self.sign(&head, body);
             }
-            let left = (self.plan.storm - self.now).as_millis() as u64;
-            let delay = Duration::from_millis(self.dice.skewed(0..=left));
-            let victim = self.dice.below(self.plan.honest());
-            self.on(victim, delay, move |world| {
-                world.visit(cheat, victim, head);
-                Ok(())
-            });
+            if self.dice.percent(90) {
+                self.show_sometime(head);
+            }
         }
         Ok(())
     }
 
-    fn cheat_body(&mut self, cheat: usize) -> Body {
+    /// The cheat's latest block, or any earlier one.
+    pub fn any_base(&mut self, cheat: usize) -> BlockId {
+        let blocks = &self.cheats[cheat].blocks;
+        blocks[if self.dice.percent(50) { blocks.len() - 1 } else { self.dice.below(blocks.len()) }]
+    }
+
+    fn any_body(&mut self, cheat: usize) -> Body {
         let me = self.cheats[cheat].address;
         let is_mine = |block: &Block| matches!(block.body, Body::Send { to, .. } if to == me);
         let (roll, amount) = (self.dice.below(100), self.amount());
@@ -69,11 +67,7 @@ impl World {
             // Perhaps claimed before, and perhaps on a branch that will lose.
             0..20 => self.truth.blocks().filter(|(_, block)| is_mine(block)).map(|(id, _)| *id).collect(),
             20..26 => self.truth.blocks().map(|(id, _)| *id).collect(),
-            // A block that nobody ever signed, at a place that may come to be anchored.
-            26..29 => {
-                let hash = Hash(self.dice.bytes());
-                self.truth.blocks().map(|(id, _)| BlockId { seq: id.seq + 1, hash, ..*id }).collect()
-            }
+            26..29 => vec![self.invented_id()],
             29..50 if cheat == 0 && self.plan.agency_cheats => {
                 return mint(if roll < 33 { Amount::MOST - 9000 } else { 3 * amount.cents() });
             }
@@ -83,30 +77,96 @@ impl World {
             return Body::Receive { source: *source };
         }
         let payee = self.wallet(1);
-        let accomplice = self.dice.pick(&self.cheats).filter(|_| self.dice.percent(15));
-        let to = accomplice.map_or(self.hosts[payee].address, |cheat| cheat.address);
+        let friend = self.dice.pick(&self.cheats).filter(|_| self.dice.percent(15));
+        let to = friend.map_or(self.hosts[payee].address, |cheat| cheat.address);
         Body::Send { to, amount, minute: self.dice.within(0..=u32::MAX.into()) as u32 }
     }
 
-    /// Hands over a whole branch under its last signature, so that the victim can vouch for no part of it, and leaves.
-    fn visit(&mut self, cheat: usize, victim: usize, head: BlockId) {
-        trace!(self, "a cheat shows {head:?} to {}", self.hosts[victim].name);
-        let (peer, key) = (Peer(self.serial()), &self.cheats[cheat].identity.key);
-        let mut signed = key.sign_block(&head);
-        // Nobody checks a share until it has been added into an aggregate with honest people's.
+    /// The id of a block that nobody ever signed. Its place may be anchored already, or soon, or never.
+    pub fn invented_id(&mut self) -> BlockId {
+        let ids: Vec<BlockId> = self.truth.blocks().map(|(id, _)| *id).collect();
+        let near = BlockId { hash: Hash(self.dice.bytes()), ..ids[self.dice.below(ids.len())] };
+        match self.dice.below(4) {
+            0 => BlockId { account: Address(self.dice.bytes()), ..near },
+            1 => BlockId { seq: u32::MAX - self.dice.skewed(0..=1 << 31) as u32, ..near },
+            _ => BlockId { seq: near.seq + 1, ..near },
+        }
+    }
+
+    fn owner(&self, id: &BlockId) -> usize {
+        self.cheats.iter().position(|cheat| cheat.address == id.account).expect("a cheat's block")
+    }
+
+    /// The owner of `prev` signs a block after it, and keeps that to himself so far.
+    pub fn sign(&mut self, prev: &BlockId, body: Body) -> BlockId {
+        let cheat = self.owner(prev);
+        let rivals: Vec<BlockId> = self.truth.children(prev).collect();
+        if !rivals.is_empty() {
+            let height = self.cheats[cheat].blocks.iter().map(|id| id.seq).max().unwrap_or(0);
+            self.coverage.note(Seen::CheatFork);
+            self.coverage.note_if(height >= prev.seq + 5, Seen::DeepFork);
+            self.coverage.note_if(rivals.len() >= 2, Seen::WideFork);
+            self.coverage.note_if(rivals.iter().any(|id| self.truth.is_anchored(id)), Seen::ForkAfterAnchor);
+        }
+        let block = Block::after(prev, body);
+        let id = self.truth.register(&self.fixture.network, &block);
+        trace!(self, "a cheat signs {id:?} after {:?}: {:?}", block.prev, block.body);
+        if self.cheats[cheat].blocks.contains(prev) {
+            self.cheats[cheat].blocks.push(id);
+        }
+        id
+    }
+
+    /// Shows a branch to any honest host, at any time before the storm ends.
+    pub fn show_sometime(&mut self, head: BlockId) {
+        let (victim, delay) = (self.dice.below(self.plan.honest()), self.some_delay());
+        self.show(head, victim, delay);
+    }
+
+    /// A delay that ends within the storm.
+    pub fn some_delay(&mut self) -> Duration {
+        Duration::from_millis(self.dice.skewed(0..=self.plan.storm.saturating_sub(self.now).as_millis() as u64))
+    }
+
+    /// Shows a branch to a host after a while, if that is running then.
+    pub fn show(&mut self, head: BlockId, victim: usize, delay: Duration) {
+        self.after(delay, move |world| {
+            world.on(victim, Duration::ZERO, move |world| {
+                world.visit(victim, head);
+                Ok(())
+            });
+            Ok(())
+        });
+    }
+
+    /// The blocks up to `head`, oldest first, as far back as they were ever signed, and the proof of the last.
+    pub fn branch(&mut self, head: &BlockId) -> (Vec<Block>, Proof) {
+        let key = &self.cheats[self.owner(head)].identity.key;
+        let mut signed = key.sign_block(head);
+        // Nobody checks a BLS signature until it has been added into an aggregate with honest people's.
         match self.dice.below(8) {
             0 => signed.bls = None,
             1 => signed.bls = Some(BlsSignature(self.dice.bytes())),
-            2 | 3 => signed.bls = key.sign_block(&BlockId { seq: 0, ..head }).bls,
+            2 | 3 => signed.bls = key.sign_block(&BlockId { seq: 0, ..*head }).bls,
             _ => {}
         }
-        let mut bodies: Vec<Body> = self.truth.chain(&head).map(|(_, block)| block.body.clone()).collect();
-        bodies.reverse();
-        let run =
-            Run { account: head.account, seq: 0, prev: Hash::default(), bodies, proof: Some(Proof::Signed(signed)) };
+        let mut blocks: Vec<Block> = self.truth.chain(head).map(|(_, block)| block.clone()).collect();
+        blocks.reverse();
+        (blocks, Proof::Signed(signed))
+    }
+
+    /// Hands over a whole branch under its last signature, so that the victim can vouch for no part of it, and leaves.
+    fn visit(&mut self, victim: usize, head: BlockId) {
+        trace!(self, "a cheat shows {head:?} to {}", self.hosts[victim].name);
+        let (peer, key) = (Peer(self.serial()), self.cheats[self.owner(&head)].identity.key.public());
+        let (blocks, proof) = self.branch(&head);
+        let Block { account, seq, prev, .. } = blocks[0];
+        self.coverage.note_if(seq > 0, Seen::MadeUpPast);
+        let bodies = blocks.into_iter().map(|block| block.body).collect();
+        let run = Run { account, seq, prev, bodies, proof: Some(proof) };
         let life = self.hosts[victim].life();
         life.links.insert(peer, None);
-        life.device.link_up(peer, key.public());
+        life.device.link_up(peer, key);
         self.deliver(victim, peer, Message::Keep(run).encode(), None, Duration::ZERO);
         let stay = self.dice.millis(1..=3000);
         self.part(victim, peer, stay);

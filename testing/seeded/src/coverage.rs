@@ -44,11 +44,19 @@ kinds! {
     DatabaseFailed: "failures of the database",
     OldDatabase: "old or empty copies of the database",
     Adopting: "ledgers shown a checkpoint that the database had lost",
+    Overruled: "restored ledgers told not to wait for a hostile gateway",
     Raced: "commits overtaken by the other ledger",
     CheatFork: "forks by cheats",
     DeepFork: "forks five or more blocks deep",
     WideFork: "forks three or more ways",
     ForkAfterAnchor: "forks of an anchored block",
+    OneCent: "one cent double spent to an accomplice who spends it",
+    Mule: "runs of rivals spent through an accomplice",
+    Knot: "rivals that claim money from the branch that they fork",
+    Crowd: "runs of payees with an honest account's prefix",
+    GroundCollision: "pairs of rivals ground to collide in 32 bits",
+    MadeUpPast: "branches shown that follow a block that was never signed",
+    LongBranch: "branches too long for one message",
     Forged: "forged blocks and checkpoints offered",
     Mangled: "messages corrupted or cut short",
     HungUp: "hang-ups on a hostile peer",
@@ -73,9 +81,26 @@ kinds! {
     RefusedFull: "payments refused for a full disk",
     Remembered: "wallets that got their chain back and signed on",
     Accident: "honest forks, after forgetting and meeting nobody who knew",
-    Stranded: "wallets waiting for a block that no disk holds",
+    Forgetful: "wallets restarted, as they waited for a block of their own that no disk holds",
+    Stranded: "wallets that may never sign, as every disk has lost a block in the middle of their own chain",
+    SourceDestroyed: "honest receives whose source no disk holds, in wallets that went on paying",
+    SourceWithheld: "receives whose source was withheld to the end",
+    SourceInvented: "receives whose source was invented, and never died",
     Resumed: "bundles that a crash cut short, and the next start finished",
     Flip: "verdicts that flipped",
+    WaitsAgain: "blocks that were decided, and then waited",
+    RecoveryChanged: "rejected blocks whose recovered amount changed",
+    Recovered: "receives that brought recovered money",
+    LossBounded: "states with losses, which promise 7 bounds",
+    DoomedMoney: "states in which a payer shows money that the ledger has written off",
+    WrittenOff: "losers for want of whose money the ledger rejected a send",
+    AnchoredProvisional: "receives anchored before they were final",
+    LateCredit: "postings with a late credit",
+    ForcedCheat: "sends of proven cheats forced",
+    ForcedAccomplice: "sends of accomplices forced by the deadline",
+    ForcedHonest: "honest sends forced by the deadline",
+    KeepsLateMoney: "sends rejected by the deadline whose money came later",
+    CheatKeepsLateMoney: "cheats' sends forced and rejected whose money came later",
     Waiting: "blocks seen waiting",
     Unfunded: "blocks final as unfunded",
     BadSource: "blocks final as bad-source",
@@ -88,6 +113,9 @@ kinds! {
     Outlived: "saved payments settled after the payer's disk lost them",
 }
 
+/// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
+const RARE: [Seen; 3] = [Seen::Overruled, Seen::Stranded, Seen::DoomedMoney];
+
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Coverage([u64; ALL.len()]);
@@ -99,9 +127,9 @@ impl Default for Coverage {
 }
 
 impl Coverage {
-    /// The kinds that never happened.
+    /// The kinds that never happened, though a thousand seeds should reach them.
     pub fn missing(&self) -> Vec<Seen> {
-        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0).collect()
+        ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && !RARE.contains(kind)).collect()
     }
 
     pub(crate) fn count(&self, kind: Seen) -> u64 {

@@ -16,6 +16,8 @@ pub struct Volume {
     sqlite: Sqlite,
     /// The tip after each entry.
     pub tips: Vec<Tip>,
+    /// The entries that the current request has added.
+    pub appended: Vec<Entry>,
     /// The next call fails. If true, an append takes effect all the same.
     pub failure: Option<bool>,
     /// How many times it has been swapped for an old copy.
@@ -51,7 +53,7 @@ impl Vault {
 impl Volume {
     fn new(network: &Network) -> Self {
         let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("a database can be made in memory");
-        Self { sqlite, tips: Vec::new(), failure: None, swaps: 0, refusal: None }
+        Self { sqlite, tips: Vec::new(), appended: Vec::new(), failure: None, swaps: 0, refusal: None }
     }
 
     /// Becomes what it was when it had so many entries.
@@ -87,6 +89,7 @@ impl Database for Volume {
         if self.failure != Some(false) {
             self.sqlite.append(entry).inspect_err(|error| self.refusal = Some(error.clone()))?;
             self.tips.push(entry.tip(self.network()));
+            self.appended.push(entry.clone());
         }
         self.door()
     }

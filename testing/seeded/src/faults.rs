@@ -156,7 +156,7 @@ impl World {
         trace!(self, "{} IS PAUSED for {lasts:?}, and its clock leaps {days} days", self.hosts[host].name);
         let Some(life) = &mut self.hosts[host].life else { return Ok(()) };
         life.paused_until = life.paused_until.max(self.now + lasts);
-        life.leap += Duration::from_secs(days * 24 * 3600);
+        self.leap(host, Duration::from_secs(days * 24 * 3600));
         self.coverage.note(Seen::Pause);
         self.coverage.note_if(days > 0, Seen::Leap);
         Ok(())

@@ -47,7 +47,7 @@ pub struct Life {
     /// The links that it believes are up, and their edges. A cheat's visit has none.
     pub links: BTreeMap<Peer, Option<usize>>,
     pub paused_until: Duration,
-    pub leap: Duration,
+    leap: Duration,
     pub keeper: Option<Keeper>,
     pub watch: Watch,
     born: Duration,
@@ -127,13 +127,14 @@ impl World {
             number: self.serial(),
             links: BTreeMap::new(),
             paused_until: self.now,
-            leap,
+            leap: Duration::ZERO,
             keeper: None,
             watch: Watch::default(),
             born: self.now,
             flushed: self.now,
             is_flush_due: false,
         });
+        self.leap(host, leap);
         if self.is_ledger(host) {
             self.start_settlement(host)?;
         }
@@ -142,6 +143,14 @@ impl World {
         }
         self.on(host, TICK, move |world| world.tick(host));
         Ok(())
+    }
+
+    /// Moves a running host's clock forward.
+    pub fn leap(&mut self, host: usize, by: Duration) {
+        self.hosts[host].life().leap += by;
+        if self.is_ledger(host) {
+            self.truth.ledger_leaps += by;
+        }
     }
 
     pub fn is_ledger(&self, host: usize) -> bool {

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use kestrel_ledger::{DatabaseError, Request, Response, Settings, Settlement, State};
 
+use crate::check::View;
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
 
 /// What a ledger's process has besides its device.
 pub struct Keeper {
     settlement: Settlement,
-    request: Option<Request>,
+    request: Option<(Request, View)>,
     /// A request has added to the database, and its response is on its way back.
     has_committed: bool,
 }
@@ -22,7 +23,7 @@ impl World {
         }
         let listen = if self.plan.is_mirrored { Settings::REDUNDANT.listen } else { Settings::ALONE.listen };
         let settlement =
-            Settlement::new(self.fixture.ledger.clone(), Settings { listen, ..self.plan.pace }, Duration::ZERO);
+            Settlement::new(self.fixture.ledger.clone(), Settings { listen, ..self.plan.settings }, Duration::ZERO);
         self.hosts[host].life().keeper = Some(Keeper { settlement, request: None, has_committed: false });
         self.on(host, Duration::ZERO, move |world| world.prepare(host));
         Ok(())
@@ -72,10 +73,23 @@ impl World {
         let mut volumes = self.vault.volumes();
         let volume = volumes.swap_remove(self.dice.below(volumes.len()));
         let entries = self.dice.sometimes(0..=volume.tips.len() as u64);
-        trace!(self, "A COPY OF THE BOOKS GOES BACK from {} to {entries}", volume.tips.len());
+        trace!(self, "A COPY OF THE DATABASE GOES BACK from {} to {entries}", volume.tips.len());
         self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldDatabase);
         volume.roll_back(entries);
         Ok(())
+    }
+
+    /// A restored ledger waits for every key that has linked to it. The operator ends the wait for hostile ones only.
+    pub fn overrule_liars(&mut self) {
+        let honest: Vec<_> = self.hosts[..self.plan.honest()].iter().map(|host| host.address).collect();
+        for host in self.plan.wallets..self.plan.honest() {
+            let settlement = &mut self.keeper(host).settlement;
+            let awaited = settlement.awaited_gateways();
+            if settlement.is_restored() && !awaited.is_empty() && !awaited.iter().any(|key| honest.contains(key)) {
+                let is_overruled = settlement.overrule().is_ok();
+                self.coverage.note_if(is_overruled, Seen::Overruled);
+            }
+        }
     }
 
     fn keeper(&mut self, host: usize) -> &mut Keeper {
@@ -84,10 +98,12 @@ impl World {
 
     fn prepare(&mut self, host: usize) -> Checked {
         let now = self.hosts[host].clock(self.now);
+        let view = self.view(host);
         let life = self.hosts[host].life();
         let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
         keeper.settlement.hear(life.device.peer_checkpoints());
-        keeper.request = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
+        let request = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
+        keeper.request = request.map(|request| (request, view));
         let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
         life.device.set_settlement(state);
         if keeper.request.is_some() {
@@ -131,9 +147,10 @@ impl World {
     }
 
     /// Also tells whether the database grew.
-    fn run_request(&mut self, request: Request) -> Checked<(Response, bool)> {
+    fn run_request(&mut self, (request, view): (Request, View)) -> Checked<(Response, bool)> {
         let before = self.vault.volumes()[0].tips.len();
         for volume in self.vault.volumes() {
+            volume.appended.clear();
             volume.failure =
                 (!self.is_calm && self.dice.percent(self.plan.database_failure)).then(|| self.dice.percent(50));
             self.coverage.note_if(volume.failure.is_some(), Seen::DatabaseFailed);
@@ -148,6 +165,8 @@ impl World {
             );
             self.coverage.note_if(refusal.is_some() && self.plan.ledgers > 1, Seen::Raced);
         }
+        let appended = std::mem::take(&mut self.vault.volumes()[0].appended);
+        appended.iter().try_for_each(|entry| self.check_policy(&view, entry))?;
         Ok((response, self.vault.volumes()[0].tips.len() > before))
     }
 }

@@ -23,6 +23,7 @@ macro_rules! trace {
     };
 }
 
+mod attacks;
 mod cheat;
 mod check;
 mod clients;

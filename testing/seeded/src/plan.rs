@@ -16,14 +16,17 @@ pub struct Plan {
     pub ledgers: usize,
     pub has_forger: bool,
     pub cheats: usize,
+    pub accomplices: usize,
     /// The first cheat is the agency, so that a fork can take away everybody's money.
     pub agency_cheats: bool,
     pub is_mirrored: bool,
-    pub pace: Settings,
+    pub settings: Settings,
     pub config: Config,
     pub storm: Duration,
     pub bursts: u64,
     pub cheatings: u64,
+    pub attacks: u64,
+    pub has_long_branch: bool,
     pub faults: u64,
     pub fault_weights: Vec<u64>,
     /// See [`crate::net`].
@@ -46,11 +49,13 @@ impl Plan {
             ledgers: 1 + usize::from(dice.percent(25)),
             has_forger: dice.percent(25),
             cheats,
+            accomplices: if cheats > 0 { dice.within(1..=2) as usize } else { 0 },
             agency_cheats: cheats > 0 && dice.percent(15),
             is_mirrored: dice.percent(60),
-            pace: Settings {
+            settings: Settings {
                 interval: dice.millis(300..=4000),
                 most: dice.skewed(2..=500) as usize,
+                deadline: if dice.percent(50) { dice.millis(500..=20_000) } else { Settings::REDUNDANT.deadline },
                 ..Settings::REDUNDANT
             },
             config: Config {
@@ -77,7 +82,9 @@ impl Plan {
             },
             storm: dice.millis(6_000..=30_000),
             bursts: dice.within(4..=20),
-            cheatings: cheats as u64 * dice.within(1..=5),
+            cheatings: cheats as u64 * dice.skewed(0..=5),
+            attacks: cheats as u64 * dice.within(0..=3),
+            has_long_branch: cheats > 0 && dice.below(70) == 0,
             faults: dice.within(2..=24),
             fault_weights: FAULTS.iter().map(|_| dice.sometimes(1..=4)).collect(),
             has_reliable_links: dice.percent(50),
@@ -87,6 +94,11 @@ impl Plan {
             database_failure: dice.sometimes(1..=20),
             edges: Vec::new(),
         };
+        if plan.has_long_branch {
+            // In slices of a few blocks, it would take the checks minutes.
+            plan.config = Config::DEFAULT;
+            plan.settings.most = Settings::REDUNDANT.most;
+        }
         plan.link(dice);
         plan
     }

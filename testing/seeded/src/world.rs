@@ -29,6 +29,7 @@ pub struct World {
     pub is_calm: bool,
     pub hosts: Vec<Host>,
     pub edges: Vec<Edge>,
+    /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
     pub vault: Vault,
     pub truth: Truth,
@@ -57,7 +58,7 @@ impl World {
         Self {
             hosts: (0..plan.honest() + usize::from(plan.has_forger)).map(host).collect(),
             edges: plan.edges.iter().map(|ends| Edge::new(*ends, &mut dice)).collect(),
-            cheats: (0..plan.cheats as u64).map(cheat).collect(),
+            cheats: (0..(plan.cheats + plan.accomplices) as u64).map(cheat).collect(),
             vault: Vault::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
             is_calm: false,
@@ -85,6 +86,8 @@ impl World {
         (0..self.edges.len()).for_each(|edge| self.keep_dialling(edge));
         self.scatter(self.plan.bursts, Self::burst);
         self.scatter(self.plan.cheatings, Self::cheat);
+        self.scatter(self.plan.attacks, Self::attack);
+        self.scatter(self.plan.has_long_branch.into(), Self::long_branch);
         self.scatter(self.plan.faults, Self::fault);
         self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
         self.after(self.plan.storm, Self::heal);

@@ -1,15 +1,34 @@
-//! After the storm: all devices agree, all that any disk held is settled, and every wallet can pay again.
+//! After the storm: all devices agree, every payment that any disk held is final, and every wallet can pay again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Hash, LocalBody, Posting, Ref, StoredProof, Verdict};
+use kestrel_lattice::{BlockId, Body, Hash, LocalBody, Ref, StoredProof, Verdict};
 
+use super::cheating::proven_cheats;
+use super::{Held, Watch};
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
 
 /// How long the calm may take. Most take a few seconds.
 const PATIENCE: Duration = Duration::from_secs(300);
+/// If all devices have agreed for this long, and nothing has changed, they are waiting for something from outside.
+const QUIET: Duration = Duration::from_secs(15);
+
+/// The state of the time after the storm.
+#[derive(Default)]
+struct Calm {
+    /// What the disks of honest hosts held when it began.
+    survivors: BTreeSet<Hash>,
+    /// The blocks and the checkpoint that all agree on, and since when.
+    agreed: Option<((u128, u64), Duration)>,
+    /// The sends whose deadline has been made to pass.
+    overdue: BTreeSet<BlockId>,
+    /// The hosts that have been restarted, because they waited for a block that no disk holds.
+    restarted: BTreeSet<usize>,
+    /// Those of them whose wallet log has a block that follows the missing one. They must never sign again.
+    stranded: BTreeSet<usize>,
+}
 
 impl World {
     pub fn expect_agreement(&mut self) {
@@ -18,24 +37,73 @@ impl World {
         for host in 0..self.plan.wallets {
             self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
         }
-        self.await_agreement(survivors);
+        self.await_rest(Calm { survivors, ..Calm::default() });
     }
 
-    fn await_agreement(&mut self, survivors: BTreeSet<Hash>) {
+    fn await_rest(&mut self, mut calm: Calm) {
         self.after(Duration::from_millis(500), |world| {
-            match world.is_at_rest(&survivors) {
-                Ok(stranded) => {
+            let agreement = world.is_agreed(&calm.survivors);
+            let state = (world.ledger_watch().sum, world.truth.released());
+            calm.agreed =
+                agreement.is_ok().then(|| calm.agreed.filter(|it| it.0 == state).unwrap_or((state, world.now)));
+            match agreement.and_then(|()| world.is_settled(&calm.stranded)) {
+                Ok(()) => {
                     world.end();
-                    return world.check_ending(&stranded);
+                    return world.check_ending();
                 }
                 Err(why) if world.now > world.plan.storm + PATIENCE => {
                     world.trace_differences();
                     return Err(Broken(format!("long after the storm, {why}")));
                 }
-                Err(_) => world.await_agreement(survivors),
+                Err(_) if calm.agreed.is_some_and(|(_, since)| world.now >= since + QUIET) => {
+                    world.pass_deadline(&mut calm.overdue);
+                    world.overrule_liars();
+                    world.restart_forgetful(&mut calm)?;
+                }
+                Err(_) => {}
             }
+            world.await_rest(calm);
             Ok(())
         });
+    }
+
+    /// Moves the ledgers' clocks on by the deadline, once for each waiting send. A proven cheat's must not need that.
+    fn pass_deadline(&mut self, overdue: &mut BTreeSet<BlockId>) {
+        let watch = self.ledger_watch();
+        let cheats = proven_cheats(watch.by_id().map(|held| (&held.id, &held.block.body)));
+        let waits = |held: &&Held| held.outcome.is_waiting() && matches!(held.block.body, Body::Send { .. });
+        let waiting: BTreeSet<BlockId> = watch.by_id().filter(waits).map(|held| held.id).collect();
+        if !waiting.is_subset(overdue) && waiting.iter().all(|id| !cheats.contains(&id.account)) {
+            trace!(self, "THE DEADLINE PASSES for {waiting:?}");
+            overdue.extend(waiting);
+            (self.plan.wallets..self.plan.honest()).for_each(|host| self.leap(host, self.plan.settings.deadline));
+        }
+    }
+
+    /// A wallet that was shown a later block of its own waits for that block until its next start. It takes two faults
+    /// to destroy every copy of one.
+    fn restart_forgetful(&mut self, calm: &mut Calm) -> Checked {
+        for host in 0..self.plan.wallets {
+            let (owner, life) = (self.hosts[host].address, self.hosts[host].life.as_ref().expect("all are up"));
+            let is_gone = |id: &BlockId| id.account == owner && life.watch.get(id).is_none();
+            let is_waiting = !life.device.may_sign() && self.truth.blocks.keys().any(is_gone);
+            if is_waiting && self.losses() >= 2 && calm.restarted.insert(host) {
+                let on_disk = self.on_disk(host);
+                if self.truth.blocks.keys().any(|id| is_gone(id) && on_disk.contains(&id.hash)) {
+                    self.coverage.note(Seen::Stranded);
+                    calm.stranded.insert(host);
+                }
+                self.coverage.note(Seen::Forgetful);
+                self.stop(host, false)?;
+                self.start(host)?;
+                self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
+            }
+        }
+        Ok(())
+    }
+
+    fn ledger_watch(&self) -> &Watch {
+        &self.hosts[self.plan.wallets].life.as_ref().expect("all are up").watch
     }
 
     fn trace_differences(&self) {
@@ -54,13 +122,12 @@ impl World {
         }
     }
 
-    /// Fails while something is still to happen. Gives the blocks that wallets wait for in vain.
-    fn is_at_rest(&self, survivors: &BTreeSet<Hash>) -> Checked<Vec<BlockId>> {
+    /// Fails until every device holds all that outlived the storm, and the same verdicts.
+    fn is_agreed(&self, survivors: &BTreeSet<Hash>) -> Checked {
         let lives = self.hosts[..self.plan.honest()].iter().map(|host| (host, host.life.as_ref().expect("all are up")));
         let (_, ledger) = lives.clone().next_back().expect("there is a ledger");
-        let mut stranded = Vec::new();
         for (host, life) in lives {
-            let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
+            let (name, lattice) = (&host.name, life.device.lattice());
             ensure!(life.watch.held.len() == lattice.len() as usize, "{name} has not flushed");
             ensure!(life.watch.sum == ledger.watch.sum, "{name} and the ledger hold different blocks");
             ensure!(
@@ -68,39 +135,39 @@ impl World {
                 "{name} and the ledger have different digests"
             );
             ensure!(lattice.last_checkpoint().0 == self.truth.released(), "{name} lacks a checkpoint");
-            ensure!(lattice.provisional() as usize == lattice.waiting().len(), "{name} has unsettled blocks");
-            ensure!(device.is_caught_up(), "{name} has not caught up");
-            let Some(account) = lattice.account(&host.address) else { continue };
-
-            let own = life.watch.held.iter().filter(|(id, _)| id.account == host.address);
-            let unsaved = own.clone().find(|(id, _)| device.is_saved(id) == Some(false));
-            ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
-            let waiting = own.filter(|(_, status)| status.verdict == Verdict::Waiting);
-            let mut missing: Vec<_> = waiting.filter_map(|(id, _)| self.missing_past(id, &ledger.watch.held)).collect();
-            if !device.may_sign() && self.losses() >= 2 && self.now > self.plan.storm + PATIENCE / 10 {
-                // It may know of a block of its own that every disk has lost since.
-                let own = self.truth.blocks.keys().filter(|id| id.account == host.address);
-                missing.extend(own.filter(|id| lattice.find(id).is_none()));
-            }
-            if missing.is_empty() {
-                ensure!(life.watch.has_resumed && device.may_sign(), "{name} may not sign");
-                let is_ours =
-                    |at: &Ref| matches!(lattice.record(*at).body, LocalBody::Send { to, .. } if to == account);
-                let unclaimed = lattice.refs(0..lattice.len()).filter(is_ours).find(|at| lattice.is_claimable(*at));
-                ensure!(unclaimed.is_none(), "{name} has not claimed {:?}", unclaimed.map(|at| lattice.id(at)));
-            }
-            stranded.extend(missing.first());
+            ensure!(life.device.is_caught_up(), "{name} has not caught up");
         }
-        let held: BTreeSet<Hash> = ledger.watch.held.iter().map(|(id, _)| id.hash).collect();
-        let is_due = |id: &&BlockId| {
-            self.truth.saved.contains(id) && self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash))
-        };
-        let absent = self.truth.blocks.keys().filter(is_due).find(|id| !held.contains(&id.hash));
+        let is_due = |id: &&BlockId| self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash));
+        let absent = self.truth.saved.iter().filter(|id| ledger.watch.get(id).is_none()).find(is_due);
         ensure!(absent.is_none(), "nobody shows {absent:?}, which was saved and outlived the storm");
-        let absent =
-            self.truth.blocks.keys().find(|id| self.truth.stored.contains(&id.hash) && !held.contains(&id.hash));
+        let mut stored = self.truth.blocks.keys().filter(|id| self.truth.stored.contains(&id.hash));
+        let absent = stored.find(|id| ledger.watch.get(id).is_none());
         ensure!(absent.is_none(), "the ledger lacks {absent:?}, which a disk held when the storm ended");
-        Ok(stranded)
+        Ok(())
+    }
+
+    /// Fails until every block is final but for receives whose source has never come, and every wallet is done.
+    fn is_settled(&self, stranded: &BTreeSet<usize>) -> Checked {
+        let may_wait = |held: &Held| held.outcome.is_waiting() && held.block.source_id().is_some();
+        if let Some(Held { id, outcome, .. }) =
+            self.ledger_watch().by_id().find(|it| !it.outcome.is_final && !may_wait(it))
+        {
+            return Err(Broken(format!("{id:?} is still {outcome}")));
+        }
+        for host in (0..self.plan.wallets).filter(|host| !stranded.contains(host)).map(|host| &self.hosts[host]) {
+            let life = host.life.as_ref().expect("all are up");
+            let (name, device, lattice) = (&host.name, &life.device, life.device.lattice());
+            let mut own = life.watch.index.keys().filter(|id| id.account == host.address);
+            let unsaved = own.find(|id| device.is_saved(id) == Some(false));
+            ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
+            ensure!(life.watch.has_resumed && device.may_sign(), "{name} may not sign");
+            let account = lattice.account(&host.address);
+            let is_ours =
+                |at: &Ref| matches!(lattice.record(*at).body, LocalBody::Send { to, .. } if Some(to) == account);
+            let unclaimed = lattice.refs(0..lattice.len()).filter(is_ours).find(|at| lattice.is_claimable(*at));
+            ensure!(unclaimed.is_none(), "{name} has not claimed {:?}", unclaimed.map(|at| lattice.id(at)));
+        }
+        Ok(())
     }
 
     /// A forger's receipt is worth nothing, so it counts as a disk lost.
@@ -108,72 +175,39 @@ impl World {
         self.truth.losses + u32::from(self.plan.has_forger)
     }
 
-    /// A block in this one's past that is not held.
-    fn missing_past<T>(&self, id: &BlockId, held: &[(BlockId, T)]) -> Option<BlockId> {
-        let held: BTreeSet<BlockId> = held.iter().map(|(id, _)| *id).collect();
-        let is_dead = |id: &BlockId| {
-            let rivals = BlockId { hash: Hash::default(), ..*id }..=BlockId { hash: Hash::MAX, ..*id };
-            held.range(rivals).any(|rival| rival != id && self.truth.is_anchored(rival))
-        };
-        let (mut queue, mut seen) = (vec![*id], BTreeSet::new());
-        while let Some(id) = queue.pop() {
-            if !is_dead(&id) && seen.insert(id) {
-                let Some(block) = self.truth.blocks.get(&id).filter(|_| held.contains(&id)) else { return Some(id) };
-                queue.extend([block.prev_id(), block.source_id()].into_iter().flatten());
-            }
-        }
-        None
-    }
-
-    fn check_ending(&mut self, stranded: &[BlockId]) -> Checked {
+    fn check_ending(&mut self) -> Checked {
         let ledger = self.plan.wallets;
         self.check_rule(ledger)?;
-        let losses = self.losses();
-        for id in stranded {
-            self.coverage.note(Seen::Stranded);
-            // A cheat keeps no copy, so its block is gone with the first disk. An honest one takes two.
-            let is_cheats = self.cheats.iter().any(|cheat| cheat.address == id.account);
-            ensure!(losses + u32::from(is_cheats) >= 2, "a wallet waits for ever for {id:?}");
-        }
+        let (losses, watch) = (self.losses(), &self.hosts[ledger].life.as_ref().expect("all are up").watch);
+        let wallet_of = |id: &BlockId| self.hosts[..ledger].iter().find(|host| host.address == id.account);
         for id in &self.truth.saved {
             let is_final = self.truth.finals.contains_key(id);
-            let held = &self.hosts[ledger].life.as_ref().expect("all are up").watch.held;
-            let waits = || self.missing_past(id, held).is_some_and(|missing| missing.account != id.account);
-            ensure!(
-                is_final || losses >= 2 || !stranded.is_empty() && waits(),
-                "{id:?} was saved, and one fault has lost it"
-            );
-            let payer = self.hosts.iter().find(|host| host.address == id.account);
-            self.coverage
-                .note_if(is_final && payer.is_some_and(|host| host.forgotten.contains(&id.hash)), Seen::Outlived);
+            ensure!(is_final || losses >= 2, "{id:?} was saved, and one fault has lost it");
+            let was_forgotten = wallet_of(id).is_some_and(|host| host.forgotten.contains(&id.hash));
+            self.coverage.note_if(is_final && was_forgotten, Seen::Outlived);
         }
-        for (id, verdict) in &self.truth.finals {
-            self.coverage.note_if(*verdict == Verdict::Lost, Seen::Lost);
-            self.coverage.note_if(*verdict == Verdict::Unfunded, Seen::Unfunded);
-            self.coverage.note_if(*verdict == Verdict::BadSource, Seen::BadSource);
-            let mut rivals = self.truth.blocks[id].prev_id().into_iter().flat_map(|prev| {
-                self.truth.children(&prev).filter(|rival| self.truth.finals.contains_key(rival)).collect::<Vec<_>>()
-            });
-            self.coverage.note_if(*verdict != Verdict::Lost && rivals.any(|rival| rival < *id), Seen::AgainstHash);
+        for Held { id, block, outcome } in watch.by_id() {
+            if let Some(source) = block.source_id().filter(|_| outcome.is_waiting()) {
+                let is_signed = self.truth.blocks.contains_key(&source);
+                self.coverage.note(match wallet_of(id) {
+                    Some(_) => Seen::SourceDestroyed,
+                    None if is_signed => Seen::SourceWithheld,
+                    None => Seen::SourceInvented,
+                });
+                // A cheat keeps no copy, so his block is gone with the first disk. An honest one takes two.
+                let is_explained = wallet_of(id).is_none() || losses + u32::from(wallet_of(&source).is_none()) >= 2;
+                ensure!(is_explained, "{id:?} waits for ever for {source:?}");
+            }
+            self.coverage.note_if(outcome.verdict == Verdict::Lost, Seen::Lost);
+            self.coverage.note_if(outcome.verdict == Verdict::Unfunded, Seen::Unfunded);
+            self.coverage.note_if(outcome.verdict == Verdict::BadSource, Seen::BadSource);
+            self.coverage.note_if(outcome.verdict == Verdict::BadSource && outcome.moved > 0, Seen::Recovered);
+            self.coverage.note_if(self.truth.written_off.contains(id), Seen::WrittenOff);
+            let mut rivals =
+                block.prev_id().into_iter().flat_map(|prev| self.truth.children(&prev).collect::<Vec<_>>());
+            let has_lower_rival = rivals.any(|rival| rival < *id && watch.get(&rival).is_some());
+            self.coverage.note_if(self.truth.is_anchored(id) && has_lower_rival, Seen::AgainstHash);
         }
         self.check_postings(ledger)
-    }
-
-    /// Promise 4: each anchored block is posted once, in its account's order, for what it did.
-    fn check_postings(&mut self, ledger: usize) -> Checked {
-        let postings = self.vault.database().postings(0, u32::MAX).map_err(|error| Broken(error.to_string()))?;
-        let lattice = self.hosts[ledger].life().device.lattice();
-        let mut accounts: BTreeMap<Address, (u32, i64)> = BTreeMap::new();
-        for posting @ Posting { id, change, .. } in &postings {
-            self.coverage.note(Seen::Posting);
-            let (height, balance) = accounts.entry(id.account).or_default();
-            ensure!(id.seq == *height, "{posting:?} is a repeat, or out of order");
-            (*height, *balance) = (*height + 1, *balance + change);
-            let due = lattice.find(id).filter(|_| self.truth.is_anchored(id)).map(|at| lattice.change(at));
-            ensure!(due == Some(*change) && *balance >= 0, "{posting:?} should be of {due:?}, and leaves {balance}");
-        }
-        let anchored = self.truth.finals.keys().filter(|id| self.truth.is_anchored(id)).count();
-        ensure!(anchored == postings.len(), "{anchored} blocks were anchored, and {} posted", postings.len());
-        Ok(())
     }
 }

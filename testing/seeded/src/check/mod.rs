@@ -1,15 +1,23 @@
 //! The promises. The checks see everything, and believe nothing that a device says of itself.
 
+mod bounces;
+mod cheating;
 mod durable;
 mod ending;
+mod policy;
+mod postings;
 mod signing;
 mod verdicts;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, BlockStatus, BlockStore, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
+use kestrel_lattice::{Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
 use kestrel_sync::Peer;
+pub use policy::View;
 
 use crate::Checked;
 use crate::world::World;
@@ -19,13 +27,31 @@ use crate::world::World;
 pub struct Truth {
     /// Every block that its owner has signed, and could have let out.
     blocks: BTreeMap<BlockId, Block>,
+    /// Those that an honest host has held.
+    exposed: BTreeSet<BlockId>,
     /// Blocks of a flush that crashed. They never left, but a recovery may find them.
     unreleased: BTreeSet<BlockId>,
     /// The idempotency key that each payment was signed for.
     requests: BTreeMap<BlockId, Hash>,
     saved: BTreeSet<BlockId>,
-    finals: BTreeMap<BlockId, Verdict>,
+    /// Each block's first outcome on any device, other than waiting.
+    first_decided: BTreeMap<BlockId, Outcome>,
+    /// Blocks that are known to have a fork or a forced send in their past.
+    may_flip: BTreeSet<BlockId>,
+    finals: BTreeMap<BlockId, Outcome>,
     checkpoints: BTreeMap<u64, Hash>,
+    /// What each checkpoint in the database decided, by its hash. The next three fields are of those released.
+    decisions: BTreeMap<Hash, policy::Decision>,
+    /// The number of the checkpoint that anchored each block.
+    anchors: BTreeMap<BlockId, u64>,
+    /// The sends that were anchored while they were waiting.
+    forced: BTreeSet<BlockId>,
+    /// The losers for want of whose money the ledger has rejected a send.
+    written_off: BTreeSet<BlockId>,
+    /// When each block was first waiting at any ledger.
+    waiting_since: BTreeMap<BlockId, Duration>,
+    /// The sum of all the leaps of the ledgers' clocks.
+    pub ledger_leaps: Duration,
     /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
     /// What the logs of honest hosts held when the storm ended.
@@ -38,11 +64,13 @@ pub struct Truth {
 #[derive(Default)]
 pub struct Watch {
     /// Its blocks in order of arrival, as last seen.
-    held: Vec<(BlockId, BlockStatus)>,
+    held: Vec<Held>,
+    /// Where each is in `held`.
+    index: BTreeMap<BlockId, usize>,
     /// The sum of their hashes.
     sum: u128,
     /// The state of the lattice when it was last checked.
-    checked: Option<(u32, u32, Hash)>,
+    checked: Option<(u32, u32, u64, Hash)>,
     checkpoints: u32,
     /// Since the last flush: who has asked about their own chain, and how long a chain it could then prove.
     pub asked: BTreeMap<Peer, u32>,
@@ -56,6 +84,59 @@ pub struct Watch {
     pub has_resumed: bool,
 }
 
+struct Held {
+    id: BlockId,
+    block: Block,
+    outcome: Outcome,
+}
+
+/// All that a device says of a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Outcome {
+    verdict: Verdict,
+    is_final: bool,
+    moved: u64,
+}
+
+impl Outcome {
+    const WAITING: Self = Self { verdict: Verdict::Waiting, is_final: false, moved: 0 };
+
+    fn of(lattice: &Lattice<impl BlockStore>, at: Ref) -> Self {
+        let status = lattice.status(at);
+        Self { verdict: status.verdict, is_final: status.is_final, moved: lattice.moved(at) }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let finality = if self.is_final { "final" } else { "provisional" };
+        write!(f, "{} ({finality}, moving {})", self.verdict, self.moved)
+    }
+}
+
+impl Held {
+    /// What it does to its own account's balance.
+    fn change(&self) -> i64 {
+        self.outcome.moved as i64 * if matches!(self.block.body, Body::Send { .. }) { -1 } else { 1 }
+    }
+}
+
+impl Watch {
+    fn get(&self, id: &BlockId) -> Option<&Held> {
+        self.index.get(id).map(|at| &self.held[*at])
+    }
+
+    /// Its blocks by account, sequence number and hash.
+    fn by_id(&self) -> impl DoubleEndedIterator<Item = &Held> {
+        self.index.values().map(|at| &self.held[*at])
+    }
+}
+
+/// The ids of a block and of all its possible rivals.
+fn place(id: &BlockId) -> RangeInclusive<BlockId> {
+    BlockId { hash: Hash::default(), ..*id }..=BlockId { hash: Hash::MAX, ..*id }
+}
+
 impl Truth {
     pub fn register(&mut self, network: &Network, block: &Block) -> BlockId {
         let id = network.id(block);
@@ -67,6 +148,10 @@ impl Truth {
         self.blocks.iter()
     }
 
+    pub fn signed(&self) -> &BTreeMap<BlockId, Block> {
+        &self.blocks
+    }
+
     /// A block and those before it in its account, last first.
     pub fn chain(&self, head: &BlockId) -> impl Iterator<Item = (&BlockId, &Block)> {
         let prev = |(_, block): &(&BlockId, &Block)| self.blocks.get_key_value(&block.prev_id()?);
@@ -74,8 +159,7 @@ impl Truth {
     }
 
     pub fn children(&self, of: &BlockId) -> impl Iterator<Item = BlockId> {
-        let next = |hash| BlockId { seq: of.seq + 1, hash, ..*of };
-        let rivals = self.blocks.range(next(Hash::default())..=next(Hash::MAX));
+        let rivals = self.blocks.range(place(&BlockId { seq: of.seq + 1, ..*of }));
         rivals.filter(|(_, block)| block.prev == of.hash).map(|(id, _)| *id)
     }
 
@@ -84,8 +168,7 @@ impl Truth {
         let mut queue = vec![*id];
         while let Some(id) = queue.pop() {
             let Some(at) = lattice.find(&id) else { continue };
-            let is_anchored = lattice.status(at).is_final && lattice.status(at).verdict != Verdict::Lost;
-            if id.seq == 0 || is_anchored || lattice.stored_proof(at).is_some() {
+            if id.seq == 0 || lattice.is_anchored(at) || lattice.stored_proof(at).is_some() {
                 return true;
             }
             queue.extend(self.children(&id));
@@ -103,7 +186,7 @@ impl Truth {
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {
-        self.finals.get(id).is_some_and(|verdict| *verdict != Verdict::Lost)
+        self.anchors.contains_key(id)
     }
 
     /// The last checkpoint that any device has held.

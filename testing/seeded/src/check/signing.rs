@@ -1,11 +1,11 @@
 //! Only owners sign; one key signs one block; and an honest wallet forks only when it cannot know better.
 
-use kestrel_lattice::{Block, BlockId, BlockStatus, Body, Ref, StoredProof, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, Ref, StoredProof};
 use kestrel_node::Message;
 use kestrel_sync::Peer;
 use kestrel_wallet::Order;
 
-use super::Watch;
+use super::{Held, Outcome, Watch};
 use crate::world::World;
 use crate::{Checked, Seen};
 
@@ -67,9 +67,13 @@ impl World {
                 matches!(life.device.lattice().stored_proof(at), Some(StoredProof::Aggregated(_))),
                 Seen::Aggregated,
             );
-            life.watch.held.push((id, BlockStatus { verdict: Verdict::Waiting, is_final: false }));
+            life.watch.index.insert(id, life.watch.held.len());
+            life.watch.held.push(Held { id, block: block.clone(), outcome: Outcome::WAITING });
+            let is_rooted = block.prev_id().is_none_or(|prev| life.device.lattice().find(&prev).is_some());
+            self.truth.exposed.insert(id);
             life.watch.sum = life.watch.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));
             let name = &self.hosts[host].name;
+            ensure!(is_rooted, "{name} holds {id:?} without the block before it");
             match self.truth.blocks.get(&id) {
                 Some(signed) => ensure!(*signed == block, "{name} holds {block:?} in place of {signed:?}"),
                 None if id.account == self.hosts[host].address => self.check_signed(host, at, id, &block)?,

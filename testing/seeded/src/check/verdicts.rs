@@ -1,12 +1,14 @@
 //! Promises 2 to 5, on one device: the rule, no overdraft, one checkpoint a number, and final is for ever.
+//! Each change of a verdict is also held to promises 6 and 7 from here.
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{BlockStore, Verdict, plain};
+use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Verdict, plain};
 use kestrel_ledger::Tip;
 
+use super::{Outcome, Truth, bounces};
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Broken, Checked, Seen};
 
 impl World {
     pub(super) fn check_checkpoints(&mut self, host: usize) -> Checked {
@@ -26,6 +28,7 @@ impl World {
                 self.coverage.note(Seen::Checkpoint);
                 let is_safe = self.vault.volumes().iter().all(|volume| volume.tips.contains(&tip));
                 ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the database");
+                self.truth.release(&checkpoint, &hash)?;
             }
         }
         Ok(())
@@ -33,32 +36,40 @@ impl World {
 
     pub(super) fn check_verdicts(&mut self, host: usize) -> Checked {
         let name = self.hosts[host].name.clone();
+        let on_host = |why: Broken| Broken(format!("on {name}, {why}"));
         let life = self.hosts[host].life();
         let (lattice, watch) = (life.device.lattice(), &mut life.watch);
-        let state = Some((lattice.len(), watch.checkpoints, lattice.digest()));
+        let state = Some((lattice.len(), watch.checkpoints, lattice.revisions(), lattice.digest()));
         if std::mem::replace(&mut watch.checked, state) == state {
             return Ok(());
         }
 
-        let (mut has_flipped, mut verdicts) = (false, 0_u128);
-        for (at, (id, before)) in lattice.refs(0..lattice.len()).zip(&mut watch.held) {
-            let status = lattice.status(at);
-            let weight = 1 + 2 * (2 * status.verdict as u128 + u128::from(status.is_final));
-            verdicts =
-                verdicts.wrapping_add(weight * u128::from(u64::from_le_bytes(std::array::from_fn(|i| id.hash.0[i]))));
-            self.coverage.note_if(status.verdict == Verdict::Waiting && at.0 + 1 == lattice.len(), Seen::Waiting);
-            if status == *before {
+        let (mut has_flipped, mut has_bounce, mut verdicts) = (false, false, 0_u128);
+        for (at, held) in lattice.refs(0..lattice.len()).zip(&mut watch.held) {
+            let (id, new) = (&held.id, Outcome::of(lattice, at));
+            let old = std::mem::replace(&mut held.outcome, new);
+            let weight = 1 + 2 * (u128::from(new.is_final) + 2 * new.verdict as u128 + 16 * u128::from(new.moved));
+            let word = u64::from_le_bytes(std::array::from_fn(|i| id.hash.0[i]));
+            verdicts = verdicts.wrapping_add(weight.wrapping_mul(word.into()));
+            self.coverage.note_if(new.is_waiting() && at.0 + 1 == lattice.len(), Seen::Waiting);
+            let is_anchored = lattice.is_anchored(at);
+            let is_due = self.truth.anchors.get(id).is_some_and(|number| *number <= lattice.last_checkpoint().0);
+            ensure!(is_anchored == is_due, "{name} is wrong about whether {id:?} is anchored");
+            has_bounce |= !matches!(new.verdict, Verdict::Waiting | Verdict::Applied);
+            if new == old {
                 continue;
             }
-            ensure!(!before.is_final, "on {name}, {id:?} was {before:?} and is now {status:?}");
-            let is_flip = before.verdict != Verdict::Waiting && before.verdict != status.verdict;
-            self.coverage.note_if(is_flip, Seen::Flip);
-            has_flipped |= is_flip;
-            *before = status;
-            if status.is_final {
-                let known = *self.truth.finals.entry(*id).or_insert(status.verdict);
-                ensure!(known == status.verdict, "{id:?} was final as {known}, and is {status:?} on {name}");
+            ensure!(!old.is_final, "on {name}, {id:?} was {old} and is now {new}");
+            self.coverage.note_if(is_anchored && !new.is_final, Seen::AnchoredProvisional);
+            self.truth.check_change(id, old, new, &mut self.coverage).map_err(on_host)?;
+            has_flipped |= !old.is_waiting() && (old.verdict, old.moved) != (new.verdict, new.moved);
+            if new.is_final {
+                let known = *self.truth.finals.entry(*id).or_insert(new);
+                ensure!(known == new, "{id:?} was {known}, and is {new} on {name}");
             }
+        }
+        if has_bounce {
+            bounces::check(&self.truth, watch, &mut self.coverage).map_err(on_host)?;
         }
 
         let mut opinion = blake3::Hasher::new();
@@ -97,7 +108,27 @@ impl World {
             let due = due.statuses.get(id);
             ensure!(Some(status) == due, "{name} calls {id:?} {status:?}, and the rule says {due:?}");
         }
+        ensure!(said.moved == due.moved, "{name} has moved {:?}, and the rule says {:?}", said.moved, due.moved);
         ensure!(said == due, "{name} has balances {:?}, and the rule says {:?}", said.balances, due.balances);
+        Ok(())
+    }
+}
+
+impl Truth {
+    /// Takes in a checkpoint that some device holds for the first time.
+    fn release(&mut self, checkpoint: &Checkpoint, hash: &Hash) -> Checked {
+        let number = checkpoint.number;
+        let decision =
+            self.decisions.get(hash).ok_or_else(|| Broken(format!("no ledger prepared checkpoint {number}")))?;
+        self.forced.extend(decision.forced);
+        self.written_off.extend(&decision.written_off);
+        for head in &checkpoint.heads {
+            let new: Vec<BlockId> =
+                self.chain(head).map(|(id, _)| *id).take_while(|id| !self.is_anchored(id)).collect();
+            let loser = new.iter().find(|id| self.written_off.contains(id));
+            ensure!(loser.is_none(), "checkpoint {number} anchors {loser:?}, which had lost when a send was rejected");
+            self.anchors.extend(new.into_iter().map(|id| (id, number)));
+        }
         Ok(())
     }
 }
