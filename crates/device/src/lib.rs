@@ -2,6 +2,7 @@
 //!
 //! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
 
+mod compaction;
 mod door;
 mod issuing;
 mod message;
@@ -18,7 +19,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
-use kestrel_store::{Diary, Disk, Log};
+use kestrel_store::{Disk, Log, WalletLog};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::session::{Job, Output, Sessions};
@@ -57,6 +58,7 @@ pub struct Device<D: Disk> {
     budgets: Budgets,
     config: Config,
     jobs: Vec<Job>,
+    compaction: compaction::Compaction<D::File>,
     /// The latest time that it was told, and when it next wants waking.
     clock: Clock,
     actions: Vec<Action>,
@@ -79,7 +81,7 @@ pub struct Device<D: Disk> {
 
 struct Owner<D: Disk> {
     wallet: Wallet,
-    diary: Diary<D::File>,
+    diary: WalletLog<D::File>,
     recall: recall::Recall,
     /// How many payments of each payer have been claimed lately.
     claimed: Meter,
@@ -110,7 +112,7 @@ impl<D: Disk> Device<D> {
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
             let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
-            let (diary, notes) = Diary::open(&mut disk, &identity.address())?;
+            let (diary, notes) = WalletLog::open(&mut disk, &identity.address())?;
             must_sync = !notes.is_empty();
             for note in notes {
                 wallet.record(&mut lattice, note);
@@ -136,6 +138,7 @@ impl<D: Disk> Device<D> {
             knocks: door::knocks(),
             refused: BTreeMap::new(),
             jobs: Vec::new(),
+            compaction: compaction::Compaction::default(),
             clock: Clock::default(),
             actions: Vec::new(),
             grounded: 0,
@@ -212,6 +215,7 @@ impl<D: Disk> Device<D> {
             }
         }
         self.failure.take().map_or(Ok(()), Err)?;
+        self.compact()?;
         for (peer, message) in self.gossip.poll(&self.clock, &self.lattice, self.feed.upstream(&self.clock)) {
             self.send(peer, Message::Gossip(message));
         }

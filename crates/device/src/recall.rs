@@ -84,7 +84,7 @@ impl<D: Disk> Device<D> {
     pub(super) fn answer_recall(&mut self, peer: Peer, height: u32) {
         let lattice = &self.lattice;
         let head = lattice.account(&self.neighbours[&peer].key.address()).and_then(|account| {
-            let last = [lattice.others(account).next_back(), lattice.winners(account).last().copied()];
+            let last = [lattice.others(account).next_back(), lattice.winners(account).last()];
             last.into_iter().flatten().max_by_key(|at| lattice.record(*at).seq)
         });
         let mut evidence = head.and_then(|head| evidence(lattice, head, height.max(1)));

@@ -72,15 +72,14 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
 }
 
 /// For each held block, the number of the checkpoint that anchored it, or 0.
-fn anchors(lattice: &Lattice<impl BlockStore>) -> Vec<u64> {
+fn anchors(lattice: &Lattice<impl BlockStore>) -> Vec<u32> {
     let mut anchors = vec![0; lattice.len() as usize];
-    for checkpoint in (1..=lattice.last_checkpoint().0).filter_map(|number| lattice.checkpoints_numbered(number).next())
-    {
-        for head in &checkpoint.heads {
-            let account = lattice.account(&head.account).expect("an anchored block is held");
-            for at in (0..=head.seq).rev().map_while(|seq| lattice.winner(account, seq)) {
+    for (number, index) in (1..=lattice.last_checkpoint().0 as u32).zip(lattice.checkpoints_after(0)) {
+        for head in lattice.resolve_checkpoint(index).held.into_iter().filter(|head| lattice.is_anchored(*head)) {
+            let head = lattice.fields(head);
+            for at in lattice.winners(head.account).take(head.seq + 1).iter().rev() {
                 match &mut anchors[at.0 as usize] {
-                    unanchored @ 0 => *unanchored = checkpoint.number,
+                    unanchored @ 0 => *unanchored = number,
                     _ => break,
                 }
             }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use kestrel_node::{Node, Options, files};
+use kestrel_sync::Config;
 
 use crate::{client, key, memory};
 
@@ -39,6 +40,9 @@ pub struct DeviceArgs {
     /// The TCP address for the page and the HTTP API, which are not encrypted
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7780")]
     api: SocketAddr,
+    /// Compact the log in segments of this many blocks. For tests, which have few
+    #[arg(long, value_name = "N", hide = true, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    segment_blocks: Option<u32>,
 }
 
 pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
@@ -59,7 +63,7 @@ pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
 
 impl DeviceArgs {
     pub fn config(self, dial: Vec<String>) -> Result<Options> {
-        let Self { network, key, data, listen, api } = self;
+        let Self { network, key, data, listen, api, segment_blocks } = self;
         Ok(Options {
             network: files::read_network(&network)?,
             identity: key.open()?,
@@ -68,6 +72,7 @@ impl DeviceArgs {
             api,
             dial,
             discover: false,
+            sizes: segment_blocks.map_or(Config::DEFAULT, |blocks| Config::DEFAULT.with_segments_of(blocks)),
         })
     }
 }

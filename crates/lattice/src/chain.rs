@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Checkpoint, Hash, Network};
+use crate::{Checkpoint, Hash, Network, ResolvedCheckpoint};
 
 /// More than one is loose at a time only in an equivocation.
 const MOST_LOOSE: usize = 64;
@@ -25,7 +25,16 @@ impl Chain {
 
     /// Takes the next checkpoint, which has this hash.
     pub fn add(&mut self, checkpoint: &Checkpoint, hash: Hash) {
-        let is_small = checkpoint.heads.len() <= Self::FEW_HEADS;
+        self.add_with_heads(checkpoint, hash, checkpoint.heads.len());
+    }
+
+    /// The same for one that is held.
+    pub fn add_resolved(&mut self, ResolvedCheckpoint { checkpoint, hash, held }: &ResolvedCheckpoint) {
+        self.add_with_heads(checkpoint, *hash, checkpoint.heads.len() + held.len());
+    }
+
+    fn add_with_heads(&mut self, checkpoint: &Checkpoint, hash: Hash, heads: usize) {
+        let is_small = heads <= Self::FEW_HEADS;
         if is_small {
             self.loose.remove(&checkpoint.prev);
         }

@@ -26,5 +26,7 @@ pub use id::{Address, Amount, BadText, BlockId, Hash};
 pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
-pub use rule::{BlockStatus, Lattice, PostingHistory, Proposal, RECENTLY_ANCHORED, Verdict};
-pub use store::{Acct, BlockStore, LocalBody, MemoryStore, Record, Ref};
+pub use rule::{
+    BlockStatus, Lattice, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Verdict, Winners,
+};
+pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

@@ -27,6 +27,35 @@ pub struct Record {
     pub body: LocalBody,
 }
 
+/// A [`Record`] without its hash, which an archive may have to recompute.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Fields {
+    /// Whose chain it is in.
+    pub account: Acct,
+    /// Its place there.
+    pub seq: u32,
+    /// The block before it, if that was held when this one arrived.
+    pub prev: Option<Ref>,
+    /// What it does.
+    pub body: LocalBody,
+}
+
+impl Record {
+    /// All but its hash.
+    #[inline]
+    pub fn fields(self) -> Fields {
+        Fields { account: self.account, seq: self.seq, prev: self.prev, body: self.body }
+    }
+}
+
+impl Fields {
+    /// The record of the block that has these fields and this hash.
+    #[inline]
+    pub fn with_hash(self, hash: Hash) -> Record {
+        Record { hash, account: self.account, seq: self.seq, prev: self.prev, body: self.body }
+    }
+}
+
 /// A [`crate::Body`] in local numbers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LocalBody {
@@ -58,14 +87,17 @@ pub enum LocalBody {
 /// Append-only storage for a lattice. Addresses, blocks, checkpoints and aggregates are each numbered from 0.
 ///
 /// Pushing cannot fail: a store on a disk holds back what it cannot write yet, and tells its owner.
+///
+/// All reads give what was pushed, for good, except that a store may drop a proof that a later one or a checkpoint
+/// has made needless.
 pub trait BlockStore {
     /// Adds an address.
     fn push_address(&mut self, address: &Address);
     /// Adds a block. `whole` is given when the record alone cannot rebuild it: an `open`, or a block that names
     /// one that is not held.
     fn push_block(&mut self, record: &Record, whole: Option<&Block>, proof: Option<&StoredProof>);
-    /// Adds a checkpoint.
-    fn push_checkpoint(&mut self, checkpoint: &Checkpoint);
+    /// Adds a checkpoint. `heads` is where its heads are, if all are held.
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint, heads: Option<&[Ref]>);
     /// Adds an aggregate, and returns its number.
     fn push_aggregate(&mut self, aggregate: &Aggregate) -> u32;
 
@@ -80,11 +112,24 @@ pub trait BlockStore {
     fn address(&self, account: Acct) -> Address;
     /// Reads a block's record.
     fn record(&self, at: Ref) -> Record;
+    /// Reads all of that but the hash, which is much quicker for an archived block.
+    #[inline]
+    fn fields(&self, at: Ref) -> Fields {
+        self.record(at).fields()
+    }
+    /// Reads only the hash.
+    fn hash(&self, at: Ref) -> Hash {
+        self.record(at).hash
+    }
+    /// Reads only [`Record::prev`].
+    fn previous(&self, at: Ref) -> Option<Ref> {
+        self.record(at).prev
+    }
     /// Says that these records are about to be read, so that they can be fetched from memory all at once.
     fn warm(&self, _blocks: &[Ref]) {}
     /// Reads the whole block, if it was pushed with one.
     fn whole(&self, at: Ref) -> Option<Block>;
-    /// Reads a block's proof, if it was pushed with one.
+    /// Reads a block's proof, if it was pushed with one and that has been kept.
     fn stored_proof(&self, at: Ref) -> Option<StoredProof>;
     /// Reads an aggregate.
     fn aggregate(&self, index: u32) -> Aggregate;
@@ -92,6 +137,24 @@ pub trait BlockStore {
     fn checkpoint(&self, index: u32) -> Checkpoint;
     /// How many blocks had been pushed before that checkpoint was.
     fn blocks_before(&self, checkpoint: u32) -> u32;
+    /// Reads a checkpoint without those of its heads whose places the store knows, and gives these places. That
+    /// spares recomputing their hashes.
+    fn checkpoint_by_refs(&self, index: u32) -> (Checkpoint, Vec<Ref>) {
+        (self.checkpoint(index), Vec::new())
+    }
+
+    /// How many of the first blocks are archived: old, mostly settled, and not worth keeping on the heap.
+    fn archived(&self) -> u32 {
+        0
+    }
+    /// Grows whenever proofs have been dropped.
+    fn compactions(&self) -> u64 {
+        0
+    }
+    /// The bytes of a snapshot that the lattice gave earlier, if they were kept. See [`crate::Lattice::begin_snapshot`].
+    fn snapshot(&self) -> Option<&[u8]> {
+        None
+    }
 }
 
 /// A store on the heap, for tests and tools.
@@ -101,6 +164,10 @@ pub struct MemoryStore {
     blocks: Vec<(Record, Option<Box<Block>>, Option<StoredProof>)>,
     checkpoints: Vec<(Checkpoint, u32)>,
     aggregates: Vec<Aggregate>,
+    /// What [`BlockStore::archived`] says.
+    pub archived: u32,
+    /// What [`BlockStore::snapshot`] gives.
+    pub snapshot: Option<Vec<u8>>,
 }
 
 impl BlockStore for MemoryStore {
@@ -112,7 +179,7 @@ impl BlockStore for MemoryStore {
         self.blocks.push((*record, whole.cloned().map(Box::new), proof.copied()));
     }
 
-    fn push_checkpoint(&mut self, checkpoint: &Checkpoint) {
+    fn push_checkpoint(&mut self, checkpoint: &Checkpoint, _: Option<&[Ref]>) {
         self.checkpoints.push((checkpoint.clone(), self.blocks()));
     }
 
@@ -159,5 +226,13 @@ impl BlockStore for MemoryStore {
 
     fn blocks_before(&self, checkpoint: u32) -> u32 {
         self.checkpoints[checkpoint as usize].1
+    }
+
+    fn archived(&self) -> u32 {
+        self.archived
+    }
+
+    fn snapshot(&self) -> Option<&[u8]> {
+        self.snapshot.as_deref()
     }
 }

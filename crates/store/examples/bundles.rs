@@ -64,7 +64,7 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
     let lacks = |of: &Device, device: &Device| -> Vec<Ref> {
         let is_missing =
             |at: &Ref| device.find_in(of.record(*at).account, of.record(*at).seq, &of.record(*at).hash).is_none();
-        (0..of.len()).into_par_iter().map(Ref).filter(is_missing).collect()
+        (0..of.len()).map(Ref).filter(is_missing).collect()
     };
     // Latest first, so that each account is left with its lowest rival.
     let theirs = lacks(peer, packer).into_iter().rev().map(|at| peer.record(at));

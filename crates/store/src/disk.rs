@@ -16,8 +16,18 @@ pub trait Disk {
     /// The large bundles on this disk.
     fn pieces(&self) -> Self::Pieces;
 
+    /// The names of its files.
+    fn names(&self) -> io::Result<Vec<String>>;
+
     /// Opens a file, which is created if it is missing. Its name is durable once its content is.
     fn open(&mut self, name: &str) -> io::Result<Self::File>;
+
+    /// Puts a file in the place of another, durably. A crash leaves the one or the other there. Either can still
+    /// be read where it is open, but not written.
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Overwrites part of a file that is not open, durably. It takes no room.
+    fn overwrite(&mut self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()>;
 
     /// Deletes a file if it is there, durably.
     fn remove(&mut self, name: &str);
@@ -33,6 +43,9 @@ pub trait File {
 
     /// Cuts it short, durably.
     fn truncate(&mut self, len: usize) -> io::Result<()>;
+
+    /// It will only be read from now on, and need not count against the system's limit on open files.
+    fn close(&mut self) {}
 
     /// Makes all of it durable. After an error nothing is known about what is, so the caller must stop.
     fn sync(&mut self) -> io::Result<()>;

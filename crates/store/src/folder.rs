@@ -47,14 +47,32 @@ impl Disk for Folder {
         BundleFolder(self.path.join("bundles"))
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
     fn open(&mut self, name: &str) -> io::Result<MappedFile> {
         let path = self.path.join(name);
         let file = fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(&path)?;
         self.directory.sync_all()?;
         let len = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        let mut file = MappedFile { map: map(&file, len)?, file, path, len, unsynced: len, behind: None };
-        file.write_behind();
+        let mut file = MappedFile { map: map(&file, len)?, file: Some(file), path, len, unsynced: len, behind: None };
+        // Only a log can have been left with much that is unsynced, and a start opens hundreds of other files.
+        if name.ends_with(".log") {
+            file.write_behind();
+        }
         Ok(file)
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        self.directory.sync_all()
+    }
+
+    fn overwrite(&mut self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let file = fs::File::options().write(true).open(self.path.join(name))?;
+        file.write_all_at(bytes, offset as u64)?;
+        file.sync_data()
     }
 
     fn remove(&mut self, name: &str) {
@@ -64,7 +82,7 @@ impl Disk for Folder {
 
 /// A file that is read through a memory map, so that it costs no heap and the system may page it out.
 pub struct MappedFile {
-    file: fs::File,
+    file: Option<fs::File>,
     path: PathBuf,
     map: Mmap,
     len: usize,
@@ -73,6 +91,10 @@ pub struct MappedFile {
 }
 
 impl MappedFile {
+    fn file(&self) -> &fs::File {
+        self.file.as_ref().expect("a closed file is only read")
+    }
+
     fn write_behind(&mut self) {
         if self.unsynced >= WRITE_BEHIND && self.behind.as_ref().is_none_or(|thread| thread.is_finished()) {
             self.unsynced = 0;
@@ -90,9 +112,9 @@ impl File for MappedFile {
 
     fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
         if self.len + bytes.len() > self.map.len() {
-            self.map = map(&self.file, self.len + bytes.len())?;
+            self.map = map(self.file(), self.len + bytes.len())?;
         }
-        if let Err(error) = self.file.write_all_at(bytes, self.len as u64) {
+        if let Err(error) = self.file().write_all_at(bytes, self.len as u64) {
             self.truncate(self.len).expect("a disk that cannot take back half a write is not safe to go on with");
             return Err(error);
         }
@@ -104,13 +126,17 @@ impl File for MappedFile {
 
     fn truncate(&mut self, len: usize) -> io::Result<()> {
         self.len = len.min(self.len);
-        self.file.set_len(self.len as u64)?;
+        self.file().set_len(self.len as u64)?;
         self.sync()
+    }
+
+    fn close(&mut self) {
+        self.file = None;
     }
 
     fn sync(&mut self) -> io::Result<()> {
         self.unsynced = 0;
-        self.file.sync_data()
+        self.file().sync_data()
     }
 }
 

@@ -1,30 +1,34 @@
 //! What is durable, and recovery.
 //!
-//! A data folder has append-only files. The [`Log`] holds every block, and is the lattice's store; peers can
-//! replace any of it. The [`Diary`] holds what only this wallet knows, in triplicate. Large bundles that are on
-//! their way lie in a [`BundleFolder`] beside them.
+//! The [`Log`] holds every block, and is the lattice's block store; peers can replace any of it. The [`Compactor`]
+//! turns its older segments into a compact archive. The [`WalletLog`] holds what only this wallet knows, in
+//! triplicate. All of them reach their files through a [`Disk`]. `docs/disk-format.md` describes the files.
 
+mod archive;
+mod checksum;
+mod compaction;
 #[cfg(feature = "folder")]
 mod depot;
-mod diary;
 mod disk;
-mod entry;
 #[cfg(feature = "folder")]
 mod folder;
+mod format;
 mod log;
-mod log_file;
 mod memory;
 mod recovery;
-mod rest;
+mod snapshot;
+mod wallet_log;
 
+pub use compaction::Compactor;
 #[cfg(feature = "folder")]
 pub use depot::BundleFolder;
-pub use diary::Diary;
 pub use disk::{Disk, File};
 #[cfg(feature = "folder")]
 pub use folder::{Folder, MappedFile};
+pub use format::FORMAT;
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
+pub use wallet_log::WalletLog;
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -38,8 +42,11 @@ pub enum Error {
     /// It was to be read, and no node has written there.
     #[error("the data folder holds no log of blocks")]
     NoLog,
-    /// Its log has that other format.
-    #[error("the data folder was written in format {0}, which this version cannot read")]
+    /// One of its files has that other format.
+    #[error(
+        "the data folder was written in format {0}, and this version reads only format {FORMAT}; nothing in it was \
+         changed. Run the version that wrote it, or start with an empty folder and let peers fill it"
+    )]
     OtherFormat(u32),
     /// A read, a write or a sync failed.
     #[error("the disk failed: {0}")]

@@ -79,9 +79,29 @@ impl Disk for MemoryDisk {
         self.clone()
     }
 
+    fn names(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.borrow().files.keys().cloned().collect())
+    }
+
     fn open(&mut self, name: &str) -> io::Result<MemoryFile> {
         let cache = self.0.borrow_mut().files.entry(name.into()).or_default().bytes.clone();
         Ok(MemoryFile { disk: self.clone(), name: name.into(), cache })
+    }
+
+    fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
+        self.0.borrow_mut().burn_fuse()?;
+        let files = &mut self.0.borrow_mut().files;
+        let content = files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        files.insert(to.into(), content);
+        Ok(())
+    }
+
+    fn overwrite(&mut self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
+        let platter = &mut *self.0.borrow_mut();
+        platter.burn_fuse()?;
+        let file = platter.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
+        file.bytes[offset..][..bytes.len()].copy_from_slice(bytes);
+        Ok(())
     }
 
     fn remove(&mut self, name: &str) {

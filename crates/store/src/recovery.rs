@@ -1,37 +1,144 @@
-//! How much of the log to believe after a crash.
+//! Which files make up the log, and how much of them to believe.
+//!
+//! Only the active segment can be torn by a crash. Every other file was synced before it got its name, so a fault in
+//! it is the disk's. Blocks name earlier ones by number, so the log ends at the first segment that is past repair.
 
 use std::io;
 
-use crate::entry::UNIT;
-use crate::log_file::{COMMIT_MARKS, LogFile};
-use crate::{Disk, rest};
-
-const NAME: &str = "blocks.log";
+use crate::archive::Archive;
+use crate::checksum::{self, Condition};
+use crate::format::{self, ACTIVE_LOG, Header, SNAPSHOT};
+use crate::log::{COMMIT_MARKS, Closed, Segment, UNIT, pending};
+use crate::{Disk, Error, File, snapshot, wallet_log};
 
 /// What is on a disk.
 pub struct Found<F> {
-    /// If none of it is written, it has yet to be started.
-    pub file: LogFile<F>,
+    pub closed: Vec<Closed<F>>,
+    /// None if it is missing, or does not follow those. If none of it is written, it has yet to be started.
+    pub active: Option<Segment<F>>,
+    /// A snapshot, if there is one of the start of a segment that is believed.
+    pub snapshot: Option<F>,
     /// What it takes to finish a bundle whose last part was never committed.
-    pub rest: Option<Vec<u8>>,
-    pub dropped: usize,
+    pub pending: Option<Vec<u8>>,
+    /// The files that are of no use, in the order in which to delete them.
+    pub leftovers: Vec<String>,
+    pub damage: Damage,
     /// The disk may have lost what it had promised to keep.
     pub is_corrupt: bool,
 }
 
-/// Reads the log, and changes nothing.
-pub fn find<D: Disk>(disk: &mut D) -> io::Result<Found<D::File>> {
-    let mut file = LogFile::recover(disk.open(NAME)?, usize::MAX);
-    // Part of a bundle counts only together with its rest. To lose that takes a damaged disk, and costs the part too.
-    let mut rest = None;
-    if file.whole != file.committed {
-        rest = rest::read(disk, file.whole)?;
-        if rest.is_none() {
-            file = LogFile::recover(file.file, file.whole.0);
+/// What recovery found wrong.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// How many bytes it would not believe, a write that a crash tore included.
+    pub dropped_bytes: usize,
+    /// How many files it repaired from their parity.
+    pub repaired_files: u32,
+}
+
+impl<F: File> Found<F> {
+    /// The header of the first segment, if there is one.
+    pub fn first_header(&self) -> Option<Header> {
+        let active = self.active.as_ref().filter(|active| active.written > 0).map(|active| active.header);
+        self.closed.first().map(Closed::header).or(active)
+    }
+}
+
+/// Reads a folder. It changes nothing, except that it repairs files in place if it `may_repair` them.
+pub fn find<D: Disk>(disk: &mut D, may_repair: bool) -> Result<Found<D::File>, Error> {
+    let names = disk.names()?;
+    let has = |name: &str| names.iter().any(|other| other == name);
+    // These two come first, so that a folder in another format is refused before anything is repaired.
+    wallet_log::check_format(disk, &names)?;
+    let active = has(ACTIVE_LOG).then(|| Segment::recover(disk.open(ACTIVE_LOG)?, usize::MAX)).transpose()?;
+
+    let (mut closed, mut damage) = (Vec::<Closed<D::File>>::new(), Damage::default());
+    let mut verified = |disk: &mut D, name: &str| match has(name) {
+        true => open_verified(disk, name, may_repair, &mut damage),
+        false => Ok(None),
+    };
+    let follows = |closed: &[Closed<D::File>], header: Header| match closed.last() {
+        Some(last) => header == last.next_header(),
+        None => header.id == 0,
+    };
+    for id in 0.. {
+        let segment = match verified(disk, &format::archive_name(id))? {
+            Some(file) => Some(Closed::Archive(Archive::open(file)?)),
+            None if has(&format::log_name(id)) => Closed::read_log(disk.open(&format::log_name(id))?)?,
+            None => None,
+        };
+        let Some(segment) = segment.filter(|segment| follows(&closed, segment.header())) else { break };
+        closed.push(segment);
+    }
+    let mut is_corrupt = names.iter().filter_map(|name| format::segment_id(name)).any(|id| id as usize >= closed.len());
+    is_corrupt |= active.as_ref().is_some_and(|active| active.written > 0 && !follows(&closed, active.header));
+    let mut active = active.filter(|_| !is_corrupt);
+    let is_believed = |header: Header| closed.iter().any(|segment| segment.next_header() == header);
+    let snapshot = verified(disk, SNAPSHOT)?.filter(|file| snapshot::read(file).is_some_and(|it| is_believed(it.0)));
+
+    let mut pending = None;
+    if let Some(segment) = active.take() {
+        let segment = finish_or_drop_parts(disk, segment, &mut pending)?;
+        // A write torn by a crash is the end of the file. With a commit after the fault, it is more than that.
+        let is_commit = |unit: &[u8; UNIT]| COMMIT_MARKS.iter().any(|mark| unit.ends_with(mark));
+        is_corrupt = segment.garbage().as_chunks().0.iter().any(is_commit);
+        damage.dropped_bytes += segment.garbage().len();
+        active = Some(segment);
+    }
+
+    let mut leftovers = Vec::new();
+    for name in &names {
+        let id = match name.as_str() {
+            ACTIVE_LOG if active.is_none() => Some(u32::MAX),
+            _ => format::segment_id(name),
+        };
+        match id.map(|id| closed.get(id as usize)) {
+            Some(Some(segment)) if segment.name() == *name => continue,
+            Some(None) => damage.dropped_bytes += disk.open(name)?.bytes().len(),
+            None if name != SNAPSHOT || snapshot.is_some() => continue,
+            _ => {}
+        }
+        leftovers.push((id.unwrap_or(u32::MAX), name.clone()));
+    }
+    // From the end backwards, so that a crash on the way leaves the fault to be found again.
+    leftovers.sort_unstable();
+    let leftovers = leftovers.into_iter().rev().map(|(_, name)| name).collect();
+    Ok(Found { closed, active, snapshot, pending, leftovers, damage, is_corrupt })
+}
+
+/// Part of a bundle counts only together with its rest. To lose that takes a damaged disk, and costs the part too.
+fn finish_or_drop_parts<D: Disk>(
+    disk: &mut D,
+    segment: Segment<D::File>,
+    pending: &mut Option<Vec<u8>>,
+) -> Result<Segment<D::File>, Error> {
+    if segment.whole == segment.committed {
+        return Ok(segment);
+    }
+    *pending = pending::read(disk, segment.whole)?;
+    if pending.is_some() { Ok(segment) } else { Segment::recover(segment.file, segment.whole.0) }
+}
+
+/// Opens a file that was written once, unless it is damaged and stays so.
+fn open_verified<D: Disk>(
+    disk: &mut D,
+    name: &str,
+    may_repair: bool,
+    damage: &mut Damage,
+) -> io::Result<Option<D::File>> {
+    let file = disk.open(name)?;
+    match checksum::check(file.bytes()) {
+        Condition::Intact => Ok(Some(file)),
+        Condition::Repairable(offset, bytes) if may_repair => {
+            tracing::warn!(file = name, offset, "a file is damaged; repairing it from its parity");
+            drop(file);
+            disk.overwrite(name, offset, &bytes)?;
+            damage.repaired_files += 1;
+            open_verified(disk, name, false, damage)
+        }
+        _ => {
+            tracing::error!(file = name, "a file is damaged, and is left out");
+            Ok(None)
         }
     }
-    // A write torn by a crash is the end of the file. With a commit after the fault, it is more than that.
-    let is_commit = |unit: &[u8; UNIT]| COMMIT_MARKS.iter().any(|mark| unit.ends_with(mark));
-    let is_corrupt = file.rubbish().as_chunks().0.iter().any(is_commit);
-    Ok(Found { dropped: file.rubbish().len(), file, rest, is_corrupt })
 }

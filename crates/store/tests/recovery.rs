@@ -3,7 +3,7 @@
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Aggregate, Block, Body, Checkpoint, Hash, Lattice, Proof, Ref};
-use kestrel_store::{Diary, Disk, Error, Folder, Log, MemoryDisk};
+use kestrel_store::{Disk, Error, Folder, Log, MemoryDisk, WalletLog};
 
 fn open<D: Disk>(disk: &mut D, fixture: &Fixture) -> Lattice<Log<D::File>> {
     Lattice::new(fixture.network.clone(), Log::open(disk, &fixture.network).unwrap())
@@ -96,57 +96,57 @@ fn a_full_disk_keeps_blocks_in_memory_until_there_is_room() {
 }
 
 #[test]
-fn a_diary_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
+fn a_wallet_log_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
     let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
-    let (mut diary, _) = Diary::open::<u64>(&mut disk, &owner).unwrap();
-    [1u64, 300, 70_000].iter().for_each(|note| diary.write(note).unwrap());
+    let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
+    [1u64, 300, 70_000].iter().for_each(|note| log.write(note).unwrap());
     for bit in 0..size(&disk) * 8 {
         let mut rotten = disk.copy();
         rotten.tamper(|_, bytes, _| {
             bytes[bit / 8] ^= 1 << (bit % 8);
             bytes.extend_from_within(..bit % 9);
         });
-        Diary::open::<u64>(&mut rotten, &owner).unwrap().0.write(&5u64).unwrap();
-        assert_eq!(Diary::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300, 70_000, 5]);
+        WalletLog::open::<u64>(&mut rotten, &owner).unwrap().0.write(&5u64).unwrap();
+        assert_eq!(WalletLog::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300, 70_000, 5]);
     }
 }
 
 #[test]
-fn a_diary_replaces_a_copy_that_it_has_lost() {
+fn a_wallet_log_replaces_a_copy_that_it_has_lost() {
     let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
-    Diary::open::<u8>(&mut disk, &owner).unwrap().0.write(&7u8).unwrap();
+    WalletLog::open::<u8>(&mut disk, &owner).unwrap().0.write(&7u8).unwrap();
     disk.tamper(|_, bytes, _| bytes.truncate(bytes.len() - 1));
-    Diary::open::<u8>(&mut disk, &owner).unwrap();
+    WalletLog::open::<u8>(&mut disk, &owner).unwrap();
     disk.tamper(|_, bytes, _| bytes[0] ^= 1);
-    assert_eq!(Diary::open::<u8>(&mut disk, &owner).unwrap().1, [7]);
+    assert_eq!(WalletLog::open::<u8>(&mut disk, &owner).unwrap().1, [7]);
 }
 
 #[test]
-fn a_diary_ends_at_a_hole_unless_it_had_been_synced() {
+fn a_wallet_log_ends_at_a_hole_unless_it_had_been_synced() {
     for (is_synced, left) in [(false, vec![1, 4]), (true, vec![1, 3, 4])] {
         let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
-        let (mut diary, _) = Diary::open::<u8>(&mut disk, &owner).unwrap();
+        let (mut log, _) = WalletLog::open::<u8>(&mut disk, &owner).unwrap();
         for note in [1u8, 2, 3] {
-            diary.write(&note).unwrap();
-            is_synced.then(|| diary.sync().unwrap());
+            log.write(&note).unwrap();
+            is_synced.then(|| log.sync().unwrap());
         }
         let third = size(&disk) / 3;
         disk.tamper(|_, bytes, _| bytes[third..2 * third].fill(0));
-        Diary::open::<u8>(&mut disk, &owner).unwrap().0.write(&4u8).unwrap();
-        assert_eq!(Diary::open::<u8>(&mut disk, &owner).unwrap().1, left);
+        WalletLog::open::<u8>(&mut disk, &owner).unwrap().0.write(&4u8).unwrap();
+        assert_eq!(WalletLog::open::<u8>(&mut disk, &owner).unwrap().1, left);
     }
 }
 
 #[test]
-fn a_diary_loses_nothing_to_any_two_spoiled_bytes() {
+fn a_wallet_log_loses_nothing_to_any_two_spoiled_bytes() {
     let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
-    let (mut diary, _) = Diary::open::<u64>(&mut disk, &owner).unwrap();
-    [1u64, 300].iter().for_each(|note| diary.write(note).unwrap());
-    diary.sync().unwrap();
+    let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
+    [1u64, 300].iter().for_each(|note| log.write(note).unwrap());
+    log.sync().unwrap();
     for (first, second) in (0..size(&disk)).flat_map(|first| (0..first).map(move |second| (first, second))) {
         let mut rotten = disk.copy();
         rotten.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
-        assert_eq!(Diary::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300]);
+        assert_eq!(WalletLog::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300]);
     }
 }
 

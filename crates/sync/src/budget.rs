@@ -59,7 +59,7 @@ impl Budgets {
         let Some(account) = lattice.account(&key).filter(|_| since < lattice.len() && !is_agency(lattice, &key)) else {
             return;
         };
-        let winners = lattice.winners(account).iter().rev().copied().take_while(|at| at.0 >= since);
+        let winners = lattice.winners(account).iter().rev().take_while(|at| at.0 >= since);
         let new = winners.chain(lattice.others(account).filter(|at| at.0 >= since));
         let (mut cost, mut followed) = (0, BTreeSet::new());
         for at in new {

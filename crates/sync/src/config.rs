@@ -24,6 +24,13 @@ pub struct Config {
     pub bundle_blocks: usize,
     /// How many heads go under one aggregate signature, or twice as many in a large bundle (`journal/signatures.md`).
     pub aggregate_heads: usize,
+    /// A segment of the log is closed, and then compacted, once it has this many blocks (`journal/archive.md`).
+    pub segment_blocks: u32,
+    /// The lattice is saved once in this many blocks, so a start replays no more than these.
+    pub snapshot_blocks: u32,
+    /// The latest so many blocks are not archived even if they are settled, so that a peer that has been away for a day
+    /// or two is served at full speed.
+    pub recent_blocks: u32,
 }
 
 impl Config {
@@ -36,7 +43,15 @@ impl Config {
         slice_blocks: 25_000,
         bundle_blocks: crate::bundle::MOST_BLOCKS,
         aggregate_heads: 64,
+        segment_blocks: 1 << 20,
+        snapshot_blocks: 1 << 20,
+        recent_blocks: 8 << 20,
     };
+
+    /// The same, but with segments of this size, a snapshot at each, and all that is settled archived.
+    pub const fn with_segments_of(self, blocks: u32) -> Self {
+        Self { segment_blocks: blocks, snapshot_blocks: blocks, recent_blocks: 0, ..self }
+    }
 }
 
 /// What a node spends its links on. Its peers know this from its key, and go along with it.

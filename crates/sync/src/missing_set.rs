@@ -7,7 +7,8 @@ use kestrel_lattice::{Acct, Ref};
 /// What a peer is missing of the blocks that were held here at some mark.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
 pub struct MissingSet {
-    /// The peer holds every block below this that is not listed, in `blocks` or in `deferred`.
+    /// The peer holds every block below this that is not listed, in `blocks` or in `deferred`. But see
+    /// `most_checkpoints`.
     pub mark: u32,
     /// Ascending. The peer holds each one's prev, or it is listed too.
     pub blocks: Vec<Ref>,
@@ -21,4 +22,7 @@ pub struct MissingSet {
     pub checkpoint: u64,
     /// Blocks that the peer may be missing too, and that are left for later. A bundle names them by their whole ids.
     pub deferred: BTreeSet<Ref>,
+    /// If this is set, the peer is far behind, and this is only a part of what it is missing: so many checkpoints,
+    /// and the blocks that they anchor. Of the rest, `deferred` has just what those name.
+    pub most_checkpoints: Option<usize>,
 }

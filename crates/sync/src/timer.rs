@@ -36,6 +36,13 @@ timers! {
     /// Work that waits for room on the disk, or for a budget to refill, is tried again this often.
     Retry = 1_000,
 
+    // Compaction of the log.
+
+    /// The pause between two slices, in which payments are served.
+    CompactionSlice = 30,
+    /// The pause after a large bundle has gone in, so that the device first tells its peers and its owner.
+    CompactionAfterMerge = 2_000,
+
     // Witnesses and recall.
 
     /// While a request to be a witness is unanswered, the next one waits this long, and covers more payments.

@@ -273,7 +273,7 @@ impl Cheat {
         let run = self.run(1);
         let (lattice, own) = (self.device.lattice(), self.head.unwrap());
         let shared = |(_, account)| {
-            let head = *lattice.winners(account).last()?;
+            let head = lattice.winners(account).last()?;
             Some((lattice.id(head), lattice.signed(head)?.bls?)).filter(|(id, _)| id.account != own.account)
         };
         let mut shares: Vec<_> =

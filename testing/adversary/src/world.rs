@@ -84,6 +84,7 @@ impl World {
             aggregate_heads: 4,
             slice_blocks: 16,
             bundle_blocks: 200,
+            ..Config::DEFAULT
         });
         Ok(device)
     }

@@ -19,7 +19,7 @@ impl World {
         let Some(life) = &mut hosts[forger].life else { return Ok(()) };
         life.device.admit(|lattice| {
             let Some(head) = lattice.account(&victim).and_then(|victim| lattice.winners(victim).last()) else { return };
-            let (network, mut head) = (lattice.network().clone(), lattice.id(*head));
+            let (network, mut head) = (lattice.network().clone(), lattice.id(head));
             for _ in 0..dice.skewed(1..=12) {
                 let block = Block::after(&head, send(address, 1));
                 head = network.id(&block);

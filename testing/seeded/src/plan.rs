@@ -79,6 +79,7 @@ impl Plan {
                 } else {
                     Config::DEFAULT.bundle_blocks
                 },
+                ..Config::DEFAULT
             },
             storm: dice.millis(6_000..=30_000),
             bursts: dice.within(4..=20),

@@ -80,8 +80,8 @@ impl<S: BlockStore> Lattice<S> {
         self.review_claims();
 
         let is_included = |send| {
-            let record = self.record(send);
-            places.get(&record.account).is_some_and(|places| places.contains(&record.seq)) && self.is_winner(send)
+            let fields = self.fields(send);
+            places.get(&fields.account).is_some_and(|places| places.contains(&fields.seq)) && self.is_winner(send)
         };
         let mut order = CausalOrder::after_anchored(self, is_included);
         places.iter().for_each(|(account, places)| order.extend_to(*account, places.end, usize::MAX));
@@ -109,7 +109,7 @@ impl<S: BlockStore> Lattice<S> {
         match record.body {
             LocalBody::Send { amount, .. } => {
                 let outcome = Outcome::of_send(amount, self.of(account).settled_balance.into());
-                if outcome != self.outcome(at, &record) {
+                if outcome != self.outcome(at, &record.fields()) {
                     self.rewind(account, record.seq);
                     self.apply_as(at, &record, outcome);
                 }
@@ -117,7 +117,7 @@ impl<S: BlockStore> Lattice<S> {
                 self.set_final(at, &record);
             }
             LocalBody::Open | LocalBody::Mint { .. } => {
-                self.of_mut(account).settled_balance += self.outcome(at, &record).moved;
+                self.of_mut(account).settled_balance += self.outcome(at, &record.fields()).moved;
                 self.set_final(at, &record);
             }
             LocalBody::Receive { .. } => self.to_review.push(at),

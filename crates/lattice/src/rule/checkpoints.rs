@@ -2,8 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use serde::{Deserialize, Serialize};
+
 use super::Lattice;
 use super::anchor::Attempt;
+use super::snapshot::{put, put_ascending, take, take_ascending};
 use crate::{Acct, BlockId, BlockStore, Chain, Checkpoint, Hash, Ref};
 
 /// The blocks of the latest checkpoints are remembered, up to this many.
@@ -11,21 +14,45 @@ pub const RECENTLY_ANCHORED: usize = 1 << 14;
 /// And of no more checkpoints than this.
 const RECENT_CHECKPOINTS: usize = 64;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Checkpoints {
     /// Where in the store those that count are.
+    #[serde(skip)]
     counted: Vec<u32>,
     last_hash: Hash,
     /// Those that are held and do not count, by number and hash.
     pending: BTreeMap<(u64, Hash), u32>,
     /// The lowest number that the ledger is known to have signed twice.
     equivocation: Option<u64>,
+    #[serde(skip)]
     next: Option<Attempt>,
     recent: Recent,
 }
 
+impl Checkpoints {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put(out, self);
+        put_ascending(out, self.counted.iter().copied());
+    }
+
+    pub fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let rest = take(bytes)?;
+        Some(Self { counted: take_ascending(bytes, |index| index)?, ..rest })
+    }
+}
+
+/// A held checkpoint, with local numbers in the place of the heads that are held.
+pub struct ResolvedCheckpoint {
+    /// It has only the other heads.
+    pub checkpoint: Checkpoint,
+    /// The hash of the whole checkpoint.
+    pub hash: Hash,
+    /// In no particular order.
+    pub held: Vec<Ref>,
+}
+
 /// What each of the latest checkpoints anchored, oldest first.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Recent {
     anchored: VecDeque<Vec<Ref>>,
     blocks: usize,
@@ -47,7 +74,8 @@ impl<S: BlockStore> Lattice<S> {
         if self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network)) {
             return false;
         }
-        self.store.push_checkpoint(checkpoint);
+        let heads: Option<Vec<Ref>> = checkpoint.heads.iter().map(|head| self.find(head)).collect();
+        self.store.push_checkpoint(checkpoint, heads.as_deref());
         self.note_checkpoint(checkpoint, self.store.checkpoints() - 1);
         true
     }
@@ -72,6 +100,18 @@ impl<S: BlockStore> Lattice<S> {
         let number = equivocation.map_or(number, |equivocation| number.min(equivocation.saturating_sub(1)));
         let counted = counted.iter().skip(usize::try_from(number).unwrap_or(usize::MAX));
         counted.chain(pending.range((number.saturating_add(1), Hash::default())..).map(|(_, index)| index)).copied()
+    }
+
+    /// Reads the checkpoint at this place in the store. Unlike the store's own read, it needs no block's hash.
+    pub fn resolve_checkpoint(&self, index: u32) -> ResolvedCheckpoint {
+        let (mut checkpoint, mut held) = self.store.checkpoint_by_refs(index);
+        let counted = usize::try_from(checkpoint.number).ok().and_then(|number| number.checked_sub(1));
+        let hash = match counted.and_then(|place| self.checkpoints.counted.get(place..)) {
+            Some(&[counted, next, ..]) if counted == index => self.store.checkpoint_by_refs(next).0.prev,
+            _ => self.store.checkpoint(index).hash(&self.network),
+        };
+        checkpoint.heads.retain(|head| self.find(head).inspect(|at| held.push(*at)).is_none());
+        ResolvedCheckpoint { checkpoint, hash, held }
     }
 
     /// The checkpoint that names an account's last anchored block, and those after it as far as a signature.

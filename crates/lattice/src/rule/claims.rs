@@ -6,15 +6,21 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use super::Lattice;
-use crate::{Acct, BlockId, BlockStore, Hash, LocalBody, Record, Ref};
+use super::column::Column;
+use super::snapshot::{put, put_number, take};
+use crate::{Acct, BlockId, BlockStore, Fields, Hash, LocalBody, Record, Ref};
 
+/// In the place of a claim: the block is a send that has none, or is no send.
 const NOBODY: Ref = Ref(u32::MAX);
+const NO_SEND: Ref = Ref(u32::MAX - 1);
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Claims {
     /// For each block that is a send, its payee's claim.
-    by_payee: Vec<Ref>,
+    by_payee: Column<Ref>,
     /// Claims of held blocks that are no send to the claiming account. Only a cheat signs one.
     by_others: BTreeMap<(Ref, Acct), Ref>,
     /// Claims of ids that are neither held nor dead.
@@ -38,18 +44,48 @@ pub(super) enum Source {
 
 impl Claims {
     /// Makes room for one more block.
-    pub fn grow(&mut self) {
-        self.by_payee.push(NOBODY);
+    pub fn grow(&mut self, record: &Record) {
+        self.by_payee.push(if let LocalBody::Send { .. } = record.body { NOBODY } else { NO_SEND });
     }
 
-    /// The claims of a held block.
+    /// The claims of a held block, but for one that `evict` has left to be searched for. That one is final.
     pub fn of(&self, source: Ref) -> impl Iterator<Item = Ref> {
         let others = self.by_others.range((source, Acct(0))..).take_while(move |((of, _), _)| *of == source);
-        self.of_payee(source).into_iter().chain(others.map(|(_, claim)| *claim))
+        self.of_payee(source).flatten().into_iter().chain(others.map(|(_, claim)| *claim))
     }
 
-    pub fn of_payee(&self, send: Ref) -> Option<Ref> {
-        Some(self.by_payee[send.0 as usize]).filter(|claim| *claim != NOBODY)
+    /// The outer None says that the block is evicted, and is either no send or has a claim to be searched for.
+    #[inline]
+    pub fn of_payee(&self, send: Ref) -> Option<Option<Ref>> {
+        self.by_payee.get(send).map(|claim| (claim < NO_SEND).then_some(claim))
+    }
+
+    pub fn unclaimed(&self, from: Ref) -> impl Iterator<Item = Ref> {
+        self.by_payee.kept_from(from).filter(|(_, claim)| *claim == NOBODY).map(|(send, _)| send)
+    }
+
+    pub fn evict(&mut self, is_usual: bool) {
+        self.by_payee.evict(is_usual);
+    }
+
+    /// A claim is encoded by how long after its send it came, and the two special values as 0 and 1.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        put(out, &(self, self.by_payee.recent.len()));
+        for (at, claim) in (self.by_payee.evicted()..).zip(&self.by_payee.recent) {
+            put_number(out, if *claim >= NO_SEND { NOBODY.0 - claim.0 } else { 1 + distance(at, claim.0) });
+        }
+    }
+
+    pub fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (mut claims, len): (Self, usize) = take(bytes)?;
+        claims.by_payee.recent.reserve_exact(len.min(bytes.len()));
+        for at in (claims.by_payee.evicted()..).take(len) {
+            claims.by_payee.recent.push_back(Ref(match take::<u32>(bytes)? {
+                special @ 0..2 => NOBODY.0 - special,
+                code => ((u64::from(at) + u64::from(code - 1)) % u64::from(NO_SEND.0)) as u32,
+            }));
+        }
+        Some(claims)
     }
 
     /// The ids that claims wait for, in order. One that several accounts claim is repeated.
@@ -57,18 +93,9 @@ impl Claims {
         self.of_missing.keys().map(|(id, _)| *id)
     }
 
-    pub fn get(&self, source: Source, account: Acct) -> Option<Ref> {
-        match source {
-            Source::Payment { send, .. } => self.of_payee(send),
-            Source::Other(block) => self.by_others.get(&(block, account)).copied(),
-            Source::Missing(id) => self.of_missing.get(&(id, account)).copied(),
-            Source::Dead => None,
-        }
-    }
-
     fn set(&mut self, source: Source, account: Acct, claim: Option<Ref>) {
         match (source, claim) {
-            (Source::Payment { send, .. }, _) => self.by_payee[send.0 as usize] = claim.unwrap_or(NOBODY),
+            (Source::Payment { send, .. }, _) => *self.by_payee.get_mut(send) = claim.unwrap_or(NOBODY),
             (Source::Other(block), Some(claim)) => _ = self.by_others.insert((block, account), claim),
             (Source::Other(block), None) => _ = self.by_others.remove(&(block, account)),
             (Source::Missing(id), Some(claim)) => _ = self.of_missing.insert((id, account), claim),
@@ -78,30 +105,45 @@ impl Claims {
     }
 }
 
+/// From one block's number forward to another's, going round at the end of the numbers.
+fn distance(from: u32, to: u32) -> u32 {
+    to.checked_sub(from).unwrap_or_else(|| NO_SEND.0 - (from - to))
+}
+
 impl<S: BlockStore> Lattice<S> {
+    /// An account's claim of this source.
+    pub(super) fn claim_by(&self, source: Source, account: Acct) -> Option<Ref> {
+        match source {
+            Source::Payment { send, .. } => self.claim(send),
+            Source::Other(block) => self.claims.by_others.get(&(block, account)).copied(),
+            Source::Missing(id) => self.claims.of_missing.get(&(id, account)).copied(),
+            Source::Dead => None,
+        }
+    }
+
     /// What a block names, if it is a receive.
-    pub(super) fn source_of(&self, at: Ref, record: &Record) -> Option<Source> {
-        let LocalBody::Receive { source, offered } = record.body else { return None };
+    pub(super) fn source_of(&self, at: Ref, fields: &Fields) -> Option<Source> {
+        let LocalBody::Receive { source, offered } = fields.body else { return None };
         if let Some(held) = source {
             return Some(Source::held(held, offered));
         }
         let id = self.block(at).source_id()?;
         Some(match self.find(&id) {
-            Some(held) => Source::held(held, self.sent_to(record.account, held)),
+            Some(held) => Source::held(held, self.sent_to(fields.account, held)),
             None if self.is_dead(&id) => Source::Dead,
             None => Source::Missing(id),
         })
     }
 
     /// The send that a block claims, if it is that send's payee's claim.
-    pub(super) fn claimed_send(&self, at: Ref, record: &Record) -> Option<Ref> {
-        let Source::Payment { send, .. } = self.source_of(at, record)? else { return None };
+    pub(super) fn claimed_send(&self, at: Ref) -> Option<Ref> {
+        let Source::Payment { send, .. } = self.source_of(at, &self.fields(at))? else { return None };
         (self.claim(send) == Some(at)).then_some(send)
     }
 
     /// The amount that a block sends to this account, or 0.
     pub(super) fn sent_to(&self, account: Acct, block: Ref) -> u64 {
-        match self.record(block).body {
+        match self.fields(block).body {
             LocalBody::Send { to, amount, .. } if to == account => amount.cents(),
             _ => 0,
         }
@@ -109,8 +151,8 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Lists a new winner, if it is a claim.
     pub(super) fn add_claim(&mut self, at: Ref, record: &Record) {
-        let Some(source) = self.source_of(at, record) else { return };
-        match self.claims.get(source, record.account) {
+        let Some(source) = self.source_of(at, &record.fields()) else { return };
+        match self.claim_by(source, record.account) {
             None => self.claims.set(source, record.account, Some(at)),
             Some(_) => _ = self.cheats.insert(record.account),
         }
@@ -118,8 +160,8 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Forgets a block that has stopped winning, if it was a claim.
     pub(super) fn remove_claim(&mut self, at: Ref, record: &Record) {
-        if let Some(source) = self.source_of(at, record)
-            && self.claims.get(source, record.account) == Some(at)
+        if let Some(source) = self.source_of(at, &record.fields())
+            && self.claim_by(source, record.account) == Some(at)
         {
             self.claims.set(source, record.account, None);
         }

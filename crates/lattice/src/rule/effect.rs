@@ -10,7 +10,7 @@
 
 use super::claims::Source;
 use super::{Lattice, Verdict};
-use crate::{Acct, Amount, BlockStore, LocalBody, Record, Ref};
+use crate::{Acct, Amount, BlockStore, Fields, LocalBody, Record, Ref};
 
 /// A verdict, and the money that the block moved.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,7 +79,8 @@ impl<S: BlockStore> Lattice<S> {
 
     /// A winning receive's outcome, and whether nothing that can happen to its source would change that.
     fn judge_receive(&self, at: Ref, record: &Record) -> (Outcome, bool) {
-        let claimed = self.source_of(at, record).filter(|source| self.claims.get(*source, record.account) == Some(at));
+        let claimed =
+            self.source_of(at, &record.fields()).filter(|source| self.claim_by(*source, record.account) == Some(at));
         let (source, amount) = match claimed {
             None | Some(Source::Dead) => return (Outcome::nothing(Verdict::BadSource), true),
             Some(Source::Missing(_)) => return (Outcome::nothing(Verdict::Waiting), false),
@@ -106,7 +107,7 @@ impl<S: BlockStore> Lattice<S> {
                 continue;
             }
             self.visits += 1;
-            let (old, (new, source_is_final)) = (self.outcome(at, &record), self.judge_receive(at, &record));
+            let (old, (new, source_is_final)) = (self.outcome(at, &record.fields()), self.judge_receive(at, &record));
             if new != old {
                 self.rewind(account, record.seq.max(self.anchored(account)));
                 if is_anchored {
@@ -134,7 +135,7 @@ impl<S: BlockStore> Lattice<S> {
         for seq in (seq..self.of(account).effective).rev() {
             let at = self.winner(account, seq).expect("what took effect is a winner");
             let record = self.record(at);
-            self.book(&record, self.outcome(at, &record), -1);
+            self.book(&record, self.outcome(at, &record.fields()), -1);
         }
         self.of_mut(account).effective = seq;
         if !std::mem::replace(&mut self.of_mut(account).is_rewound, true) {
@@ -159,12 +160,12 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// The outcome that a block was last given.
-    pub(super) fn outcome(&self, at: Ref, record: &Record) -> Outcome {
+    pub(super) fn outcome(&self, at: Ref, fields: &Fields) -> Outcome {
         let verdict = self.status(at).verdict;
-        let moved = match record.body {
+        let moved = match fields.body {
             _ if verdict != Verdict::Applied => self.statuses.recovered(at),
             LocalBody::Mint { amount } | LocalBody::Send { amount, .. } => amount.cents(),
-            _ => match self.source_of(at, record) {
+            _ => match self.source_of(at, fields) {
                 Some(Source::Payment { amount, .. }) => amount,
                 _ => 0,
             },

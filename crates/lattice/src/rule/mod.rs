@@ -4,24 +4,32 @@
 //! then revisits those, and only those. Read verdicts and balances only after it.
 
 mod anchor;
+mod chain;
 mod checkpoints;
 mod claims;
+mod column;
 mod effect;
+mod evict;
 mod order;
 mod postings;
 mod propose;
 mod read;
+mod snapshot;
 mod status;
 mod winner;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hint::black_box;
 
+use chain::WinnerChain;
+pub use chain::Winners;
 use checkpoints::Checkpoints;
-pub use checkpoints::RECENTLY_ANCHORED;
+pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
 pub use postings::PostingHistory;
 pub use propose::Proposal;
+use serde::{Deserialize, Serialize};
+use snapshot::Snapshotting;
 use status::Statuses;
 pub use status::{BlockStatus, Verdict};
 
@@ -63,12 +71,13 @@ pub struct Lattice<S> {
     minted: u64,
     visits: u64,
     repeats: u64,
+    snapshotting: Option<Snapshotting>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Account {
-    /// The winners, in order.
-    chain: Vec<Ref>,
+    #[serde(skip)]
+    chain: WinnerChain,
     /// How many winners are anchored.
     anchored: u32,
     /// The number of the checkpoint that anchored the last of those.
@@ -86,21 +95,12 @@ struct Account {
     forked: bool,
 }
 
-impl Account {
-    fn height(&self) -> u32 {
-        self.chain.len() as u32
-    }
-
-    fn at(&self, seq: u32) -> Option<Ref> {
-        self.chain.get(seq as usize).copied()
-    }
-}
-
 impl<S: BlockStore> Lattice<S> {
     /// The lattice of everything in `store`, with its verdicts up to date.
     pub fn new(network: Network, store: S) -> Self {
         let mut lattice = Self::unread(network, store);
-        lattice.replay();
+        let seen = lattice.restore().unwrap_or(0);
+        lattice.replay(seen);
         lattice
     }
 
@@ -125,14 +125,17 @@ impl<S: BlockStore> Lattice<S> {
             minted: 0,
             visits: 0,
             repeats: 0,
+            snapshotting: None,
         }
     }
 
-    fn replay(&mut self) {
-        for index in 0..self.store.checkpoints() {
+    /// Takes in the blocks that it lacks of its store, and the checkpoints after the first `seen`.
+    fn replay(&mut self, seen: u32) {
+        for index in seen..self.store.checkpoints() {
             self.replay_to(self.store.blocks_before(index));
             self.note_checkpoint(&self.store.checkpoint(index), index);
             self.update();
+            self.evict_during_replay();
         }
         self.replay_to(self.store.blocks());
         self.update();
@@ -231,20 +234,19 @@ impl<S: BlockStore> Lattice<S> {
             // Each of these two loops waits for many reads from memory at once. `arrive` would wait for each in turn.
             let accounts = || batch.iter().map(|record| self.of(record.account));
             black_box(
-                accounts().fold(0, |sum, account| {
-                    sum ^ account.effective ^ account.chain.len() as u32 ^ account.balance as u32
-                }),
+                accounts()
+                    .fold(0, |sum, account| sum ^ account.effective ^ account.chain.len() ^ account.balance as u32),
             );
-            black_box(accounts().filter_map(|account| account.chain.last()).fold(0, |sum, last| sum ^ last.0));
+            black_box(accounts().filter_map(|account| account.chain.refs.last()).fold(0, |sum, last| sum ^ last.0));
             batch.drain(..).for_each(|record| _ = self.arrive(&record));
         }
     }
 
     fn arrive(&mut self, record: &Record) -> Ref {
         let at = Ref(self.len());
-        assert!(at.0 < u32::MAX, "a folder lasts four billion blocks");
+        assert!(at.0 < u32::MAX - 2, "a folder lasts four billion blocks");
         self.statuses.push(&record.hash);
-        self.claims.grow();
+        self.claims.grow(record);
         if !std::mem::replace(&mut self.of_mut(record.account).has_blocks, true) {
             let address = self.address(record.account);
             self.payees.remove(&address);
@@ -264,7 +266,12 @@ impl<S: BlockStore> Lattice<S> {
         &self.accounts[account.0 as usize]
     }
 
+    /// Every change to an account goes through here.
+    #[inline]
     fn of_mut(&mut self, account: Acct) -> &mut Account {
+        if let Some(snapshotting) = &mut self.snapshotting {
+            snapshotting.preserve(account, &self.accounts[account.0 as usize]);
+        }
         &mut self.accounts[account.0 as usize]
     }
 }

@@ -32,9 +32,8 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
 
     /// A list that follows all that is anchored now.
     pub fn after_anchored(lattice: &'a Lattice<S>, is_included: impl Fn(Ref) -> bool + 'a) -> Self {
-        let late_sends = |account| {
-            lattice.unsettled_receives(account).filter_map(|at| lattice.claimed_send(at, &lattice.record(at))).collect()
-        };
+        let late_sends =
+            |account| lattice.unsettled_receives(account).filter_map(|at| lattice.claimed_send(at)).collect();
         Self::new(lattice, |account| lattice.anchored(account), late_sends, is_included)
     }
 
@@ -43,8 +42,8 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
     pub fn extend_to(&mut self, account: Acct, end: u32, most: usize) {
         let lattice = self.lattice;
         let goal_of = |send| {
-            let record = lattice.record(send);
-            (record.account, record.seq + 1)
+            let fields = lattice.fields(send);
+            (fields.account, fields.seq + 1)
         };
         // Hashes rule out cycles, so no goal needs a block that a goal below it on the stack is waiting to list.
         let mut goals = vec![(account, end)];
@@ -60,7 +59,7 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
                 );
             } else {
                 let at = lattice.winner(account, seq).expect("a goal is a winner");
-                let send = lattice.claimed_send(at, &lattice.record(at)).filter(|send| (self.is_included)(*send));
+                let send = lattice.claimed_send(at).filter(|send| (self.is_included)(*send));
                 match send.map(goal_of).filter(|(payer, end)| self.height(*payer) < *end) {
                     Some(goal) => goals.push(goal),
                     None => {

@@ -43,14 +43,14 @@ impl PostingHistory {
         let mut late_sends: BTreeMap<Acct, Vec<Ref>> = BTreeMap::new();
         for (&account, &end) in &ends {
             for send in (start(account)..end).filter_map(|seq| lattice.winner(account, seq)) {
-                let claim = lattice.claim(send).map(|claim| lattice.record(claim));
+                let claim = lattice.claim(send).map(|claim| lattice.fields(claim));
                 if let Some(claim) = claim.filter(|claim| claim.seq < start(claim.account)) {
                     late_sends.entry(claim.account).or_default().push(send);
                 }
             }
         }
         let is_included = |send| {
-            let record = lattice.record(send);
+            let record = lattice.fields(send);
             ends.get(&record.account).is_some_and(|end| record.seq < *end) && lattice.is_winner(send)
         };
         let late_sends = |account| late_sends.get(&account).cloned().unwrap_or_default();
@@ -77,18 +77,16 @@ impl<S: BlockStore> Lattice<S> {
         let mut listed = BTreeSet::new();
         let post = |at: Ref| {
             let is_posted = |other: &Ref| {
-                let record = self.record(*other);
+                let record = self.fields(*other);
                 listed.contains(other) || record.seq < start(record.account) && self.is_winner(*other)
             };
-            let record = self.record(at);
+            let record = self.fields(at);
             let (change, late) = match record.body {
                 LocalBody::Send { to, .. } => {
                     let is_late = moved(at) > 0 && self.claim(at).filter(is_posted).is_some();
                     (-(moved(at) as i64), is_late.then(|| LateCredit { payee: self.address(to), cents: moved(at) }))
                 }
-                LocalBody::Receive { .. } => {
-                    (self.claimed_send(at, &record).filter(is_posted).map_or(0, &moved) as i64, None)
-                }
+                LocalBody::Receive { .. } => (self.claimed_send(at).filter(is_posted).map_or(0, &moved) as i64, None),
                 LocalBody::Open | LocalBody::Mint { .. } => (moved(at) as i64, None),
             };
             listed.insert(at);

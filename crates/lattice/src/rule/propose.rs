@@ -72,7 +72,7 @@ impl<S: BlockStore> Lattice<S> {
     fn decided_height(&self, account: Acct) -> u32 {
         let is_waiting = |at: &Ref| self.status(*at).verdict == Verdict::Waiting;
         let is_waiting_send = |at: &Ref| is_waiting(at) && matches!(self.record(*at).body, LocalBody::Send { .. });
-        let mut unanchored = self.winners_from(account, self.anchored(account));
+        let mut unanchored = self.unanchored(account);
         if self.of(account).waiting_sends > 0 {
             unanchored = unanchored.split(is_waiting_send).next().unwrap_or_default();
         }
@@ -97,7 +97,7 @@ impl<S: BlockStore> Lattice<S> {
             let unanchored = (self.anchored(account)..seq).filter_map(|seq| self.winner(account, seq));
             let receives = self.unsettled_receives(account).chain(unanchored);
             let waiting = receives.filter(|at| self.status(*at).verdict == Verdict::Waiting);
-            let sources = waiting.filter_map(|at| self.claimed_send(at, &self.record(at)));
+            let sources = waiting.filter_map(|at| self.claimed_send(at));
             let causes = sources.filter(|source| self.is_winner(*source));
             let causes: Vec<Ref> = causes
                 .map(|source| first_waiting[&self.record(source).account])
@@ -115,7 +115,7 @@ impl<S: BlockStore> Lattice<S> {
     fn balance_before(&self, at: Ref) -> u64 {
         let record = self.record(at);
         let since: i128 =
-            self.winners_from(record.account, record.seq).iter().map(|at| i128::from(self.change(*at))).sum();
+            self.winners(record.account).iter_from(record.seq).map(|at| i128::from(self.change(at))).sum();
         u64::try_from(i128::from(self.balance(record.account)) - since).expect("no balance is ever negative")
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use super::{BlockStatus, Lattice};
+use super::{BlockStatus, Lattice, Winners};
 use crate::{
-    Acct, Address, Block, BlockId, BlockStore, Body, Enrolment, Hash, LocalBody, Network, Proof, PublicKey, Record,
-    Ref, Signed, StoredProof,
+    Acct, Address, Block, BlockId, BlockStore, Body, Enrolment, Fields, Hash, LocalBody, Network, Proof, PublicKey,
+    Record, Ref, Signed, StoredProof,
 };
 
 /// About the whole set.
@@ -135,23 +135,25 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     /// An account's winners in order.
-    pub fn winners(&self, account: Acct) -> &[Ref] {
-        &self.of(account).chain
+    #[inline]
+    pub fn winners(&self, account: Acct) -> Winners<'_, S> {
+        self.of(account).chain.view(&self.store)
     }
 
-    /// An account's winners from `seq` on, which is at most its height.
-    pub fn winners_from(&self, account: Acct, seq: u32) -> &[Ref] {
-        &self.winners(account)[seq as usize..]
+    /// Those of them that are not anchored.
+    pub fn unanchored(&self, account: Acct) -> &[Ref] {
+        self.of(account).chain.tail(self.anchored(account))
     }
 
     /// The winner at a place, if there is one.
+    #[inline]
     pub fn winner(&self, account: Acct, seq: u32) -> Option<Ref> {
-        self.of(account).at(seq)
+        self.winners(account).get(seq)
     }
 
     /// How many winners an account has.
     pub fn height(&self, account: Acct) -> u32 {
-        self.of(account).height()
+        self.of(account).chain.len()
     }
 
     /// An account's other blocks, lost or waiting, by sequence number and hash.
@@ -181,7 +183,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The blocks of an account that nothing followed when `mark` blocks were held. A forked account has several.
     pub fn heads(&self, account: Acct, mark: u32) -> impl Iterator<Item = Ref> {
-        let mut winner = self.winners(account).iter().rev().find(|at| at.0 < mark).copied();
+        let mut winner = self.winners(account).take_while(|at| at.0 < mark).last();
         let mut others: Vec<Ref> = self.others(account).filter(|at| at.0 < mark).collect();
         if !others.is_empty() {
             let followed: BTreeSet<Ref> = others.iter().filter_map(|at| self.prev(*at, &self.record(*at))).collect();
@@ -241,8 +243,14 @@ impl<S: BlockStore> Lattice<S> {
 
     /// [`Lattice::find`], when the account's number is known.
     pub fn find_in(&self, account: Acct, seq: u32, hash: &Hash) -> Option<Ref> {
-        let winner = self.winner(account, seq).filter(|at| self.record(*at).hash == *hash);
+        let winner = self.winner(account, seq).filter(|at| self.store.hash(*at) == *hash);
         winner.or_else(|| self.others.get(&(account, seq, *hash)).copied())
+    }
+
+    /// [`Lattice::record`] without the hash, which for an archived block takes some microseconds to recompute.
+    #[inline]
+    pub fn fields(&self, at: Ref) -> Fields {
+        self.store.fields(at)
     }
 
     /// A held block in local numbers.
@@ -259,7 +267,7 @@ impl<S: BlockStore> Lattice<S> {
 
     /// A block as it was signed.
     pub fn block(&self, at: Ref) -> Block {
-        let record = self.store.record(at);
+        let record = self.fields(at);
         let body = match record.body {
             LocalBody::Mint { amount } => Some(Body::Mint { amount }),
             LocalBody::Send { to, amount, minute } => Some(Body::Send { to: self.address(to), amount, minute }),
@@ -327,18 +335,26 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The first of the payee's winning receives that names this send.
     pub fn claim(&self, send: Ref) -> Option<Ref> {
-        self.claims.of_payee(send)
+        self.claims.of_payee(send).unwrap_or_else(|| self.search_for_claim(send))
+    }
+
+    /// The sends from this block on that no winning receive of their payee names, in order of arrival.
+    /// It reads no block, and skips what is evicted.
+    pub fn unclaimed_sends(&self, from: Ref) -> impl Iterator<Item = Ref> {
+        self.claims.unclaimed(from)
     }
 
     /// Whether a receive of this send would bring its payee money now.
     pub fn is_claimable(&self, send: Ref) -> bool {
-        self.claim(send).is_none() && self.change(send) < 0
+        self.claims.of_payee(send) == Some(None) && self.change(send) < 0
     }
 
     /// Whether a block is one of its account's winners.
     pub fn is_winner(&self, at: Ref) -> bool {
-        let record = self.record(at);
-        self.winner(record.account, record.seq) == Some(at)
+        self.is_anchored(at) || {
+            let fields = self.fields(at);
+            self.winner(fields.account, fields.seq) == Some(at)
+        }
     }
 
     /// Whether a checkpoint that counts anchors this block. A receive may be anchored before it is final.
@@ -353,13 +369,13 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The cents that a block took or gave. For a rejected one, that is what was recovered for the payee.
     pub fn moved(&self, at: Ref) -> u64 {
-        self.outcome(at, &self.record(at)).moved
+        self.outcome(at, &self.fields(at)).moved
     }
 
     /// What a block does to its own account's balance.
     pub fn change(&self, at: Ref) -> i64 {
-        let record = self.record(at);
-        let moved = self.outcome(at, &record).moved as i64;
-        if let LocalBody::Send { .. } = record.body { -moved } else { moved }
+        let fields = self.fields(at);
+        let moved = self.outcome(at, &fields).moved as i64;
+        if let LocalBody::Send { .. } = fields.body { -moved } else { moved }
     }
 }

@@ -3,7 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
+use super::column::Column;
 use super::effect::Outcome;
+use super::snapshot::{put, take};
 use crate::{Hash, Ref};
 
 /// What the rule makes of a block.
@@ -51,10 +55,12 @@ const FINAL: u8 = 1 << 3;
 const ANCHORED: u8 = 1 << 4;
 /// It has been given an outcome, so any other from now on is a revision.
 const JUDGED: u8 = 1 << 5;
+/// The byte of nearly every old block.
+const USUAL: u8 = Verdict::Applied as u8 | FINAL | ANCHORED | JUDGED;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Statuses {
-    bytes: Vec<u8>,
+    bytes: Column<u8>,
     /// What each rejected block moved, unless that is zero.
     recovered: BTreeMap<Ref, u64>,
     pub waiting: BTreeSet<Ref>,
@@ -75,7 +81,29 @@ impl Statuses {
     }
 
     pub fn len(&self) -> u32 {
-        self.bytes.len() as u32
+        self.bytes.len()
+    }
+
+    pub fn evicted(&self) -> u32 {
+        self.bytes.evicted()
+    }
+
+    /// Evicts the next block.
+    pub fn evict(&mut self) {
+        self.bytes.evict(self.byte(Ref(self.evicted())) == USUAL);
+    }
+
+    /// The recent bytes are encoded as runs of equal ones.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let (older, newer) = self.bytes.recent.as_slices();
+        let runs = older.chunk_by(|a, b| a == b).chain(newer.chunk_by(|a, b| a == b));
+        put(out, &(self, runs.map(|run| (run[0], run.len() as u32)).collect::<Vec<_>>()));
+    }
+
+    pub fn decode(bytes: &mut &[u8]) -> Option<Self> {
+        let (mut statuses, runs): (Self, Vec<(u8, u32)>) = take(bytes)?;
+        runs.into_iter().for_each(|(byte, len)| statuses.bytes.recent.extend(std::iter::repeat_n(byte, len as usize)));
+        Some(statuses)
     }
 
     pub fn get(&self, at: Ref) -> BlockStatus {
@@ -130,12 +158,12 @@ impl Statuses {
 
     #[inline]
     fn byte(&self, at: Ref) -> u8 {
-        self.bytes[at.0 as usize]
+        self.bytes.get(at).unwrap_or(USUAL)
     }
 
     #[inline]
     fn byte_mut(&mut self, at: Ref) -> &mut u8 {
-        &mut self.bytes[at.0 as usize]
+        self.bytes.get_mut(at)
     }
 
     fn add(&mut self, hash: &Hash, weight: u64) {

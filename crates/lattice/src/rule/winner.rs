@@ -25,11 +25,11 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Decides whether a block wins, loses, or is an orphan.
     pub(super) fn compete(&mut self, at: Ref, record: &Record) {
-        let (account, seq) = (self.of(record.account), record.seq);
+        let (winners, seq) = (self.winners(record.account), record.seq);
         let prev = self.prev(at, record);
-        let follows_winner = seq == 0 || prev.is_some() && account.at(seq - 1) == prev;
-        let is_lowest = || account.at(seq).is_none_or(|holder| record.hash < self.record(holder).hash);
-        if follows_winner && seq >= account.anchored && is_lowest() {
+        let follows_winner = seq == 0 || prev.is_some() && winners.get(seq - 1) == prev;
+        let is_lowest = || winners.get(seq).is_none_or(|holder| record.hash < self.record(holder).hash);
+        if follows_winner && seq >= self.anchored(record.account) && is_lowest() {
             self.demote_from(record.account, seq);
             self.promote(at, record);
         } else if self.is_dead_or_follows_dead(at, record) {
@@ -45,13 +45,13 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Makes this branch, which starts at `seq`, its account's winners. The lowest hashes win from its end on.
     pub(super) fn impose(&mut self, account: Acct, seq: u32, branch: &[Ref]) {
-        let agreed = branch.iter().zip(self.winners_from(account, seq)).take_while(|(a, b)| a == b).count();
+        let agreed = branch.iter().zip(self.of(account).chain.tail(seq)).take_while(|(a, b)| a == b).count();
         if agreed == branch.len() {
             return;
         }
         self.demote_from(account, seq + agreed as u32);
         branch[agreed..].iter().for_each(|at| self.promote(*at, &self.record(*at)));
-        while let Some(next) = self.winners(account).last().and_then(|head| self.children(*head).next()) {
+        while let Some(next) = self.winners(account).last().and_then(|head| self.children(head).next()) {
             self.promote(next, &self.record(next));
         }
     }
@@ -98,11 +98,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         let account = self.of_mut(record.account);
         let (is_up_to_date, was_all_anchored) = (account.effective == record.seq, account.anchored == record.seq);
-        if account.chain.len() == account.chain.capacity() {
-            // Doubling would waste a quarter of the heap on hundreds of thousands of short chains.
-            account.chain.reserve_exact(4 + account.chain.len() / 4);
-        }
-        account.chain.push(at);
+        account.chain.push(at, record.seq == 0 || record.prev.is_some());
         if was_all_anchored {
             self.unanchored.insert(record.account);
         }

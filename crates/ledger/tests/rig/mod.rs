@@ -160,7 +160,7 @@ pub fn audit(database: &mut dyn Database, lattice: &Lattice<MemoryStore>) {
     }
     for (_, account) in rebuilt.accounts_in(0..=u64::MAX) {
         for head in rebuilt.heads(account, rebuilt.len()) {
-            let anchored = rebuilt.winners(account)[..rebuilt.anchored(account) as usize].contains(&head);
+            let anchored = rebuilt.winners(account).take(rebuilt.anchored(account)).iter().any(|at| at == head);
             let provable = |at| rebuilt.stored_proof(at).is_some();
             assert!(anchored || provable(head), "a head is anchored or signed");
         }

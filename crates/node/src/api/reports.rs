@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kestrel_lattice::Address;
+use kestrel_lattice::{Address, BlockStore};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -39,6 +39,10 @@ pub struct Status {
     storage_full: bool,
     /// Bytes of the log that recovery would not believe.
     dropped_bytes: usize,
+    /// Damaged files of the archive that the last start repaired from their parity.
+    repaired_files: u32,
+    /// How many of the blocks are in the compact archive of settled history.
+    archived: u32,
     /// The number that the ledger signed twice, if it has.
     equivocation: Option<u64>,
     /// Bytes of messages received since the start, by what they were for.
@@ -109,6 +113,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
             dropped_bytes: lattice.store().dropped(),
+            repaired_files: lattice.store().repaired(),
+            archived: lattice.store().archived(),
             equivocation: lattice.equivocation(),
             heard_bytes: device.heard().clone(),
             repeats: lattice.repeats(),

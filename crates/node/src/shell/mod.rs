@@ -46,6 +46,8 @@ pub struct Options {
     pub dial: Vec<String>,
     /// Whether to find this network's other nodes on the local network, by mDNS.
     pub discover: bool,
+    /// The sizes at which the protocol and the store change their ways.
+    pub sizes: kestrel_sync::Config,
 }
 
 /// Why a node could not start, or had to stop.
@@ -96,9 +98,10 @@ impl Node {
         if !identity.belongs_to(&network) {
             return Err(Error::NotEnrolled);
         }
-        let device = Folder::create(&config.data)
+        let mut device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
             .map_err(|error| Error::Store(config.data.clone(), error))?;
+        device.set_config(config.sizes);
         let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
 

@@ -18,10 +18,10 @@ impl MissingSet {
     /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
     pub fn widen(&self, lattice: &Lattice<impl BlockStore>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
-        if held > self.blocks.len() / TRIFLE {
+        if held > self.blocks.len() / TRIFLE || self.most_checkpoints.is_some() {
             return None;
         }
-        let weight = |at: &Ref| if lattice.record(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
+        let weight = |at: &Ref| if lattice.fields(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
         let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
         let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
         (all - lacked <= lacked / TRIFLE).then(|| Self { checkpoint: 0, ..self.with(blocks) })
@@ -33,6 +33,10 @@ impl MissingSet {
     /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
     pub fn cut(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let mut kept = self.blocks.len();
+        if kept > most && self.needs_checkpoints(lattice) {
+            let is_missing = |at, _: &_| self.blocks.binary_search(&at).is_ok() || self.deferred.contains(&at);
+            return self.next_checkpoints(lattice, most, is_missing);
+        }
         if kept > most {
             let store = lattice.store();
             let mut checkpoints = lattice.checkpoints_after(self.checkpoint).collect::<Vec<_>>();
@@ -44,9 +48,9 @@ impl MissingSet {
                     break;
                 }
                 while let Some(index) = checkpoints.next_if(|index| store.blocks_before(*index) <= at.0) {
-                    let checkpoint = store.checkpoint(index);
-                    unsigned.see(&checkpoint, checkpoint.hash(lattice.network()));
-                    for head in checkpoint.heads.iter().filter_map(|head| lattice.find(head)) {
+                    let resolved = lattice.resolve_checkpoint(index);
+                    unsigned.see(&resolved.checkpoint, resolved.hash);
+                    for head in resolved.held {
                         if !unproved.remove(&head) && head >= at {
                             named_early.insert(head);
                         }
@@ -55,7 +59,7 @@ impl MissingSet {
                 if unproved.is_empty() && unsigned.loose.is_empty() && count > 0 {
                     kept = count;
                 }
-                if let Some(prev) = lattice.record(at).prev {
+                if let Some(prev) = lattice.fields(at).prev {
                     unproved.remove(&prev);
                     if !named_early.remove(&at) && lattice.stored_proof(at).is_none() {
                         unproved.insert(at);
@@ -93,6 +97,7 @@ impl MissingSet {
             peer_only: self.peer_only.clone(),
             checkpoint: self.checkpoint,
             deferred: self.deferred.clone(),
+            most_checkpoints: self.most_checkpoints,
         }
     }
 }

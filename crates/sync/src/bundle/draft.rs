@@ -28,6 +28,8 @@ pub struct Extraction {
     /// Which pass it is in, and how far along.
     pass: usize,
     done: usize,
+    /// [`BlockStore::compactions`] when it began.
+    compactions: u64,
 }
 
 impl Extraction {
@@ -40,7 +42,16 @@ impl Extraction {
         let mut missing = if missing.blocks.len() > most_blocks { missing.cut(lattice, most_blocks) } else { missing };
         missing.peer_only.sort_unstable();
         let (mentioned, copied) = Default::default();
-        Self { missing, aim, most_blocks, mentioned, copied, pass: 0, done: 0 }
+        Self {
+            missing,
+            aim,
+            most_blocks,
+            mentioned,
+            copied,
+            pass: 0,
+            done: 0,
+            compactions: lattice.store().compactions(),
+        }
     }
 
     /// The blocks that it is trying to fit in.
@@ -50,6 +61,10 @@ impl Extraction {
 
     /// Does about as much work as reading so many blocks. Returns the draft when that is all.
     pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, mut slice: usize) -> Option<Draft> {
+        // The proofs that it had chosen may have been dropped.
+        if lattice.store().compactions() != self.compactions {
+            *self = Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks);
+        }
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
             if let Some(&pass) = Pass::ALL.get(self.pass) {
@@ -60,7 +75,8 @@ impl Extraction {
                 (self.pass, self.done) = if end == len { (self.pass + 1, 0) } else { (self.pass, end) };
                 continue;
             }
-            let draft = Draft { contents: packer.finish(), mark: self.missing.mark };
+            let mark = if self.missing.most_checkpoints.is_some() { 0 } else { self.missing.mark };
+            let draft = Draft { contents: packer.finish(), mark };
             let (heap, blocks) = (draft.heap(), self.missing.blocks.len());
             if heap <= self.aim || blocks > self.most_blocks {
                 return Some(if heap <= MOST_HEAP { draft } else { Draft { contents: Contents::default(), mark: 0 } });

@@ -108,23 +108,24 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         let (mut last, mut size) = (None, 0);
         // How many checkpoints and heads had been copied when all of them last led up to a signature.
         let (mut chain, mut closed) = (Chain::default(), (0, 0));
-        for index in
-            self.lattice.checkpoints_after(self.missing.checkpoint).filter(|at| store.blocks_before(*at) <= mark)
-        {
-            let checkpoint = store.checkpoint(index);
-            size += 1 + checkpoint.heads.len();
+        let after = self.lattice.checkpoints_after(self.missing.checkpoint);
+        let held_at_mark = after.filter(|at| store.blocks_before(*at) <= mark);
+        for index in held_at_mark.take(self.missing.most_checkpoints.unwrap_or(usize::MAX)) {
+            let resolved = self.lattice.resolve_checkpoint(index);
+            let checkpoint = &resolved.checkpoint;
+            size += 1 + checkpoint.heads.len() + resolved.held.len();
             if size > most && closed.0 > 0 {
                 break;
             }
             let start = Some((checkpoint.number, checkpoint.prev)).filter(|start| Some(*start) != last);
-            let hash = checkpoint.hash(self.lattice.network());
-            last = Some((checkpoint.number.wrapping_add(1), hash));
-            chain.add(&checkpoint, hash);
+            last = Some((checkpoint.number.wrapping_add(1), resolved.hash));
+            chain.add_resolved(&resolved);
             let mut stub = CheckpointStub { start, other_heads: Vec::new(), signature: checkpoint.signature };
-            for head in &checkpoint.heads {
-                match self.lattice.find(head).filter(|at| at.0 < mark) {
-                    Some(at) => self.copied.named.push((self.copied.contents.checkpoints.len() as u32, at)),
-                    None => stub.other_heads.push(self.names.whole(head)),
+            stub.other_heads.extend(checkpoint.heads.iter().map(|head| self.names.whole(head)));
+            for &at in &resolved.held {
+                match at.0 < mark {
+                    true => self.copied.named.push((self.copied.contents.checkpoints.len() as u32, at)),
+                    false => stub.other_heads.push(self.names.whole(&self.lattice.id(at))),
                 }
             }
             self.copied.contents.checkpoints.push(stub);
@@ -143,7 +144,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
     /// At a fork, the segment goes on with the lowest hash.
     fn offer_as_heir(&mut self, index: usize) {
         let (lattice, blocks) = (self.lattice, &self.missing.blocks);
-        let record = lattice.record(blocks[index]);
+        let record = lattice.fields(blocks[index]);
         let Some(prev) = record.prev else {
             self.copied.proved[index] = false;
             self.names.account(record.account);
@@ -154,7 +155,8 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         proved[index] = proved[index] || lattice.stored_proof(blocks[index]).is_some();
         if let Some(parent) = parent.filter(|_| proved[index] && record.seq > 1) {
             proved[parent] = true;
-            if heirs[parent] == NONE || record.hash < lattice.record(blocks[heirs[parent] as usize]).hash {
+            let hash = |index: usize| lattice.record(blocks[index]).hash;
+            if heirs[parent] == NONE || hash(index) < hash(heirs[parent] as usize) {
                 heirs[parent] = index as u32;
             }
         }
@@ -203,7 +205,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
     }
 
     fn point_at_base(&mut self, segment: usize) {
-        let base = self.lattice.record(self.missing.blocks[self.copied.segments[segment].first]).prev;
+        let base = self.lattice.fields(self.missing.blocks[self.copied.segments[segment].first]).prev;
         let base = self.point_at(base.expect("only a block that follows another is in a segment"));
         self.copied.contents.bases.push(base);
     }

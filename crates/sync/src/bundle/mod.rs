@@ -28,6 +28,7 @@ mod names;
 mod pointers;
 mod repair;
 mod resolve;
+mod settled;
 mod thinning;
 mod verify;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Lattice, Record, Ref};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Fields, Lattice, Ref};
 
 use super::accounts::{AccountTable, Prefix};
 use super::contents::{Place, Pointer};
@@ -61,7 +61,7 @@ impl<'a, S: BlockStore> Names<'a, S> {
 
     /// Names a block that the peer does not lack, or an `open` in the account table.
     pub fn held(&mut self, at: Ref) -> Pointer {
-        let Record { account, seq, hash, .. } = self.lattice.record(at);
+        let Fields { account, seq, .. } = self.lattice.fields(at);
         if self.missing.deferred.contains(&at) {
             return self.whole(&self.lattice.id(at));
         }
@@ -69,6 +69,7 @@ impl<'a, S: BlockStore> Names<'a, S> {
         let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.missing.mark);
         let peer_may_have_rival = self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
         if seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival()) {
+            let hash = self.lattice.record(at).hash;
             Pointer::Tagged(place, Box::new(std::array::from_fn(|i| hash.0[i])))
         } else {
             Pointer::First(place)
@@ -115,6 +116,7 @@ impl<'a, S: BlockStore> Names<'a, S> {
         let address = self.lattice.address(account);
         match self.open(account) {
             None => AccountName::Full(address),
+            Some(open) if self.missing.deferred.contains(&open) => AccountName::Full(address),
             Some(open) if self.missing.blocks.binary_search(&open).is_ok() => AccountName::Open(address, account),
             Some(_) => match self.bits_in_common(account, address.prefix()) {
                 64 => AccountName::Full(address),

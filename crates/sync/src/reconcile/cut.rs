@@ -59,7 +59,11 @@ pub(super) enum Choice {
 
 /// The log, reduced to what sketches need.
 pub(super) struct Log {
-    /// For each block: its counter and sign, and the flags below.
+    /// The lattice has evicted the blocks below this, so only how many have each value is known. No cut is chosen
+    /// among them.
+    evicted: u32,
+    evicted_counts: Box<[u32; 256]>,
+    /// For each later block a value: its counter and sign, and the flags below.
     blocks: Vec<u8>,
     opens: Sketch,
     slots: u32,
@@ -98,8 +102,11 @@ pub(super) fn first_cuts(mark: u32) -> Vec<u32> {
 impl Log {
     /// A block is sketched by its account and sequence number, which needs no read from the store.
     pub fn new(lattice: &Lattice<impl BlockStore>, view: &View) -> Self {
+        let evicted = lattice.evicted().min(view.mark);
         let mut log = Self {
-            blocks: vec![0; view.mark as usize],
+            evicted,
+            evicted_counts: Box::new([0; 256]),
+            blocks: vec![0; (view.mark - evicted) as usize],
             opens: Sketch::default(),
             slots: view.len() as u32,
             finer: 0,
@@ -109,11 +116,15 @@ impl Log {
         for start in (0..view.len()).step_by(BATCH) {
             chains.extend((start..view.len()).take(BATCH).map(|slot| view.chain(lattice, slot)));
             // Fetches all these chains from memory at once, where the loop below would wait for each in turn.
-            black_box(chains.iter().flatten().flat_map(|chain| [chain[0], chain[chain.len() - 1]]).max());
+            black_box(chains.iter().flatten().flat_map(|chain| [chain.first(), chain.last()]).max());
             for (slot, chain) in (start..).zip(chains.drain(..)) {
                 let seed = mix(view.prefix(slot) ^ salt);
                 match chain {
-                    Some(chain) => log.add(seed, (0..).zip(chain.iter().copied())),
+                    Some(chain) => {
+                        // Those that are not on the heap are all evicted, so their numbers are not needed.
+                        let archived = (0..chain.archived()).map(|seq| (seq, Ref(0)));
+                        log.add(seed, archived.chain((chain.archived()..).zip(chain.iter_from(chain.archived()))));
+                    }
                     None => {
                         let mut blocks: Vec<(u32, Ref)> = view.blocks_from(lattice, slot, 0).collect();
                         blocks.sort_unstable();
@@ -128,9 +139,10 @@ impl Log {
     /// Sketches at these cuts, and at one where the final blocks end if that is far from the end of the log.
     pub fn sketches_about(&self, mut cuts: Vec<u32>) -> Sketches {
         // Finer cuts go between the best one and the next, so no two may be equal.
-        if self.blocks.len() as u32 - self.settled > 4 * CLOSE_ENOUGH && !cuts.contains(&self.settled) {
+        if self.mark() - self.settled > 4 * CLOSE_ENOUGH && !cuts.contains(&self.settled) {
             cuts.insert(cuts.partition_point(|cut| *cut < self.settled), self.settled);
         }
+        cuts.retain(|cut| self.can_cut_at(*cut));
         self.sketches(&cuts)
     }
 
@@ -145,7 +157,7 @@ impl Log {
         if parts.len() > FINER_CUTS as usize + 2 || !parts.is_sorted_by_key(|(cut, _)| cut) {
             return Err(Error::Malformed);
         }
-        let mark = self.blocks.len() as u32;
+        let mark = self.mark();
         let (mut apart, mut start, mut saved) = (Sketch::default(), 0, 0);
         let mut costs = Vec::new();
         for (index, (cut, their_part)) in parts.iter().enumerate() {
@@ -154,7 +166,8 @@ impl Log {
             saved += u64::from(ours.lasts);
             // A block above the cut costs a little even in an account that has changed anyway.
             let worth = saved + u64::from(mark.min(*cut) / 8);
-            costs.push(((COST_BELOW * apart.size()) as i64 - worth as i64, index, apart.size()));
+            let cost = if self.can_cut_at(*cut) { (COST_BELOW * apart.size()) as i64 - worth as i64 } else { i64::MAX };
+            costs.push((cost, index, apart.size()));
             start = *cut;
         }
         let (_, best, distance) = costs.into_iter().min().ok_or(Error::Malformed)?;
@@ -175,8 +188,8 @@ impl Log {
     }
 
     fn add(&mut self, seed: u64, blocks: impl Iterator<Item = (u32, Ref)>) {
-        let (mut last, mut last_seq) = (Ref(0), None);
-        for (seq, at) in blocks {
+        let (mut last, mut last_seq) = ((Ref(0), 0), None);
+        blocks.for_each(|(seq, at)| {
             let mut block = mix(seed.wrapping_add(seq.into())) as u8 & COUNTER;
             if last_seq.replace(seq) == Some(seq) {
                 block = RIVAL;
@@ -184,15 +197,33 @@ impl Log {
                 self.opens.add(block, 1);
                 block |= OPENS;
             }
-            self.blocks[at.0 as usize] = block;
-            last = last.max(at);
+            match at.0.checked_sub(self.evicted) {
+                Some(index) => self.blocks[index as usize] = block,
+                None => self.evicted_counts[usize::from(block)] += 1,
+            }
+            last = if at >= last.0 { (at, block) } else { last };
+        });
+        match last.0.0.checked_sub(self.evicted) {
+            Some(index) => self.blocks[index as usize] |= LAST,
+            None => {
+                self.evicted_counts[usize::from(last.1)] -= 1;
+                self.evicted_counts[usize::from(last.1 | LAST)] += 1;
+            }
         }
-        self.blocks[last.0 as usize] |= LAST;
+    }
+
+    fn mark(&self) -> u32 {
+        self.evicted + self.blocks.len() as u32
+    }
+
+    fn can_cut_at(&self, cut: u32) -> bool {
+        cut == 0 || cut >= self.evicted
     }
 
     fn between(&self, start: u32, end: u32) -> Stretch {
-        let mut counts = [0u32; 256];
-        for block in self.blocks.iter().take(end as usize).skip(start as usize) {
+        let mut counts = if start < self.evicted && self.evicted <= end { *self.evicted_counts } else { [0; 256] };
+        let [start, end] = [start, end].map(|cut| cut.saturating_sub(self.evicted) as usize);
+        for block in self.blocks.iter().take(end).skip(start) {
             counts[usize::from(*block)] += 1;
         }
         let mut stretch = Stretch::default();

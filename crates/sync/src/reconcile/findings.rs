@@ -2,17 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{BlockStore, Lattice, Ref};
+use kestrel_lattice::{Acct, BlockStore, Fields, Lattice, Ref};
 
 use super::frame::{Confirm, Hello};
 use super::view::View;
 use super::{Error, Outcome};
 use crate::MissingSet;
 
+/// A peer that is missing archived blocks is offered about this many at a time. A store remembers as many hashes.
+const ARCHIVED_AT_ONCE: usize = 1 << 20;
+
 #[derive(Default)]
 pub(super) struct Findings {
     /// A bit for each block: the peer is missing it, or it is deferred.
     unshared: Vec<u64>,
+    /// For each slot whose missing blocks are too old to list, and so have no bits: how many of its blocks the peer has.
+    far_behind: BTreeMap<usize, u32>,
     pub deferred: BTreeSet<Ref>,
     /// The prefixes of accounts that only the peer has.
     pub peer_only: Vec<u64>,
@@ -32,6 +37,14 @@ impl Findings {
         }
     }
 
+    /// The peer is missing all of a slot's blocks from this sequence number on, and no others.
+    pub fn unshare_from(&mut self, lattice: &Lattice<impl BlockStore>, view: &View, slot: usize, seq: u32) {
+        match view.chain(lattice, slot) {
+            Some(chain) if seq < chain.archived() => _ = self.far_behind.insert(slot, seq),
+            _ => self.unshare(view.blocks_from(lattice, slot, seq).map(|(_, at)| at)),
+        }
+    }
+
     pub fn is_unshared(&self, at: Ref) -> bool {
         self.unshared[at.0 as usize / 64] >> (at.0 % 64) & 1 == 1
     }
@@ -39,9 +52,14 @@ impl Findings {
     /// What we believe that both ends hold, and the outcome if the peer believes the same.
     pub fn conclude(mut self, lattice: &Lattice<impl BlockStore>, view: &View, peer: &Hello) -> (Confirm, Outcome) {
         let unshared: u32 = self.unshared.iter().map(|word| word.count_ones()).sum();
+        let unlisted: u32 = self.far_behind.iter().map(|(slot, seq)| view.height(lattice, *slot) - seq).sum();
+        let shared = |slot| match self.far_behind.get(&slot) {
+            Some(height) => view.below(lattice, slot, *height),
+            None => view.part(lattice, slot, |at| !self.is_unshared(at)).fingerprint,
+        };
         let confirm = Confirm {
-            blocks: view.mark - unshared,
-            digest: view.digest(lattice, |at| !self.is_unshared(at)),
+            blocks: view.mark - unshared - unlisted,
+            digest: (0..view.len()).map(shared).fold(0, u64::wrapping_add),
             forked: self
                 .forked
                 .iter()
@@ -49,17 +67,34 @@ impl Findings {
                 .collect(),
         };
 
-        let mut blocks = Vec::with_capacity(unshared as usize);
+        let peer_only = std::mem::take(&mut self.peer_only);
+        let none = MissingSet { mark: view.mark, peer_only, checkpoint: peer.checkpoint, ..MissingSet::default() };
+        let missing = match self.far_behind.is_empty() {
+            true => MissingSet { blocks: self.list(unshared), deferred: self.deferred, ..none },
+            false => self.next_checkpoints(lattice, view, &none),
+        };
+        self.fork_points.sort_unstable();
+        let wanted = peer.blocks.saturating_sub(confirm.blocks);
+        (confirm, Outcome { missing, wanted, fork_points: self.fork_points })
+    }
+
+    fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, view: &View, none: &MissingSet) -> MissingSet {
+        let mut heights = vec![u32::MAX; lattice.store().addresses() as usize];
+        for (slot, height) in &self.far_behind {
+            view.accounts(lattice, *slot).for_each(|Acct(account)| heights[account as usize] = *height);
+        }
+        let is_missing = |at, fields: &Fields| self.is_unshared(at) || fields.seq >= heights[fields.account.0 as usize];
+        none.next_checkpoints(lattice, ARCHIVED_AT_ONCE, is_missing)
+    }
+
+    /// The blocks that have bits and are not deferred. There are at most `count`.
+    fn list(&self, count: u32) -> Vec<Ref> {
+        let mut blocks = Vec::with_capacity(count as usize);
         for (start, word) in (0u32..).step_by(64).zip(&self.unshared).filter(|(_, word)| **word != 0) {
             let unshared = (0..64).filter(|bit| word >> bit & 1 == 1).map(|bit| Ref(start + bit));
             blocks.extend(unshared.filter(|at| !self.deferred.contains(at)));
         }
-        self.fork_points.sort_unstable();
-        let Self { deferred, peer_only, fork_points, .. } = self;
-        let forked = BTreeMap::new();
-        let missing = MissingSet { mark: view.mark, blocks, forked, peer_only, checkpoint: peer.checkpoint, deferred };
-        let wanted = peer.blocks.saturating_sub(confirm.blocks);
-        (confirm, Outcome { missing, wanted, fork_points })
+        blocks
     }
 }
 

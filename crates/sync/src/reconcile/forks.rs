@@ -30,6 +30,8 @@ const RANGES_A_STEP: usize = 256;
 const LEAST_SHARE: usize = 4;
 /// At the least share, this is enough to reach one block among a million rivals in a chain of a billion.
 const MOST_STEPS: u32 = 32;
+/// The most archived blocks to search. A peer that claims to have forked everywhere would have all history on the heap.
+const MOST_ARCHIVED: u32 = 1 << 22;
 
 /// An account that both ends have, and that flags could not settle.
 #[derive(Clone, Copy)]
@@ -100,16 +102,27 @@ impl Search {
     }
 
     /// `filtered` has the suspects that differ below the common height, if that is known.
-    pub fn begin(mut self, lattice: &Lattice<impl BlockStore>, view: &View, filtered: Option<Found>) -> Self {
+    pub fn begin(
+        mut self,
+        lattice: &Lattice<impl BlockStore>,
+        view: &View,
+        filtered: Option<Found>,
+    ) -> Result<Self, Error> {
+        let mut archived = 0;
         for suspect in std::mem::take(&mut self.suspects) {
             let prefix = view.prefix(suspect.slot);
             if filtered.as_ref().is_none_or(|found| found.different.binary_search(&prefix).is_ok()) {
+                let chain = view.chain(lattice, suspect.slot);
+                archived += chain.map_or(0, |chain| chain.archived().saturating_sub(suspect.base_height));
+                if archived > MOST_ARCHIVED {
+                    return Err(Error::TooLong);
+                }
                 self.trees.push(Tree::new(lattice, view, suspect));
             } else {
-                self.findings.unshare(view.blocks_from(lattice, suspect.slot, suspect.common).map(|(_, at)| at));
+                self.findings.unshare_from(lattice, view, suspect.slot, suspect.common);
             }
         }
-        self
+        Ok(self)
     }
 
     /// Our half of the next step, unless the search is over.
@@ -164,7 +177,7 @@ impl Tree {
             view.blocks_from(lattice, slot, from).filter(|block| cut.is_none_or(|cut| is_above(cut, *block)));
         let node = |(seq, at)| {
             let position = start_of(seq) | Position::from(view.fingerprint(lattice, at));
-            Node { position, at, prev: lattice.record(at).prev }
+            Node { position, at, prev: lattice.fields(at).prev }
         };
         let mut blocks: Vec<Node> = in_doubt.map(node).collect();
         blocks.sort_unstable_by_key(|node| node.position);

@@ -184,19 +184,19 @@ impl Heights {
                     common: slot.ours.min(slot.theirs),
                 });
             } else if slot.base == Base::OnlyOurs {
-                findings.unshare(view.blocks_from(lattice, index, 0).map(|(_, at)| at));
+                findings.unshare_from(lattice, view, index, 0);
             } else if !slot.we_changed {
                 continue;
             } else if view.chain(lattice, index).is_some() {
-                findings.unshare(view.blocks_from(lattice, index, slot.base_height).map(|(_, at)| at));
+                findings.unshare_from(lattice, view, index, slot.base_height);
             } else {
                 let known = findings.fork_points.len();
                 for (seq, at) in view.blocks_from(lattice, index, 0).filter(|block| is_above(self.cut, *block)) {
-                    let follows_base = lattice.record(at).prev.is_some_and(|prev| !findings.is_unshared(prev));
+                    let follows_base = lattice.fields(at).prev.is_some_and(|prev| !findings.is_unshared(prev));
                     findings.fork_points.extend((follows_base && seq < slot.base_height).then_some(at));
                     findings.unshare([at]);
                 }
-                let lowest = findings.fork_points[known..].iter().map(|at| lattice.record(*at).seq).min();
+                let lowest = findings.fork_points[known..].iter().map(|at| lattice.fields(*at).seq).min();
                 findings.forked.extend(lowest.map(|seq| (index, seq)));
             }
         }

@@ -79,32 +79,32 @@ impl Context {
             (State::List, Frame::List(list)) => {
                 let (found, reply) = account_list::compare(&self.view, &list)?;
                 self.out.push(Frame::ListReply(reply));
-                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, found))
+                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, found))?
             }
             (State::ListReply, Frame::ListReply(reply)) => {
                 let found = account_list::read(&self.view, &reply)?;
-                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, found))
+                self.answer(lattice, Heights::without_base(lattice, &self.view, self.asks, found))?
             }
             (State::Changed(heights, iblt), Frame::Changed(changed)) => State::BaseCells(heights, iblt, changed),
             (State::BaseCells(mut heights, mut iblt, changed), Frame::Cells(cells)) => match iblt.receive(&cells)? {
                 Some(found) => {
                     heights.learn(&self.view, found, &changed)?;
-                    self.answer(lattice, heights)
+                    self.answer(lattice, heights)?
                 }
                 None if iblt.cells() > 2 * (self.view.len() + self.peer.slots as usize) + 1024 => Err(Error::TooLong)?,
                 None => State::BaseCells(heights, self.send_cells(iblt), changed),
             },
             (State::Answer(mut heights), Frame::Answer(answer)) => {
                 self.out.extend(heights.reply(&self.view, &answer)?.map(Frame::Reply));
-                self.await_reply(lattice, heights)
+                self.await_reply(lattice, heights)?
             }
             (State::Reply(mut heights), Frame::Reply(reply)) => {
                 heights.read_reply(&self.view, &reply)?;
-                self.filter_suspects(lattice, heights)
+                self.filter_suspects(lattice, heights)?
             }
             (State::SuspectCells(search, mut iblt), Frame::Cells(cells)) => match iblt.receive(&cells)? {
                 None if search.is_worth_filtering(iblt.cells()) => State::SuspectCells(search, self.send_cells(iblt)),
-                found => self.search(lattice, search.begin(lattice, &self.view, found)),
+                found => self.search(lattice, search.begin(lattice, &self.view, found)?),
             },
             (State::Ranges(mut search), Frame::Ranges(ranges)) => {
                 search.read(&ranges)?;
@@ -172,21 +172,25 @@ impl Context {
         iblt
     }
 
-    fn answer(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> State {
+    fn answer(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> Result<State, Error> {
         self.out.extend(heights.answer(&self.view).map(Frame::Answer));
-        if heights.awaits_answer() { State::Answer(heights) } else { self.await_reply(lattice, heights) }
+        if heights.awaits_answer() { Ok(State::Answer(heights)) } else { self.await_reply(lattice, heights) }
     }
 
-    fn await_reply(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> State {
-        if heights.awaits_reply(&self.view) { State::Reply(heights) } else { self.filter_suspects(lattice, heights) }
-    }
-
-    fn filter_suspects(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> State {
-        let search = Search::new(heights.conclude(lattice, &self.view));
-        match search.filter(lattice, &self.view) {
-            Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
-            None => self.search(lattice, search.begin(lattice, &self.view, None)),
+    fn await_reply(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> Result<State, Error> {
+        if heights.awaits_reply(&self.view) {
+            Ok(State::Reply(heights))
+        } else {
+            self.filter_suspects(lattice, heights)
         }
+    }
+
+    fn filter_suspects(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> Result<State, Error> {
+        let search = Search::new(heights.conclude(lattice, &self.view));
+        Ok(match search.filter(lattice, &self.view) {
+            Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
+            None => self.search(lattice, search.begin(lattice, &self.view, None)?),
+        })
     }
 
     fn search(&mut self, lattice: &Lattice<impl BlockStore>, mut search: Search) -> State {

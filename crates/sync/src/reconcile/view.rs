@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, Ref};
+use kestrel_lattice::{Acct, BlockStore, Lattice, Ref, Winners};
 use siphasher::sip::SipHasher13;
 
 use super::Key;
@@ -48,7 +48,7 @@ impl View {
         // Short loops, because the processor then waits for many reads from memory at once.
         let head = |account| {
             let winners = view.winners(lattice, Acct(account));
-            Some((*winners.last()?, NonZeroU32::new(winners.len() as u32)?))
+            Some((winners.last()?, NonZeroU32::new(winners.len())?))
         };
         let heads: Vec<_> = (0..lattice.store().addresses()).map(head).collect();
         let mut slots: Vec<Slot> = Vec::with_capacity(heads.len());
@@ -104,7 +104,7 @@ impl View {
 
     /// A block's keyed fingerprint.
     pub fn fingerprint(&self, lattice: &Lattice<impl BlockStore>, at: Ref) -> u64 {
-        self.hasher.hash(&lattice.record(at).hash.0)
+        self.hasher.hash(&lattice.store().hash(at).0)
     }
 
     pub fn accounts(&self, lattice: &Lattice<impl BlockStore>, slot: usize) -> impl Iterator<Item = Acct> {
@@ -115,14 +115,14 @@ impl View {
     }
 
     /// A slot's blocks by sequence number, in the usual case that they are all winners.
-    pub fn chain<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<&'a [Ref]> {
+    pub fn chain<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, slot: usize) -> Option<Winners<'a, S>> {
         let Slot { account, tip, .. } = self.slots[slot];
         // A fork that arrives during the reconciliation can make losers of them.
-        tip.filter(|_| !lattice.is_forked(account)).map(|tip| &lattice.winners(account)[..tip.height.get() as usize])
+        tip.filter(|_| !lattice.is_forked(account)).map(|tip| lattice.winners(account).take(tip.height.get()))
     }
 
-    fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> &'a [Ref] {
-        leading(lattice.winners(account), |at| at.0 < self.mark)
+    fn winners<'a, S: BlockStore>(&self, lattice: &'a Lattice<S>, account: Acct) -> Winners<'a, S> {
+        lattice.winners(account).take_while(|at| at.0 < self.mark)
     }
 
     fn others(&self, lattice: &Lattice<impl BlockStore>, account: Acct) -> impl Iterator<Item = Ref> {
@@ -137,8 +137,8 @@ impl View {
         from: u32,
     ) -> impl Iterator<Item = (u32, Ref)> {
         self.accounts(lattice, slot).flat_map(move |account| {
-            let winners = self.winners(lattice, account).iter().copied().skip(from as usize);
-            let others = self.others(lattice, account).map(move |at| (lattice.record(at).seq, at));
+            let winners = self.winners(lattice, account).iter_from(from);
+            let others = self.others(lattice, account).map(move |at| (lattice.fields(at).seq, at));
             (from..).zip(winners).chain(others.filter(move |(seq, _)| *seq >= from))
         })
     }
@@ -148,9 +148,9 @@ impl View {
         if let Some(tip) = self.slots[slot].tip.filter(|tip| tip.height.get() == height) {
             tip.fingerprint
         } else if let Some(chain) = self.chain(lattice, slot) {
-            self.fingerprint(lattice, chain[height as usize - 1])
+            chain.take(height).last().map_or(0, |head| self.fingerprint(lattice, head))
         } else {
-            self.part(lattice, slot, |at| lattice.record(at).seq < height).fingerprint
+            self.part(lattice, slot, |at| lattice.fields(at).seq < height).fingerprint
         }
     }
 
@@ -160,21 +160,21 @@ impl View {
     }
 
     /// Describes those of a slot's blocks that `keeps` keeps, which must include their prevs.
-    fn part(&self, lattice: &Lattice<impl BlockStore>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
+    pub fn part(&self, lattice: &Lattice<impl BlockStore>, slot: usize, keeps: impl Fn(Ref) -> bool) -> Part {
         if let Some(tip) = self.slots[slot].tip.filter(|tip| keeps(tip.head)) {
             return Part { fingerprint: tip.fingerprint, height: tip.height.get(), is_whole: true };
         }
         if let Some(chain) = self.chain(lattice, slot) {
-            let height = chain.partition_point(|at| keeps(*at));
-            let fingerprint = chain[..height].last().map_or(0, |head| self.fingerprint(lattice, *head));
-            return Part { fingerprint, height: height as u32, is_whole: false };
+            let height = chain.partition_point(keeps);
+            let fingerprint = chain.take(height).last().map_or(0, |head| self.fingerprint(lattice, head));
+            return Part { fingerprint, height, is_whole: false };
         }
         let (mut heads, mut height, mut is_whole) = (BTreeSet::new(), 0, true);
         for account in self.accounts(lattice, slot) {
             let winners = self.winners(lattice, account);
-            let kept = leading(winners, &keeps);
+            let kept = winners.take_while(&keeps);
             heads.extend(kept.last());
-            height = height.max(kept.len() as u32);
+            height = height.max(kept.len());
             is_whole &= kept.len() == winners.len();
             for at in self.others(lattice, account) {
                 if keeps(at) {
@@ -206,7 +206,7 @@ impl View {
         if part.height > 0 && !self.slots[slot].twins {
             return part;
         }
-        let opens: Vec<Ref> = self.accounts(lattice, slot).map(|account| lattice.winners(account)[0]).collect();
+        let opens: Vec<Ref> = self.accounts(lattice, slot).filter_map(|account| lattice.winner(account, 0)).collect();
         self.part(lattice, slot, |at| at.0 < cut || opens.contains(&at))
     }
 
@@ -225,9 +225,4 @@ pub(super) fn mix(mut number: u64) -> u64 {
     number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
     number ^ number >> 31
-}
-
-/// The blocks at the start of a chain that `keeps` keeps: most often all.
-fn leading(chain: &[Ref], keeps: impl Fn(Ref) -> bool) -> &[Ref] {
-    if chain.last().is_none_or(|last| keeps(*last)) { chain } else { &chain[..chain.partition_point(|at| keeps(*at))] }
 }

@@ -46,7 +46,7 @@ impl World {
     /// The block that would extend an account's winners.
     pub fn next(&self, device: &Device, account: usize, body: Body) -> Block {
         let account = device.account(&self.opens[account].account).unwrap();
-        Block::after(&device.id(*device.winners(account).last().unwrap()), body)
+        Block::after(&device.id(device.winners(account).last().unwrap()), body)
     }
 
     pub fn extend(&self, device: &mut Device, account: usize, body: Body) -> BlockId {

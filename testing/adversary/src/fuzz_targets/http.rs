@@ -21,6 +21,7 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
         api: anywhere,
         dial: Vec::new(),
         discover: false,
+        sizes: kestrel_sync::Config::DEFAULT,
     };
     let node = Node::start(&config).unwrap();
     let filled = node.handle().blocking_with(|device| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::{BlockId, BlockStore, Hash, Ref};
 use kestrel_node::Message;
-use kestrel_store::{Diary, Log, MemoryDisk};
+use kestrel_store::{Log, MemoryDisk, WalletLog};
 use kestrel_wallet::Note;
 
 use crate::world::World;
@@ -121,7 +121,7 @@ impl World {
         let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
         disk.set_fuse(None);
         let mut blocks = stored_on(disk.clone());
-        for note in Diary::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
+        for note in WalletLog::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
             if let Note::Signed { block, .. } = note {
                 blocks.insert(network.id(&block).hash);
             }

@@ -76,9 +76,9 @@ impl World {
         let (mut money, mut balances) = (0, BTreeMap::new());
         for (prefix, account) in lattice.accounts_in(0..=u64::MAX) {
             let mut balance = 0_i128;
-            for at in lattice.winners(account) {
-                balance += i128::from(lattice.change(*at));
-                ensure!(balance >= 0, "on {name}, {:?} overdraws its account", lattice.id(*at));
+            for at in lattice.winners(account).iter() {
+                balance += i128::from(lattice.change(at));
+                ensure!(balance >= 0, "on {name}, {:?} overdraws its account", lattice.id(at));
             }
             let (owner, shown) = (lattice.address(account), lattice.balance(account));
             ensure!(balance == shown.into(), "{name} shows {shown} for {owner:?}, whose blocks add up to {balance}");

@@ -1,4 +1,4 @@
-//! The file that holds the log.
+//! One file of the write-ahead log.
 //!
 //! Entries count in groups, each closed by a commit. Recovery keeps the groups before the first bad one, so what is
 //! left is always a state that the node was once in: no block without its past, no run without its signature.
@@ -6,23 +6,23 @@
 
 use std::io;
 
-use kestrel_lattice::{Network, PublicKey};
 use serde::Serialize;
 
-use crate::entry::{self, Entry, Tag, UNIT};
+use super::entry::{self, Entry, Tag, UNIT};
+use crate::format::{CORRUPTED, FORMAT, Header, List, Numbers};
 use crate::{Error, File};
 
-const FORMAT: u32 = 3;
 /// How a commit ends, if it is whole and if it is partial.
 pub const COMMIT_MARKS: [[u8; 8]; 2] = [*b"kestrel\n", *b"kestrel+"];
 /// A large group goes to the file in pieces of this size, so that it needs no heap.
 const SPILL: usize = 1 << 20;
-pub const ROT: &str = "the log of blocks was corrupted while in use; start again, and it is repaired from peers";
 
 /// Reads panic if the file changes underneath.
-pub struct LogFile<F> {
+pub struct Segment<F> {
     pub file: F,
-    /// How much of the file is ours. One that is only being read may have rubbish after it.
+    /// It means nothing until the segment has been started.
+    pub header: Header,
+    /// How much of the file is ours. One that is only being read may have garbage after it.
     pub written: usize,
     /// What comes after that, and is not in the file yet.
     tail: Vec<u8>,
@@ -34,15 +34,6 @@ pub struct LogFile<F> {
     /// For each [`List`], where its entries start, in units.
     lists: [Vec<u32>; 4],
     pub caught_up: bool,
-}
-
-/// The kinds of entry that are numbered, each from 0.
-#[derive(Clone, Copy)]
-pub enum List {
-    Addresses,
-    Blocks,
-    Checkpoints,
-    Aggregates,
 }
 
 impl List {
@@ -58,9 +49,11 @@ impl List {
     }
 }
 
-impl<F: File> LogFile<F> {
+impl<F: File> Segment<F> {
     /// Reads a file, and believes nothing past `end`.
-    pub fn recover(file: F, end: usize) -> Self {
+    pub fn recover(file: F, end: usize) -> Result<Self, Error> {
+        let header = read_header(file.bytes())?.filter(|_| end > 0);
+        let end = if header.is_some() { end } else { 0 };
         let (bytes, mut lists) = (file.bytes(), <[Vec<u32>; 4]>::default());
         let (mut at, mut committed, mut whole, mut caught_up) = (0, (0, 0), (0, 0), false);
         let (mut ends, mut was_caught_up) = ([0; 4], false);
@@ -83,21 +76,21 @@ impl<F: File> LogFile<F> {
         lists.iter_mut().zip(ends).for_each(|(list, end)| list.truncate(end));
         // What a killed process wrote may still be only in the page cache, so none of it counts as synced.
         let (written, tail, synced, caught_up) = (committed.0, Vec::new(), 0, was_caught_up);
-        Self { file, written, tail, committed, whole, synced, lists, caught_up }
+        let header = header.unwrap_or_default();
+        Ok(Self { file, header, written, tail, committed, whole, synced, lists, caught_up })
     }
 
     /// Begins in an empty file. Nothing is written yet.
-    pub fn start(&mut self, network: &Network) {
-        entry::write_value(&mut self.tail, Tag::Start, &(FORMAT, network.agency(), network.ledger()));
+    pub fn start(&mut self, header: Header) {
+        entry::write_value(&mut self.tail, Tag::Start, &(FORMAT, header));
+        self.header = header;
         self.close_group(false);
     }
 
-    pub fn network(&self) -> Result<Network, Error> {
-        let start = Entry::at(self.bytes_from(0)).filter(|entry| entry.tag == Tag::Start).ok_or(Error::NoLog)?;
-        match start.value::<(u32, PublicKey, PublicKey)>() {
-            Some((FORMAT, agency, ledger)) => Ok(Network::new(agency, ledger)),
-            _ => Err(Error::OtherFormat(start.value().unwrap_or(0))),
-        }
+    /// The header of the segment that would follow this one now.
+    pub fn next_header(&self) -> Header {
+        let firsts: Numbers = List::ALL.map(|list| self.end(list));
+        Header { id: self.header.id + 1, firsts, previous_crc: self.committed.1, ..self.header }
     }
 
     pub fn size(&self) -> usize {
@@ -105,21 +98,30 @@ impl<F: File> LogFile<F> {
     }
 
     /// What the file has after all that is believed.
-    pub fn rubbish(&self) -> &[u8] {
+    pub fn garbage(&self) -> &[u8] {
         &self.file.bytes()[self.written..]
     }
 
-    pub fn cut_rubbish(&mut self) -> io::Result<()> {
-        if self.rubbish().is_empty() { Ok(()) } else { self.file.truncate(self.written) }
+    pub fn cut_garbage(&mut self) -> io::Result<()> {
+        if self.garbage().is_empty() { Ok(()) } else { self.file.truncate(self.written) }
     }
 
+    /// Where the entry with this number starts.
     #[inline]
-    pub fn starts(&self, list: List) -> &[u32] {
-        &self.lists[list as usize]
+    pub fn locate(&self, list: List, number: u32) -> u32 {
+        self.lists[list as usize][(number - self.header.first(list)) as usize]
     }
 
-    pub fn count(&self, list: List) -> u32 {
-        self.starts(list).len() as u32
+    /// The number of a list's next entry.
+    #[inline]
+    pub fn end(&self, list: List) -> u32 {
+        self.header.first(list) + self.lists[list as usize].len() as u32
+    }
+
+    /// How many blocks had been pushed before this checkpoint.
+    pub fn blocks_before(&self, checkpoint: u32) -> u32 {
+        let start = self.locate(List::Checkpoints, checkpoint);
+        self.header.first(List::Blocks) + self.lists[List::Blocks as usize].partition_point(|at| *at < start) as u32
     }
 
     /// Notes that the next entry of a list starts here, and returns where to write it.
@@ -176,18 +178,24 @@ impl<F: File> LogFile<F> {
     }
 
     #[inline]
-    pub fn entry(&self, start: u32) -> Entry<'_> {
-        Entry::at(self.bytes_from(start as usize * UNIT)).filter(Entry::is_intact).expect(ROT)
+    pub fn entry(&self, list: List, number: u32) -> Entry<'_> {
+        self.entry_at(self.locate(list, number))
     }
 
-    /// The entries that follow the record that starts there, and belong to it.
-    pub fn attachments(&self, mut start: u32) -> impl Iterator<Item = Entry<'_>> {
+    #[inline]
+    fn entry_at(&self, start: u32) -> Entry<'_> {
+        Entry::at(self.bytes_from(start as usize * UNIT)).filter(Entry::is_intact).expect(CORRUPTED)
+    }
+
+    /// The entry with this tag, among those that follow a block's record and belong to it.
+    pub fn attachment(&self, block: u32, tag: Tag) -> Option<Entry<'_>> {
+        let mut start = self.locate(List::Blocks, block);
         let next = move |entry: &Entry| {
             start += units(entry.bytes.len());
-            let next = (start < units(self.size())).then(|| self.entry(start));
+            let next = (start < units(self.size())).then(|| self.entry_at(start));
             next.filter(|next| matches!(next.tag, Tag::StoredProof | Tag::Whole))
         };
-        std::iter::successors(Some(self.entry(start)), next).skip(1)
+        std::iter::successors(Some(self.entry_at(start)), next).find(|entry| entry.tag == tag)
     }
 
     fn close_group(&mut self, is_partial: bool) {
@@ -205,6 +213,20 @@ impl<F: File> LogFile<F> {
             Some(in_tail) => &self.tail[in_tail..],
             None => &self.file.bytes()[at..self.written],
         }
+    }
+}
+
+/// None if the first group is torn or corrupt. In every format that group is one entry, which starts with the version,
+/// and its commit. Only the tags have changed, so they are ignored here.
+fn read_header(bytes: &[u8]) -> Result<Option<Header>, Error> {
+    let is_committed = |start: &Entry| {
+        let next = Entry::at(&bytes[start.bytes.len()..]).filter(Entry::is_intact).and_then(|next| next.array());
+        [false, true].iter().any(|is_partial| next == Some(commit(crc(0, start.bytes), *is_partial)))
+    };
+    let Some(start) = Entry::at(bytes).filter(is_committed) else { return Ok(None) };
+    match start.value() {
+        Some((FORMAT, header)) => Ok(Some(header)),
+        _ => Err(Error::OtherFormat(start.value().unwrap_or(0))),
     }
 }
 

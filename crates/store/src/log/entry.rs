@@ -7,6 +7,8 @@
 use kestrel_lattice::{Acct, Amount, Hash, LocalBody, Record, Ref};
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::parity;
+
 pub const UNIT: usize = 16;
 /// The bytes of a block's record.
 pub const RECORD: usize = 64;
@@ -15,7 +17,7 @@ const NONE: u32 = u32::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Tag {
-    /// The format's number and the network's keys. Always first.
+    /// The format's version and the segment's header. Always first.
     Start,
     /// The CRC of all that is before it. Nothing after the last good one is believed.
     Commit,
@@ -115,12 +117,4 @@ pub fn write(out: &mut Vec<u8>, tag: Tag, parts: &[&[u8]]) {
     parts.iter().for_each(|part| out.extend_from_slice(part));
     out.resize(start + units * UNIT, 0);
     out[start + HEADER - 1] = parity(&out[start..]);
-}
-
-#[inline]
-fn parity(bytes: &[u8]) -> u8 {
-    let mut sum = bytes.as_chunks().0.iter().fold(0, |sum, word| sum ^ u64::from_le_bytes(*word));
-    sum ^= sum >> 32;
-    sum ^= sum >> 16;
-    (sum ^ sum >> 8) as u8
 }

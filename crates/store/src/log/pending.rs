@@ -23,6 +23,9 @@ pub fn write(disk: &mut impl Disk, base: Base, rest: &[u8]) -> io::Result<()> {
 
 /// What was written for this base, unless it is damaged or gone.
 pub fn read(disk: &mut impl Disk, base: Base) -> io::Result<Option<Vec<u8>>> {
+    if !disk.names()?.iter().any(|name| name == NAME) {
+        return Ok(None);
+    }
     let file = disk.open(NAME)?;
     Ok(file.bytes().split_first_chunk().filter(|(sum, rest)| **sum == crc(base, rest)).map(|(_, rest)| rest.to_vec()))
 }

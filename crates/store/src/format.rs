@@ -1,0 +1,112 @@
+//! What all files of a data folder share: the version, their names, and how segments fit together.
+//!
+//! `docs/disk-format.md` describes every byte.
+
+use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref};
+use serde::{Deserialize, Serialize};
+
+/// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
+pub const FORMAT: u32 = 4;
+
+/// The message of a read that finds a bad parity byte.
+pub const CORRUPTED: &str = "the data folder was corrupted while in use; start again, and it is repaired";
+
+/// The segment that is being written.
+pub const ACTIVE_LOG: &str = "blocks.log";
+/// The state of the lattice at the start of a recent segment.
+pub const SNAPSHOT: &str = "lattice.snapshot";
+/// The next active segment has this name until it is durable.
+pub const LOG_DRAFT: &str = "log.tmp";
+/// And an archive file or a snapshot has this one.
+pub const DRAFT: &str = "compaction.tmp";
+
+/// The name of a closed segment that has not been compacted.
+pub fn log_name(id: u32) -> String {
+    format!("{id:06}.log")
+}
+
+/// The name of a segment that has.
+pub fn archive_name(id: u32) -> String {
+    format!("{id:06}.archive")
+}
+
+/// The segment that a file of this name holds, if it is a closed one.
+pub fn segment_id(name: &str) -> Option<u32> {
+    name.strip_suffix(".log").or(name.strip_suffix(".archive"))?.parse().ok()
+}
+
+/// The kinds of item that are numbered, each from 0 and through all segments.
+#[derive(Clone, Copy)]
+pub enum List {
+    Addresses,
+    Blocks,
+    Checkpoints,
+    Aggregates,
+}
+
+impl List {
+    pub const ALL: [Self; 4] = [Self::Addresses, Self::Blocks, Self::Checkpoints, Self::Aggregates];
+}
+
+/// A number in each list.
+pub type Numbers = [u32; List::ALL.len()];
+
+/// A segment's place in the log. It stays the same when the segment is compacted.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub agency: PublicKey,
+    pub ledger: PublicKey,
+    pub id: u32,
+    /// The number of its first item of each kind.
+    pub firsts: Numbers,
+    /// The CRC of the last commit before it, so that files of two folders cannot pass for one log.
+    pub previous_crc: u32,
+}
+
+impl Header {
+    /// That of a network's first segment.
+    pub fn first_of(network: &Network) -> Self {
+        Self { agency: *network.agency(), ledger: *network.ledger(), ..Self::default() }
+    }
+
+    pub fn network(&self) -> Network {
+        Network::new(self.agency, self.ledger)
+    }
+
+    #[inline]
+    pub fn first(&self, list: List) -> u32 {
+        self.firsts[list as usize]
+    }
+}
+
+/// A checkpoint as it is stored. At a checkpoint a second nearly every block is a head, and an id takes 68 bytes, so
+/// heads that are held go by their numbers.
+#[derive(Serialize, Deserialize)]
+pub struct StoredCheckpoint {
+    /// It has no heads if they are in `gaps`.
+    pub checkpoint: Checkpoint,
+    /// The numbers of its heads in ascending order, each as its distance from the one before.
+    gaps: Vec<u32>,
+}
+
+impl StoredCheckpoint {
+    /// `held` is where its heads are, if all are held.
+    pub fn new(checkpoint: &Checkpoint, held: Option<&[Ref]>) -> Self {
+        // Sorting by address restores the order only of a checkpoint that is well formed.
+        let Some(held) = held.filter(|_| checkpoint.is_well_formed()) else {
+            return Self { checkpoint: checkpoint.clone(), gaps: Vec::new() };
+        };
+        let mut gaps: Vec<u32> = held.iter().map(|at| at.0).collect();
+        gaps.sort_unstable();
+        (1..gaps.len()).rev().for_each(|index| gaps[index] -= gaps[index - 1]);
+        Self { checkpoint: Checkpoint { heads: Vec::new(), ..checkpoint.clone() }, gaps }
+    }
+
+    /// The heads that go by their numbers.
+    pub fn held(&self) -> impl Iterator<Item = Ref> {
+        self.gaps.iter().scan(0, |number, gap| {
+            *number += gap;
+            Some(Ref(*number))
+        })
+    }
+}

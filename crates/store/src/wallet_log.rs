@@ -1,0 +1,113 @@
+//! What only one wallet knows: what it signed, for which request, and who witnessed it.
+//!
+//! No peer can give that back, so each record is written three times, and reading skips over damage instead of stopping.
+//! But a power cut can drop one record and keep the next, which may depend on it. So records are numbered, each says how
+//! many were synced when it was written, and a gap among those that nothing says were synced ends the log.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use kestrel_lattice::Address;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, Error, FORMAT, File};
+
+const PREFIX: &str = "wallet-";
+const MARK: [u8; 2] = [0xd1, 0x58];
+/// That of format 2, whose records did not start with a version.
+const UNVERSIONED_MARK: [u8; 2] = [0xd1, 0xa7];
+/// Two bits can flip between one start and the next, and a lost note would let its key pay again.
+const COPIES: usize = 3;
+
+/// A file of records. Each is framed by a mark, its length and its CRC, and has the version, two counts and a note.
+pub struct WalletLog<F> {
+    file: F,
+    written: u32,
+    synced: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Numbered<T> {
+    format: u32,
+    number: u32,
+    synced: u32,
+    note: T,
+}
+
+impl<F: File> WalletLog<F> {
+    /// Opens or starts an account's log, and reads it. Each account has its own, so a folder can change hands.
+    pub fn open<T: DeserializeOwned>(disk: &mut impl Disk<File = F>, owner: &Address) -> io::Result<(Self, Vec<T>)> {
+        let mut file = disk.open(&format!("{PREFIX}{owner}.log"))?;
+        let (mut at, mut records) = (0, BTreeMap::new());
+        while at < file.bytes().len() {
+            let Some((record, after)) = unframe(&file.bytes()[at..], MARK) else {
+                at += 1;
+                continue;
+            };
+            let record: Numbered<T> = postcard::from_bytes(record).map_err(io::Error::other)?;
+            let end = file.bytes().len() - after.len();
+            records.entry(record.number).or_insert((record, Vec::new())).1.push(at..end);
+            at = end;
+        }
+
+        let synced = records.values().map(|(record, _)| record.synced).max().unwrap_or(0);
+        let (mut notes, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
+        for (record, copies) in records.into_values() {
+            if record.number > written.max(synced) {
+                file.truncate(len)?;
+                break;
+            }
+            spares.extend(file.bytes()[copies[0].clone()].repeat(COPIES.saturating_sub(copies.len())));
+            (written, len) = (record.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
+            notes.push(record.note);
+        }
+        // A note that has lost a copy gets another, if there is room.
+        if !spares.is_empty() {
+            _ = file.append(&spares);
+        }
+        // What a killed process wrote may still be only in the page cache.
+        let mut log = Self { file, written, synced: 0 };
+        log.sync()?;
+        Ok((log, notes))
+    }
+
+    /// Adds a note. After an error it was not added, and never will be.
+    pub fn write(&mut self, note: &impl Serialize) -> io::Result<()> {
+        let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, note };
+        let note = postcard::to_stdvec(&record).map_err(io::Error::other)?;
+        let len = u16::try_from(note.len()).map_err(io::Error::other)?;
+        let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&note).to_le_bytes(), &note].concat();
+        self.file.append(&frame.repeat(COPIES))?;
+        self.written += 1;
+        Ok(())
+    }
+
+    /// Makes every note durable. After an error the caller must stop.
+    pub fn sync(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.synced, self.written) < self.written { self.file.sync() } else { Ok(()) }
+    }
+}
+
+/// Refuses a folder with a wallet log of another format, which its first sound record shows.
+pub fn check_format(disk: &mut impl Disk, names: &[String]) -> Result<(), Error> {
+    for name in names.iter().filter(|name| name.starts_with(PREFIX) && name.ends_with(".log")) {
+        let file = disk.open(name)?;
+        let format_at = |bytes| match unframe(bytes, MARK) {
+            Some((record, _)) => Some(postcard::from_bytes(record).unwrap_or(0)),
+            None => unframe(bytes, UNVERSIONED_MARK).map(|_| 2),
+        };
+        match (0..file.bytes().len()).find_map(|at| format_at(&file.bytes()[at..])) {
+            None | Some(FORMAT) => {}
+            Some(other) => return Err(Error::OtherFormat(other)),
+        }
+    }
+    Ok(())
+}
+
+fn unframe(bytes: &[u8], mark: [u8; 2]) -> Option<(&[u8], &[u8])> {
+    let (len, rest) = bytes.strip_prefix(&mark)?.split_first_chunk()?;
+    let (crc, rest) = rest.split_first_chunk()?;
+    let (note, rest) = rest.split_at_checked(u16::from_le_bytes(*len).into())?;
+    (!note.is_empty() && crc32fast::hash(note) == u32::from_le_bytes(*crc)).then_some((note, rest))
+}
