@@ -18,11 +18,13 @@ const MOST_FOR_A_SEND: u8 = 12;
 /// Enough for the latest block of every active account, so that reading in order takes about one hash a block.
 const MOST_CACHED: usize = 1 << 20;
 
+type Slot = Cell<Option<(Ref, Hash)>>;
+
 /// Recomputed hashes, each in the slot that its block's number picks. It takes no memory until one is needed.
 #[derive(Default)]
 pub(super) struct Cache {
     len: usize,
-    slots: OnceCell<Vec<Cell<Option<(Ref, Hash)>>>>,
+    slots: OnceCell<Vec<Slot>>,
 }
 
 impl Cache {
@@ -34,7 +36,7 @@ impl Cache {
         }
     }
 
-    fn slot(&self, at: Ref) -> &Cell<Option<(Ref, Hash)>> {
+    fn slot(&self, at: Ref) -> &Slot {
         &self.slots.get_or_init(|| vec![Cell::new(None); self.len])[at.0 as usize & (self.len - 1)]
     }
 }

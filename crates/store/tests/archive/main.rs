@@ -89,7 +89,9 @@ fn a_damaged_spot_in_an_archive_or_the_snapshot_is_repaired_and_reported() {
     for (name, bytes) in files(&disk).into_iter().filter(|(name, _)| name != "blocks.log") {
         for at in (0..bytes.len()).step_by(97).chain([bytes.len() - 1]) {
             let mut damaged = disk.copy();
-            damaged.tamper(|other, bytes, _| (other == name).then(|| bytes[at] ^= 0xa5).unwrap_or_default());
+            damaged.tamper(|other, bytes, _| {
+                bytes.iter_mut().skip(at).take(usize::from(other == name)).for_each(|it| *it ^= 0xa5)
+            });
             let log = Log::open(&mut damaged, &fixture.network).unwrap();
             assert_eq!((log.repaired(), log.dropped(), log.is_caught_up()), (1, 0, true));
             assert!(files(&damaged) == files(&disk));
