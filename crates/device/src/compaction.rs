@@ -17,10 +17,7 @@ pub(super) struct Compaction<F> {
 
 impl<F> Default for Compaction<F> {
     fn default() -> Self {
-        Self {
-            compactor: Compactor::default(),
-            pause: (Timer::CompactionSlice, Duration::ZERO),
-        }
+        Self { compactor: Compactor::default(), pause: (Timer::CompactionSlice, Duration::ZERO) }
     }
 }
 

@@ -55,13 +55,24 @@ impl Inbox {
             });
             self.due = self.open.iter().copied().filter(|(_, send)| should_claim(lattice, *send)).collect();
         }
-        for at in lattice.refs(self.scanned..lattice.len()) {
-            let record = lattice.record(at);
-            if matches!(record.body, LocalBody::Send { to, .. } if to == owner) {
-                self.open.push((record.account, at));
-                self.due.insert((record.account, at));
+        match std::mem::replace(&mut self.scanned, lattice.len()) {
+            // A start must not read a month of blocks. Of the claimed sends, only those whose claim may yet lose matter.
+            0 => {
+                let claimed =
+                    lattice.unanchored(owner).iter().filter_map(|at| lattice.source(*at, &lattice.record(*at)));
+                self.look_at(lattice, owner, lattice.unclaimed_sends().chain(claimed));
+            }
+            scanned => self.look_at(lattice, owner, lattice.refs(scanned..lattice.len())),
+        }
+    }
+
+    fn look_at(&mut self, lattice: &Lattice<impl BlockStore>, owner: Acct, blocks: impl Iterator<Item = Ref>) {
+        for at in blocks {
+            let fields = lattice.fields(at);
+            if matches!(fields.body, LocalBody::Send { to, .. } if to == owner) {
+                self.open.push((fields.account, at));
+                self.due.insert((fields.account, at));
             }
         }
-        self.scanned = lattice.len();
     }
 }

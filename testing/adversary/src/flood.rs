@@ -170,7 +170,7 @@ impl Cheat {
         let lattice = self.device.lattice();
         if self.head.is_none() && lattice.store().is_caught_up() {
             let account = lattice.account(&self.signer.address()).unwrap();
-            self.head = lattice.winners(account).last().map(|head| lattice.id(*head));
+            self.head = lattice.winners(account).last().map(|head| lattice.id(head));
         }
         let Some(head) = self.head else { return Vec::new() };
         match self.flood {
@@ -292,7 +292,7 @@ impl Cheat {
         self.serial += 5;
         let lattice = self.device.lattice();
         let agency = lattice.winners(lattice.account(&lattice.network().agency().address()).unwrap());
-        let longest = Want { name: Name::Whole(lattice.id(*agency.last().unwrap())), from: 0, form: Form::Full };
+        let longest = Want { name: Name::Whole(lattice.id(agency.last().unwrap())), from: 0, form: Form::Full };
         let rumours = (0..8192).map(|seq| Name::Short {
             account: self.payee.prefix().to_be_bytes(),
             seq,

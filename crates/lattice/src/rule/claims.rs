@@ -60,8 +60,8 @@ impl Claims {
         self.by_payee.get(send).map(|claim| (claim < NO_SEND).then_some(claim))
     }
 
-    pub fn unclaimed(&self, from: Ref) -> impl Iterator<Item = Ref> {
-        self.by_payee.kept_from(from).filter(|(_, claim)| *claim == NOBODY).map(|(send, _)| send)
+    pub fn unclaimed(&self) -> impl Iterator<Item = Ref> {
+        self.by_payee.kept().filter(|(_, claim)| *claim == NOBODY).map(|(send, _)| send)
     }
 
     pub fn evict(&mut self, is_usual: bool) {

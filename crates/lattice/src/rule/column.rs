@@ -64,12 +64,9 @@ impl<T: Copy> Column<T> {
         }
     }
 
-    /// The values that are on the heap, from this block on.
-    pub fn kept_from(&self, from: Ref) -> impl Iterator<Item = (Ref, T)> {
-        let exceptions = &self.exceptions[self.exceptions.partition_point(|(at, _)| *at < from)..];
-        let first = from.0.clamp(self.evicted, self.len());
-        let recent = (first..).map(Ref).zip(self.recent.range((first - self.evicted) as usize..).copied());
-        exceptions.iter().copied().chain(recent)
+    /// The values that are on the heap, in order.
+    pub fn kept(&self) -> impl Iterator<Item = (Ref, T)> {
+        self.exceptions.iter().copied().chain((self.evicted..).map(Ref).zip(self.recent.iter().copied()))
     }
 
     /// Evicts the next block.

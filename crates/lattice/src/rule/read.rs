@@ -338,10 +338,9 @@ impl<S: BlockStore> Lattice<S> {
         self.claims.of_payee(send).unwrap_or_else(|| self.search_for_claim(send))
     }
 
-    /// The sends from this block on that no winning receive of their payee names, in order of arrival.
-    /// It reads no block, and skips what is evicted.
-    pub fn unclaimed_sends(&self, from: Ref) -> impl Iterator<Item = Ref> {
-        self.claims.unclaimed(from)
+    /// The sends that no winning receive of their payee names, in order of arrival. It reads no block.
+    pub fn unclaimed_sends(&self) -> impl Iterator<Item = Ref> {
+        self.claims.unclaimed()
     }
 
     /// Whether a receive of this send would bring its payee money now.

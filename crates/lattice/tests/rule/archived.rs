@@ -41,9 +41,8 @@ fn assert_same(lattice: &Lattice<MemoryStore>, whole: &Lattice<MemoryStore>) {
     }
     let is_unclaimed =
         |at: &Ref| matches!(whole.fields(*at).body, LocalBody::Send { .. }) && whole.claim(*at).is_none();
-    let from = whole.len() / 3;
-    let due = whole.refs(from..whole.len()).filter(is_unclaimed).filter(is_winner);
-    assert!(lattice.unclaimed_sends(Ref(from)).filter(is_winner).eq(due));
+    let due = whole.refs(0..whole.len()).filter(is_unclaimed).filter(is_winner);
+    assert!(lattice.unclaimed_sends().filter(is_winner).eq(due));
     for account in (0..whole.store().addresses()).map(Acct) {
         let due: Vec<Ref> = whole.winners(account).iter().collect();
         for len in (0..=due.len()).rev().step_by(1 + due.len() / 40) {

@@ -10,7 +10,7 @@ use kestrel_lattice::{Acct, Block, BlockStore, Body, Lattice, LocalBody, Ref, Ve
 use kestrel_store::{Folder, Log};
 use kestrel_sync::bundle::{Checked, Decoded, Extraction};
 use kestrel_sync::reconcile::{Asker, Reconciliation};
-use kestrel_sync::transfer::Sample;
+use kestrel_sync::transfer::Sketch;
 use kestrel_sync::{Config, MissingSet};
 
 use crate::gauges::{self, MOST_HEAP, take};
@@ -104,7 +104,7 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
         let mut extraction = steps.time(|| Extraction::new(lattice, missing));
         let slice = 8 * Config::DEFAULT.slice_blocks;
         let draft = std::iter::repeat_with(|| steps.time(|| extraction.advance(lattice, slice))).flatten().next();
-        steps.time(|| Sample::of(lattice, extraction.blocks()));
+        steps.time(|| Sketch::of(lattice, extraction.blocks(), None));
         let bytes = draft.unwrap().encode();
         let checked = Decoded::decode(&bytes).unwrap().resolve(&peer).unwrap().verify().unwrap();
         let Checked::Verified(verified) = checked else { panic!("the bundle is not proved") };

@@ -19,10 +19,10 @@ pub struct Gauged(pub Folder);
 
 impl Disk for Gauged {
     type File = Counted;
-    type Depot = BundleFolder;
+    type Pieces = BundleFolder;
 
-    fn depot(&self) -> BundleFolder {
-        self.0.depot()
+    fn pieces(&self) -> BundleFolder {
+        self.0.pieces()
     }
 
     fn names(&self) -> io::Result<Vec<String>> {

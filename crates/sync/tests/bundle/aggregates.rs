@@ -78,7 +78,7 @@ fn an_aggregate_alone_proves_one_branch_of_a_fork_and_nothing_else() {
     let (mut holder, mut other, stranger) = (world.enrolled(), world.enrolled(), world.empty());
     unpack(&pack(&busy(&world, |_, share| Some(share)), &holder), &mut holder).unwrap();
     let cheat = world.extend(&mut other, 9, send(world.opens[1].account, 6)).account;
-    let head = holder.winners(holder.account(&cheat).unwrap())[1];
+    let head = holder.winner(holder.account(&cheat).unwrap(), 1).unwrap();
     let run = Run::ending_at(&holder, head, 0);
     assert!(postcard::to_stdvec(&run).unwrap().len() < 4_600);
     assert_eq!(run.last_id(other.network()), Ok(holder.id(head)));

@@ -152,7 +152,7 @@ impl History {
     pub fn scan(&mut self, lattice: &Lattice<impl BlockStore>, most: u32) -> bool {
         let end = lattice.refs(self.scanned..lattice.len()).nth(most as usize).map_or(lattice.len(), |at| at.0);
         for at in lattice.refs(self.scanned..end) {
-            let record = lattice.record(at);
+            let record = lattice.fields(at);
             let is_own = record.account == self.account;
             self.height = self.height.max(if is_own { record.seq } else { 0 });
             let (direction, other, amount, turn) = match record.body {
