@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Hash, Verdict, plain};
+use kestrel_node::Message;
+use kestrel_sync::gossip::{self, Name};
 
 use crate::world::World;
 use crate::{Checked, Seen};
@@ -165,6 +167,22 @@ impl World {
         });
         self.coverage.note(Seen::GroundCollision);
         pair.expect("32 bits collide").map(body)
+    }
+
+    /// Gossip salts its short names, so a cheat's collision works only if he guesses the salt. Here he does: a block is
+    /// announced to a host by the name of the rival that this host holds.
+    pub fn collide_names(&mut self, to: usize, message: &Message) -> Option<Message> {
+        let Message::Gossip(gossip::Message::Have(names)) = message else { return None };
+        let lattice = self.hosts[to].life.as_ref()?.device.lattice();
+        let rival = |name: &Name| {
+            let Name::Short { account, seq, salt, .. } = *name else { return None };
+            let cheat = self.cheats.iter().find(|cheat| cheat.address.0.starts_with(&account))?;
+            let rival = lattice.at_seq(lattice.account(&cheat.address)?, seq).next()?;
+            name.find(lattice).is_none().then(|| Name::short(&lattice.id(rival), salt))
+        };
+        let collided: Vec<_> = names.iter().map(|(name, hops)| (rival(name).unwrap_or(*name), *hops)).collect();
+        self.coverage.note_if(collided != *names, Seen::LuckyCollision);
+        Some(Message::Gossip(gossip::Message::Have(collided)))
     }
 
     /// The rival of the cheat's payment claims money that the accomplice paid out of that very payment.

@@ -78,6 +78,8 @@ impl World {
             Err(Refusal::NotReady) => self.coverage.note(Seen::NotReady),
             Err(Refusal::StorageFull) => self.coverage.note(Seen::RefusedFull),
             Err(Refusal::KeyReused) => self.coverage.note(Seen::KeyReused),
+            Err(Refusal::MaybePaid(_)) => self.coverage.note(Seen::MaybePaid),
+            Err(Refusal::Waiting) => self.coverage.note(Seen::RefusedWaiting),
             Err(_) => {}
         }
         Ok(())

@@ -168,6 +168,9 @@ impl World {
         if from >= self.plan.honest() {
             self.mangle(message, &mut bytes);
         }
+        if self.plan.cheats_guess_salts && from < self.plan.honest() {
+            bytes = self.collide_names(to, message).map_or(bytes, |collided| collided.encode());
+        }
         let knows = self.knowledge_in(message, from, peer);
         if is_repeated {
             self.coverage.note(Seen::Duplicated);

@@ -27,6 +27,7 @@ pub struct Plan {
     pub cheatings: u64,
     pub attacks: u64,
     pub has_long_branch: bool,
+    pub cheats_guess_salts: bool,
     pub faults: u64,
     pub fault_weights: Vec<u64>,
     /// See [`crate::net`].
@@ -86,6 +87,7 @@ impl Plan {
             cheatings: cheats as u64 * dice.skewed(0..=5),
             attacks: cheats as u64 * dice.within(0..=3),
             has_long_branch: cheats > 0 && dice.below(70) == 0,
+            cheats_guess_salts: dice.percent(50),
             faults: dice.within(2..=24),
             fault_weights: FAULTS.iter().map(|_| dice.sometimes(1..=4)).collect(),
             has_reliable_links: dice.percent(50),

@@ -1,6 +1,6 @@
 //! Only owners sign; one key signs one block; and an honest wallet forks only when it cannot know better.
 
-use kestrel_lattice::{Block, BlockId, Body, Ref, StoredProof};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Ref, StoredProof};
 use kestrel_node::Message;
 use kestrel_sync::Peer;
 use kestrel_wallet::Order;
@@ -18,22 +18,28 @@ impl Watch {
 impl World {
     /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
     pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
-        let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return };
         if matches!(Message::decode(bytes), Some(Message::Recall(_))) {
-            let [a, b] = self.edges[edge].ends;
-            let owner = self.hosts[a + b - host].address;
-            let life = self.hosts[host].life();
-            let own = self.truth.blocks.keys().rev().filter(|id| id.account == owner);
-            let mut provable = own.filter(|id| self.truth.is_provable(life.device.lattice(), id));
-            let known = provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1);
-            life.watch.asked.entry(peer).or_insert(known);
+            let known = self.provable_height(host, peer);
+            self.hosts[host].life().watch.asked.entry(peer).or_insert(known);
         }
     }
 
-    /// If this message answers such a question: what its sender knew when it was asked.
+    /// If this message answers such a question: what its sender knew when it was asked. A host that had not caught up
+    /// then answers again once it has, with what it knows by now.
     pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
         let known = self.hosts[from].life().watch.asked.get(&peer).copied();
-        matches!(message, Message::Recalled { .. }).then(|| known.expect("an answer follows a question"))
+        matches!(message, Message::Recalled { .. }).then(|| known.unwrap_or_else(|| self.provable_height(from, peer)))
+    }
+
+    /// How long a chain of its peer's an honest host can prove.
+    fn provable_height(&mut self, host: usize, peer: Peer) -> u32 {
+        let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return 0 };
+        let [a, b] = self.edges[edge].ends;
+        let owner = self.hosts[a + b - host].address;
+        let lattice = self.hosts[host].life().device.lattice();
+        let own = self.truth.blocks.keys().rev().filter(|id| id.account == owner);
+        let mut provable = own.filter(|id| self.truth.is_provable(lattice, id));
+        provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1)
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
@@ -114,11 +120,24 @@ impl World {
             self.coverage.note(Seen::Payment);
             let request = self.truth.requests.get(&id);
             ensure!(request.is_some(), "{name} holds {id:?}, which no client asked for");
+            // A lost disk may take the key with it. Even then, one chain never has the same payment twice.
+            let is_repeated = |twin: &BlockId| {
+                let mut chain = self.truth.chain(&prev);
+                chain.any(|(id, old)| id == twin && payee_and_amount(old) == payee_and_amount(block))
+            };
             let mut twins = own().filter(|other| self.truth.requests.get(other) == request);
-            let twin = twins.find(|twin| !forgotten.contains(&twin.hash));
+            let twin = twins.find(|twin| !forgotten.contains(&twin.hash) || is_repeated(twin));
             ensure!(twin.is_none(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
+        }
+        if let Body::Receive { source } = block.body {
+            let is_second = self.truth.chain(&prev).any(|(_, earlier)| earlier.source_id() == Some(source));
+            ensure!(!is_second, "{name} signed {id:?}, a second receive of {source:?}");
         }
         self.truth.register(&self.fixture.network, block);
         Ok(())
     }
+}
+
+fn payee_and_amount(block: &Block) -> Option<(Address, Amount)> {
+    if let Body::Send { to, amount, .. } = block.body { Some((to, amount)) } else { None }
 }
