@@ -66,7 +66,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(purse, ".track [aria-current]", "Provisional");
     await shot(purse, "paid");
     await sees(till, ".banner.accept", "12.50");
-    await sees(till, ".checks .good", "final money covers all of it");
+    await sees(till, ".checks .good", /Backed by final money: .?12\.50/);
     await sees(till, ".gauge", /12\.50.* of .*100\.00/);
     await shot(till, "hand-it-over");
     assert.equal(await till.locator(".mark").innerText(), await purse.locator(".mark").innerText());
@@ -228,7 +228,7 @@ describe("the wallet", { concurrency: 3 }, () => {
     const [till, purse] = await Promise.all([stall, payer].map((phone) => rig.open(phone.link)));
     await till.locator(".history li.in a", { hasText: "55.00" }).tap();
     await sees(till, ".banner.accept");
-    await sees(till, ".checks", /final money covers .?50\.00/);
+    await sees(till, ".checks", /Backed by final money: .?50\.00/);
     await shot(till, "partly-covered");
 
     await ledger.start();
@@ -244,6 +244,8 @@ describe("the wallet", { concurrency: 3 }, () => {
     await until(async () => (await stall.call(`payments/${id}`)).final);
     await tap(till, "Done");
     await sees(till, ".gauge", /includes .?5\.00.? that you lost/);
+    await sees(till, ".part.final", "50.01");
+    await sees(till, ".sum.recovered", "50.00");
     await shot(till, "home-recovered");
     await tap(till, "العربية");
     await sees(till, ".history .why", "استُرد لك");

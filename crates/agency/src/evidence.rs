@@ -65,7 +65,7 @@ impl Evidence {
         let needs_proof = record.seq >= self.anchored[record.account.0 as usize] || lattice.is_forked(record.account);
         let mut proof = needs_proof.then(|| lattice.proof(at)).flatten();
         if let Some(Proof::Signed(signed)) = &mut proof {
-            // Nobody checks a share, and every byte of this file should be checked.
+            // Nobody checks a BLS signature, and every byte of this file should be checked.
             signed.bls = None;
         }
         Piece::Block(lattice.block(at), proof.map(Box::new))

@@ -85,16 +85,17 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
                 break;
             } else {
                 self.budget -= 1;
-                needed.extend(self.advance(self.lattice.record(top).account));
+                needed.extend(self.advance(self.lattice.fields(top).account));
             }
         }
         self.known(send).unwrap_or(Funds::none(Origin::Untraced))
     }
 
     fn known(&self, send: Ref) -> Option<Funds> {
-        let (lattice, payer, moved) = (self.lattice, self.lattice.record(send).account, self.lattice.moved(send));
+        let (lattice, payer, moved) = (self.lattice, self.lattice.fields(send).account, self.lattice.moved(send));
         let is_final = lattice.status(send).is_final;
-        if moved == 0 || is_final && self.horizon == Horizon::Checkpoint {
+        // Should the agency ever fork by accident, its final grants are still where all money starts.
+        if moved == 0 || is_final && (self.horizon == Horizon::Checkpoint || Some(payer) == self.agency) {
             Some(Funds { settled: moved, clean: moved, origin: Origin::Clean })
         } else if lattice.is_cheat(payer) {
             Some(Funds::none(Origin::Cheat))

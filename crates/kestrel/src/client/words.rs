@@ -52,6 +52,9 @@ pub(super) fn status(status: &Value) -> String {
     let state = match status["settlement"].as_str() {
         _ if !status["equivocation"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
         _ if status["storage_full"] == true => "the disk is full".into(),
+        _ if !status["uncounted_checkpoint"].is_null() => {
+            format!("lacks blocks for checkpoint {}, so nothing more is final here", status["uncounted_checkpoint"])
+        }
         Some(settlement) => format!("ledger, {settlement}"),
         None if status["caught_up"] != true && status["may_sign"] == true => "far behind its neighbours".into(),
         None if status["caught_up"] != true => "catching up; it signs nothing until it has".into(),

@@ -43,7 +43,8 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
         let of_node = [
             ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.len())),
             ("provisional_blocks", "Blocks that are not final", lattice.provisional().into()),
-            ("waiting_blocks", "Blocks whose past is not all held", lattice.waiting().len() as i64),
+            ("waiting_blocks", "Blocks that cannot be decided until more arrive", lattice.waiting().len() as i64),
+            ("known_cheats", "Accounts that are proved to have cheated", lattice.cheats().len() as i64),
             ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),
             ("peers", "Links that are up", device.peers().len() as i64),
             ("older_peers", "Peers too old to link to", device.incompatible_peers().older as i64),

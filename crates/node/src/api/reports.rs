@@ -19,7 +19,8 @@ pub struct Status {
     blocks: u32,
     /// Those that are not final.
     provisional: u32,
-    /// Those whose past is not all held.
+    /// Those that cannot be decided until more arrive: a receive whose send is missing or waits, and a send that needs
+    /// the money of one.
     waiting: usize,
     /// Equal on two nodes that agree.
     digest: String,
@@ -82,10 +83,12 @@ struct Merge {
 pub struct Account {
     /// In cents, after all its winners.
     balance: u64,
-    /// In cents, after its anchored blocks.
+    /// In cents, after its anchored blocks, and without the money of a receive whose send is not anchored yet.
     final_balance: u64,
     /// Whether it has signed two blocks with one sequence number.
     forked: bool,
+    /// Whether it has done that, or has signed two receives of one send.
+    cheat: bool,
 }
 
 /// What this node holds
@@ -156,6 +159,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
             balance: lattice.balance(account),
             final_balance: lattice.final_balance(account),
             forked: lattice.is_forked(account),
+            cheat: lattice.is_cheat(account),
         })
     });
     account.await?.map(Json)

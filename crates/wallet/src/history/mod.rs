@@ -1,13 +1,16 @@
 //! One account's payments as its owner sees them: those it made, and those made to it, claimed or not.
 //!
 //! The lattice has no index by payee, and a phone that nobody looks at should not pay for one. So a [`History`] is
-//! built on demand, a slice at a time, and afterwards looks only at new blocks and at payments that can still change.
+//! built on demand, a slice at a time, from her own chain and the sends that nobody has claimed. Afterwards it looks
+//! only at new blocks and at payments that can still change.
 
 mod advice;
+mod backlog;
 
 use std::collections::BTreeSet;
 
 pub use advice::{Advice, Outlook};
+use backlog::Backlog;
 use kestrel_lattice::{Acct, BlockStatus, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
 use crate::Wallet;
@@ -105,15 +108,17 @@ pub struct Money {
     pub lost: u64,
     /// The part of `lost` that is final.
     pub lost_for_good: u64,
-    /// `provisional`, what can flip of `unclaimed`, and `lost`. This is what a limit is set on.
+    /// `provisional`, what she counts on that is unclaimed and can flip, and `lost`. This is what a limit is set on.
     pub at_risk: u64,
 }
 
 /// One account's payments, each with a number that counts them in order of arrival.
 pub struct History {
     account: Acct,
-    /// Every block below this has been looked at.
-    scanned: u32,
+    /// Those of the blocks held at the first look that concern her, until they have been looked at.
+    backlog: Backlog,
+    /// Every other block below this has been looked at. None before the first look.
+    scanned: Option<u32>,
     /// The owner's highest sequence number among them.
     height: u32,
     /// In order of arrival.
@@ -135,14 +140,16 @@ impl History {
     /// A history that has looked at no block yet.
     pub fn new(account: Acct) -> Self {
         let (entries, order, unsettled) = Default::default();
+        let (backlog, money) = Default::default();
         Self {
             account,
-            scanned: 0,
+            backlog,
+            scanned: None,
             height: 0,
             entries,
             order,
             unsettled,
-            money: Money::default(),
+            money,
             lost_in_closed: 0,
             version: 0,
         }
@@ -150,8 +157,20 @@ impl History {
 
     /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
     pub fn scan(&mut self, lattice: &Lattice<impl BlockStore>, most: u32) -> bool {
-        let end = lattice.refs(self.scanned..lattice.len()).nth(most as usize).map_or(lattice.len(), |at| at.0);
-        for at in lattice.refs(self.scanned..end) {
+        let from = *self.scanned.get_or_insert(lattice.len());
+        if let Some(slice) = self.backlog.next_slice(lattice, self.account, from, most) {
+            self.add(lattice, slice);
+            return false;
+        }
+        let end = lattice.len().min(from.saturating_add(most));
+        self.add(lattice, lattice.refs(from..end));
+        self.scanned = Some(end);
+        end == lattice.len()
+    }
+
+    /// Lists those of these blocks that are her payments. They come in order of arrival.
+    fn add(&mut self, lattice: &Lattice<impl BlockStore>, blocks: impl IntoIterator<Item = Ref>) {
+        for at in blocks {
             let record = lattice.fields(at);
             let is_own = record.account == self.account;
             self.height = self.height.max(if is_own { record.seq } else { 0 });
@@ -170,8 +189,6 @@ impl History {
             self.order.insert((turn, number));
             self.entries.push(Entry { at, turn, direction, other, cents, state, relied_on: 0, changed, flipped: 0 });
         }
-        self.scanned = end;
-        end == lattice.len()
     }
 
     /// Brings the payments that can change up to date. Blocks below `durable` are on this device's disk.
@@ -179,7 +196,8 @@ impl History {
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let entry = &mut self.entries[*number as usize];
-            let (state, claim) = (entry.observe(lattice, durable, wallet), lattice.claim(entry.at));
+            let claim = lattice.claim(entry.at);
+            let state = entry.observe(lattice, claim, durable, wallet);
             if entry.direction == Direction::In {
                 // Nearly every payment is fully relied on after its first review, and is then not read again.
                 if let Some(claim) = claim.filter(|_| !entry.state.claimed || entry.relied_on < entry.cents) {
@@ -249,7 +267,7 @@ impl Money {
             Direction::In | Direction::Mint => add(&mut self.provisional, moved, claimed && !status.is_final),
         }
         add(&mut self.unclaimed, moved, is_due);
-        add(&mut self.at_risk, moved, is_due && !status.is_final);
+        add(&mut self.at_risk, moved, (is_due || entry.relied_on > 0 && !claimed) && !status.is_final);
         add(&mut self.lost, entry.lost(), true);
         add(&mut self.lost_for_good, entry.lost(), status.is_final);
     }
@@ -268,10 +286,10 @@ impl Entry {
     }
 
     /// How it stands now.
-    fn observe(&self, lattice: &Lattice<impl BlockStore>, durable: u32, wallet: &Wallet) -> State {
+    fn observe(&self, lattice: &Lattice<impl BlockStore>, claim: Option<Ref>, durable: u32, wallet: &Wallet) -> State {
         let status = lattice.status(self.at);
         let moved = if status.verdict == Verdict::Applied { self.cents } else { lattice.moved(self.at) };
-        let claimed = moved > 0 && (self.direction == Direction::Mint || lattice.claim(self.at).is_some());
+        let claimed = moved > 0 && (self.direction == Direction::Mint || claim.is_some());
         let saved = match self.direction {
             // A block is on its payer's disk before it leaves there.
             Direction::In => Some(self.at.0 < durable),

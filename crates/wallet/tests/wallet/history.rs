@@ -120,3 +120,26 @@ fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
     let latest_first: Vec<u64> = history.before(History::END).map(|number| history.entries()[number].cents).collect();
     assert_eq!(latest_first, [5, 60]);
 }
+
+#[test]
+fn a_history_that_is_begun_late_has_the_same_payments() {
+    let mut town = Town::new(&[50, 50, 50]);
+    let (mut early, owner) = (History::new(town.account(1)), wallet(&town, 1));
+    look(&town, &mut early, &owner, u32::MAX);
+    for cents in 1..5 {
+        town.pay(2, 1, cents);
+        town.pay(1, 3, cents);
+        town.send(3, 2, cents);
+    }
+    town.anchor();
+    let [unclaimed, own] = [(3, 1), (1, 2)].map(|(payer, payee)| town.send(payer, payee, 7));
+    town.pay(2, 1, 8);
+    town.fork(3, &unclaimed, true);
+    town.fork(1, &own, true);
+    let mut late = History::new(town.account(1));
+    let payments = [&mut early, &mut late].map(|history| {
+        look(&town, history, &owner, u32::MAX);
+        history.entries().iter().map(|entry| (entry.at, entry.turn, entry.state)).collect::<Vec<_>>()
+    });
+    assert_eq!((payments[0].len(), &payments[0]), (13, &payments[1]));
+}

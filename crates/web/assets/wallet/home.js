@@ -83,13 +83,14 @@ function history(watch) {
 }
 
 function row(payment) {
-  const { id, direction, amount, time, stage: name } = payment;
+  const { id, direction, amount, moved, time, stage: name } = payment;
   const doubt = direction === "in" && payment.can_flip && (payment.payer_forked ? "check-forked" : payment.origin === "cheat" && "check-origin-cheat");
+  const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },
       faceOf(payment.with),
       h("div.grow", {},
-        h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("bdi.sum", {}, change(direction === "out" ? -amount : amount))),
+        h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered")),
         h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))

@@ -74,9 +74,10 @@ function origin(payment, isCaughtUp) {
   return isCaughtUp ? h("li.good", {}, icon("yes"), t("check-never-forked")) : warn("check-behind", "wait");
 }
 
+/** How much of it the payer's settled money covers. */
 function cover({ covered, amount }) {
-  if (covered === amount) return h("li.good", {}, icon("yes"), t("check-covered-all"));
-  return h("li.plain", {}, icon("provisional"), covered > 0 ? t("check-covered-part", { covered: money(covered) }) : t("check-covered-none"));
+  const isWhole = covered === amount;
+  return h(`li.${isWhole ? "good" : "plain"}`, {}, icon(isWhole ? "yes" : "provisional"), t("check-covered", { covered: money(covered) }));
 }
 
 /** Paying the whole amount again would pay the recovered part twice. */
