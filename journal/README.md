@@ -6,7 +6,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | Entry | The decision |
 |---|---|---|
 | **The core** | [rule](rule.md) | Rewind accounts and play them forward in causal order. |
-| | [store](store.md) | One memory-mapped log, and a diary in triplicate. |
+| | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |

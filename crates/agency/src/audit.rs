@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::compensation::{Decision, losses_csv};
 use crate::evidence::{self, Piece};
-use crate::{Losses, Money, Postings, Trail};
+use crate::{LossSearch, Losses, Money, Postings};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
 const CHUNK: usize = 1 << 14;
@@ -112,7 +112,7 @@ impl Audit {
         checkpoints.iter().for_each(|checkpoint| _ = lattice.insert_checkpoint(checkpoint));
         lattice.update();
         lattice.equivocation().map_or(Ok(()), |number| Err(Finding::Equivocation(number)))?;
-        Ok(Self { losses: Trail::whole(&lattice), lattice })
+        Ok(Self { losses: LossSearch::whole(&lattice), lattice })
     }
 
     /// Requires one row for each anchored block, checkpoint by checkpoint and in each account's order. Accounts may

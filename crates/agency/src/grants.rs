@@ -82,14 +82,14 @@ pub struct NoHeader;
 
 /// The rows of a file.
 #[derive(Debug, Default)]
-pub struct Sheet {
+pub struct GrantFile {
     /// Those that are sound.
     pub grants: Vec<Grant>,
     /// The others, by line.
     pub faults: Vec<(u64, Fault)>,
 }
 
-impl Sheet {
+impl GrantFile {
     /// Reads a file for this programme.
     pub fn read(programme: &str, file: &[u8]) -> Result<Self, NoHeader> {
         let mut reader = csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(file);
@@ -98,7 +98,7 @@ impl Sheet {
         let (address, cents) = column("address").zip(column("cents")).ok_or(NoHeader)?;
         let [reference, cheat, cap] = ["reference", "double_spender", "cap"].map(column);
 
-        let (mut sheet, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
+        let (mut rows, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
         for row in reader.byte_records() {
             let row = row.expect("bytes in memory, with any number of columns, always read");
             let line = lines.at(row.position().map_or(0, |position| position.byte() as usize));
@@ -128,11 +128,11 @@ impl Sheet {
                 }
             };
             match read() {
-                Ok(grant) => sheet.grants.push(grant),
-                Err(fault) => sheet.faults.push((line, fault)),
+                Ok(grant) => rows.grants.push(grant),
+                Err(fault) => rows.faults.push((line, fault)),
             }
         }
-        Ok(sheet)
+        Ok(rows)
     }
 }
 
@@ -180,8 +180,8 @@ mod tests {
             "\u{feff}Cents,name,Address\r\n100,\"Amal,\r\nof Dar\", {a}\r\n\r\n12.50,,{b}\r\n12,50,,{b}\r\n0,,{b}\r\n\
              ,,\r\n7,,{b}x\r\n200,,{upper}\r\n300,,{b}"
         );
-        let sheet = Sheet::read("May", file.as_bytes()).unwrap();
-        let paid: Vec<_> = sheet.grants.iter().map(|grant| (grant.line, grant.amount.cents())).collect();
+        let rows = GrantFile::read("May", file.as_bytes()).unwrap();
+        let paid: Vec<_> = rows.grants.iter().map(|grant| (grant.line, grant.amount.cents())).collect();
         assert_eq!(paid, [(2, 100), (11, 300)]);
         let faults = [
             (5, Fault::Amount),
@@ -190,14 +190,14 @@ mod tests {
             (9, Fault::Address),
             (10, Fault::Duplicate(2)),
         ];
-        assert_eq!(sheet.faults, faults);
-        assert!(Sheet::read("May", format!("{a},100").as_bytes()).is_err());
+        assert_eq!(rows.faults, faults);
+        assert!(GrantFile::read("May", format!("{a},100").as_bytes()).is_err());
     }
 
     #[test]
     fn a_grant_is_named_by_programme_payee_and_reference_alone() {
         let to = Address([1; 32]);
-        let key = |programme, file: String| Sheet::read(programme, file.as_bytes()).unwrap().grants[0].request;
+        let key = |programme, file: String| GrantFile::read(programme, file.as_bytes()).unwrap().grants[0].request;
         let may = key("May rice", format!("address,cents\n{to},5"));
         assert_eq!(may, key(" may  Rice", format!("cents,address,reference\n\n9,{to},")));
         assert_ne!(may, key("June rice", format!("address,cents\n{to},5")));

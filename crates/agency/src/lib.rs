@@ -2,10 +2,10 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | [`paper`] | the three texts that people carry in order to enrol |
+//! | [`enrolment`] | the three texts that people carry in order to enrol |
 //! | [`grants`] | reading a file of grants |
 //! | [`Money`] | where all the money is |
-//! | [`Trail`], [`DoubleSpend`] | what each double spend did, and who lost how much |
+//! | [`LossSearch`], [`DoubleSpend`] | what each double spend did, and who lost how much |
 //! | [`compensation`] | how much of that the agency pays |
 //! | [`Postings`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
@@ -14,16 +14,16 @@
 
 pub mod audit;
 pub mod compensation;
+pub mod enrolment;
 mod evidence;
 pub mod grants;
 mod losses;
 mod money;
-pub mod paper;
 mod postings;
-mod trail;
+mod search;
 
 pub use evidence::Evidence;
 pub use losses::{DoubleSpend, Fate, Flow, Losses};
 pub use money::Money;
 pub use postings::Postings;
-pub use trail::Trail;
+pub use search::LossSearch;

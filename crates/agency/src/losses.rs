@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use kestrel_lattice::{Address, BlockId};
 
 use crate::compensation::{self, Loss};
-use crate::trail::{Found, Step};
+use crate::search::{Found, Step};
 
 /// All the damage that is known.
 #[derive(Debug, Clone, PartialEq, Eq)]

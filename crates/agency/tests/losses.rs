@@ -3,7 +3,7 @@
 
 use kestrel_agency::audit::{Audit, Finding};
 use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
-use kestrel_agency::{Evidence, Fate, Money, Postings, Trail};
+use kestrel_agency::{Evidence, Fate, LossSearch, Money, Postings};
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Posting};
@@ -27,10 +27,10 @@ fn spend_for_good(town: &mut Town, payer: usize, payee: usize, cents: u64) {
 
 /// The file of losses as (victim, lost, payable). The search must give the same in the smallest steps.
 fn claims(town: &Town) -> Vec<(usize, u64, u64)> {
-    let mut trail = Trail::start(&town.lattice);
-    while !trail.step(&town.lattice, 1) {}
-    let losses = trail.finish();
-    assert_eq!(losses, Trail::whole(&town.lattice));
+    let mut search = LossSearch::start(&town.lattice);
+    while !search.step(&town.lattice, 1) {}
+    let losses = search.finish();
+    assert_eq!(losses, LossSearch::whole(&town.lattice));
     let number = |address| town.heads.iter().position(|head| head.account == address).unwrap();
     let mut rows: Vec<_> = losses.claims.iter().map(|loss| (number(loss.victim), loss.lost, loss.payable)).collect();
     rows.sort_unstable();
@@ -54,7 +54,7 @@ fn a_loss_moves_on_with_the_money_and_is_payable_once_final() {
     town.pay(CHEAT, 4, 100);
     town.pay(4, 5, 70);
     town.pay(5, 6, 70);
-    assert_eq!((Trail::whole(&town.lattice).double_spends[0].lost(), payable(&town)), (100, vec![]));
+    assert_eq!((LossSearch::whole(&town.lattice).double_spends[0].lost(), payable(&town)), (100, vec![]));
     town.anchor();
     assert_eq!(payable(&town), [(4, 30), (6, 70)]);
     town.pay(6, 5, 10);
@@ -84,7 +84,8 @@ fn a_cheat_cannot_sign_a_loss_that_no_phone_would_have_believed() {
     town.pay(5, 6, 1_000_000);
     town.anchor();
     assert_eq!(payable(&town), [(4, 50), (6, 40)]);
-    let fates: Vec<Fate> = Trail::whole(&town.lattice).double_spends[0].flows.iter().map(|flow| flow.fate).collect();
+    let fates: Vec<Fate> =
+        LossSearch::whole(&town.lattice).double_spends[0].flows.iter().map(|flow| flow.fate).collect();
     use Fate::*;
     assert_eq!(fates, [Unclaimed, Unclaimed, Taken, Taken, Uncovered, Taken]);
 }
@@ -192,7 +193,7 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
     let mut reader = Postings::start(&town.lattice);
     let rows = std::iter::from_fn(|| reader.step(&town.lattice)).flatten().map(|row| row.to_string());
     let rows: Vec<String> = [Posting::HEADER.into()].into_iter().chain(rows).collect();
-    let losses = losses_csv(&Trail::whole(&town.lattice).claims);
+    let losses = losses_csv(&LossSearch::whole(&town.lattice).claims);
     assert!(rows.last().unwrap().ends_with(",-9,9") && losses.ends_with(",100,100\n"));
 
     let audit = Audit::of(network, &evidence[..]).unwrap();

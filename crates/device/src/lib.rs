@@ -62,7 +62,7 @@ pub struct Device<D: Disk> {
     /// The latest time that it was told, and when it next wants waking.
     clock: Clock,
     actions: Vec<Action>,
-    /// The blocks below this are durable in the log, or are this wallet's own and in its diary.
+    /// The blocks below this are durable in the log, or are this wallet's own and in its wallet log.
     grounded: u32,
     /// The log has a block of this wallet's that may not be durable there. Tools read only the log.
     must_sync: bool,
@@ -81,12 +81,12 @@ pub struct Device<D: Disk> {
 
 struct Owner<D: Disk> {
     wallet: Wallet,
-    diary: WalletLog<D::File>,
+    wallet_log: WalletLog<D::File>,
     recall: recall::Recall,
     /// How many payments of each payer have been claimed lately.
     claimed: Meter,
     last_signed: Option<BlockId>,
-    /// Whether a block has been signed since the diary was last synced.
+    /// Whether a block has been signed since the wallet log was last synced.
     has_signed: bool,
 }
 
@@ -112,15 +112,21 @@ impl<D: Disk> Device<D> {
         if let Some(open) = identity.enrolment.clone().map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
             let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
-            let (diary, notes) = WalletLog::open(&mut disk, &identity.address())?;
-            must_sync = !notes.is_empty();
-            for note in notes {
-                wallet.record(&mut lattice, note);
+            let (wallet_log, entries) = WalletLog::open(&mut disk, &identity.address())?;
+            must_sync = !entries.is_empty();
+            for entry in entries {
+                wallet.record(&mut lattice, entry);
             }
             lattice.update();
             let recall = recall::Recall::new(lattice.store().is_caught_up());
-            owner =
-                Some(Owner { wallet, diary, recall, claimed: paying::claims(), last_signed: None, has_signed: false });
+            owner = Some(Owner {
+                wallet,
+                wallet_log,
+                recall,
+                claimed: paying::claims(),
+                last_signed: None,
+                has_signed: false,
+            });
         }
         let ledger = (identity.key.public() == *network.ledger()).then(settlement::Ledger::new);
         let role = Role::of(network, &identity.address());
@@ -230,7 +236,7 @@ impl<D: Disk> Device<D> {
     /// Makes durable all that has been written.
     pub fn sync(&mut self) -> io::Result<()> {
         self.lattice.store_mut().sync()?;
-        self.owner.as_mut().map_or(Ok(()), |owner| owner.diary.sync())
+        self.owner.as_mut().map_or(Ok(()), |owner| owner.wallet_log.sync())
     }
 
     /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts.
@@ -331,11 +337,11 @@ impl<D: Disk> Device<D> {
         gossip::Sender { peer, allowance: self.budgets.allowance(self.clock.now(), &self.lattice, &key) }
     }
 
-    /// Writes the log, once the diary is sure of every block in it that was signed here.
+    /// Writes the log, once every block in it that was signed here is durable in the wallet log.
     fn commit(&mut self) {
         if let Some(owner) = self.owner.as_mut().filter(|owner| owner.has_signed) {
             owner.has_signed = false;
-            self.failure = self.failure.take().or(owner.diary.sync().err());
+            self.failure = self.failure.take().or(owner.wallet_log.sync().err());
         }
         if self.failure.is_some() {
             return;

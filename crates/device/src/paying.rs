@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::Meter;
-use kestrel_wallet::{Note, Order, Refusal, Wallet};
+use kestrel_wallet::{LogEntry, Order, Refusal, Wallet};
 
 use super::Device;
 
@@ -83,23 +83,23 @@ impl<D: Disk> Device<D> {
             let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| {
                 owner.wallet.claim(&self.lattice, |payer| owner.claimed.take(self.clock.now(), payer))
             });
-            if receive.is_none_or(|note| self.sign(note).is_err()) {
+            if receive.is_none_or(|entry| self.sign(entry).is_err()) {
                 return;
             }
         }
     }
 
-    pub(super) fn sign(&mut self, note: Note) -> Result<BlockId, Refusal> {
-        let at = self.sign_quietly(note)?;
+    pub(super) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+        let at = self.sign_quietly(entry)?;
         self.gossip.announce(at, None);
         Ok(self.lattice.id(at))
     }
 
     /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
-    /// the block's past, its note in the diary, and the block in the log. Otherwise recovery could find a receive
+    /// the block's past, its entry in the wallet log, and the block in the log. Otherwise recovery could find a receive
     /// without its send, or a payment without the key that stops a retry from paying again.
-    pub(super) fn sign_quietly(&mut self, note: Note) -> Result<Ref, Refusal> {
-        let Note::Signed { block, .. } = &note else { unreachable!("the wallet proposes only blocks") };
+    pub(super) fn sign_quietly(&mut self, entry: LogEntry) -> Result<Ref, Refusal> {
+        let LogEntry::Signed { block, .. } = &entry else { unreachable!("the wallet proposes only blocks") };
         let id = self.lattice.network().id(block);
         let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
@@ -108,13 +108,13 @@ impl<D: Disk> Device<D> {
             self.sync_log();
         }
         let owner = self.owner.as_mut().expect("only a wallet signs");
-        if self.storage_full || self.failure.is_some() || owner.diary.write(&note).is_err() {
+        if self.storage_full || self.failure.is_some() || owner.wallet_log.write(&entry).is_err() {
             return Err(Refusal::StorageFull);
         }
         (owner.last_signed, owner.has_signed) = (Some(id), true);
         self.must_sync = true;
         self.grounded += u32::from(self.grounded == self.lattice.len());
-        owner.wallet.record(&mut self.lattice, note);
+        owner.wallet.record(&mut self.lattice, entry);
         self.lattice.update();
         Ok(self.lattice.find(&id).expect("a new block follows a held one"))
     }

@@ -10,7 +10,7 @@ use kestrel_lattice::{BlockId, Proof, Ref};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, missing_funds};
 use kestrel_sync::{Peer, Run, Timer};
-use kestrel_wallet::{Note, Receipt};
+use kestrel_wallet::{LogEntry, Receipt};
 
 use super::{Action, Device, Message, Offence};
 
@@ -99,10 +99,10 @@ impl<D: Disk> Device<D> {
         if !receipt.is_from(&neighbour.key) {
             return Err(Offence::Receipt);
         }
-        let note = Note::Saved { witness: neighbour.key, receipt };
-        // If this note is lost, the wallet just asks again after its next start.
-        _ = owner.diary.write(&note);
-        self.actions.extend(owner.wallet.record(&mut self.lattice, note).into_iter().map(Action::Saved));
+        let entry = LogEntry::Saved { witness: neighbour.key, receipt };
+        // If this entry is lost, the wallet just asks again after its next start.
+        _ = owner.wallet_log.write(&entry);
+        self.actions.extend(owner.wallet.record(&mut self.lattice, entry).into_iter().map(Action::Saved));
         self.neighbours.values_mut().for_each(|neighbour| neighbour.witness.spared_since = None);
         Ok(())
     }

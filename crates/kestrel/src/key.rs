@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_agency::paper::Paper;
+use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::SecretKey;
 use kestrel_node::files::{self, KeyFile};
-use kestrel_wallet::{Identity, safekeeping};
+use kestrel_wallet::{Identity, keystore};
 
 use crate::spinner::busy;
 
@@ -31,8 +31,8 @@ pub enum Command {
     /// Take a kiosk's voucher, or the agency's certificate, into a key file
     Accept {
         /// What `kestrel enrol` or `kestrel certify` printed, or a file that holds it
-        #[arg(value_name = "VOUCHER", value_parser = paper)]
-        answer: Paper,
+        #[arg(value_name = "VOUCHER", value_parser = enrolment_text)]
+        answer: EnrolmentText,
         #[command(flatten)]
         file: Args,
         /// The network's public keys
@@ -89,7 +89,7 @@ pub fn run(command: Command) -> Result<()> {
             eprintln!("Write down its recovery phrase: kestrel key phrase --key {}", new.file.key.display());
         }
         Command::Address { key } => println!("{}", KeyFile::read(&key)?.public.address()),
-        Command::Public { key } => println!("{}", Paper::Key(KeyFile::read(&key)?.public)),
+        Command::Public { key } => println!("{}", EnrolmentText::Key(KeyFile::read(&key)?.public)),
         Command::Accept { answer, file, network } => accept(answer, &file, &network)?,
         Command::Phrase(file) => print_phrase(&file.open()?.key),
         Command::Restore(args) => restore(&args)?,
@@ -128,8 +128,8 @@ impl NewFile {
     }
 }
 
-/// A paper on the command line, or in the file that is named there.
-pub fn paper(text: &str) -> Result<Paper> {
+/// A key, voucher or certificate on the command line, or in the file that is named there.
+pub fn enrolment_text(text: &str) -> Result<EnrolmentText> {
     let is_inline = text.trim_start().starts_with("kestrel-") && !Path::new(text).is_file();
     Ok(if is_inline { text.parse()? } else { std::fs::read_to_string(text).context("no such file")?.parse()? })
 }
@@ -149,12 +149,14 @@ pub fn new_passphrase(file: Option<&Path>, lock: bool) -> Result<Option<String>>
     Ok(passphrase)
 }
 
-fn accept(answer: Paper, args: &Args, network: &Path) -> Result<()> {
+fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
     let (enrolment, role) = match answer {
-        Paper::Voucher(enrolment) => (*enrolment, "enrolled"),
-        Paper::Certificate(it) => (network.enrol(&args.open()?.key, Some(it), file.public), "a registrar"),
-        Paper::Key(_) => bail!("that is a public key: give it to `kestrel enrol` at a kiosk, and accept the answer"),
+        EnrolmentText::Voucher(enrolment) => (*enrolment, "enrolled"),
+        EnrolmentText::Certificate(it) => (network.enrol(&args.open()?.key, Some(it), file.public), "a registrar"),
+        EnrolmentText::Key(_) => {
+            bail!("that is a public key: give it to `kestrel enrol` at a kiosk, and accept the answer")
+        }
     };
     ensure!(enrolment.key == file.public && network.enrols(&enrolment), "that is for another key, or another network");
     file.enrolment = Some(enrolment);
@@ -164,7 +166,7 @@ fn accept(answer: Paper, args: &Args, network: &Path) -> Result<()> {
 }
 
 fn print_phrase(key: &SecretKey) {
-    let words = safekeeping::phrase(key);
+    let words = keystore::phrase(key);
     if !std::io::stdout().is_terminal() {
         return println!("{}", words.join(" "));
     }
@@ -178,7 +180,7 @@ fn print_phrase(key: &SecretKey) {
 fn restore(Restore { new, network, peer, wait }: &Restore) -> Result<()> {
     new.check_is_free()?;
     let network = files::read_network(network)?;
-    let key = safekeeping::recover(&read_phrase()?)?;
+    let key = keystore::recover(&read_phrase()?)?;
     // The agency vouches for itself, and the ledger needs no voucher.
     let enrolment = if key.public() == *network.agency() {
         Some(network.enrol(&key, None, key.public()))

@@ -16,13 +16,13 @@ use crate::rig::{BINARY, Patience, Process, TRACE_HEADER, own_host};
 const PATIENCE: Patience = Patience { seconds: 120, pause_ms: 100 };
 
 /// A folder, a loopback address that no other test has, and the processes that were started there.
-struct Desk {
+struct Machine {
     running: BTreeMap<String, Process>,
     dir: tempfile::TempDir,
     host: String,
 }
 
-impl Desk {
+impl Machine {
     fn new() -> Self {
         Self { dir: tempfile::tempdir().unwrap(), host: own_host().to_string(), running: BTreeMap::new() }
     }
@@ -88,161 +88,162 @@ const AGENCY: &str = "kestrel node --network net/network.json --key net/keys/0.k
 
 #[test]
 fn the_operators_guide_works_as_it_is_written() {
-    let (mut desk, guide) = (Desk::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
+    let (mut machine, guide) = (Machine::new(), include_str!("../../../docs/operators-guide.md").replace("\\\n", ""));
     for line in guide.split("```sh\n").skip(1).flat_map(|block| block.split("```").next().unwrap().lines()) {
         match line.strip_suffix(" &") {
-            Some(node) => desk.start(node),
+            Some(node) => machine.start(node),
             // A script types faster than a new account travels from the kiosk to the agency.
-            None if line.starts_with("kestrel grants") => PATIENCE.until(|| desk.attempt(line).is_ok()),
-            None => _ = desk.run(line),
+            None if line.starts_with("kestrel grants") => PATIENCE.until(|| machine.attempt(line).is_ok()),
+            None => _ = machine.run(line),
         }
     }
-    PATIENCE.until(|| desk.get("relief/ledger", "console")["money"]["settled"] == 5000);
-    PATIENCE.until(|| desk.get("phone", "wallet")["money"]["final"] == 5000);
-    assert!(desk.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
-    assert_eq!(desk.get("relief/agency", "console")["money"]["issued"], 100_000);
+    PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["settled"] == 5000);
+    PATIENCE.until(|| machine.get("phone", "wallet")["money"]["final"] == 5000);
+    assert!(machine.run("kestrel mint 100000 --name 'First Appeal' --data relief/agency").contains("Nothing new"));
+    assert_eq!(machine.get("relief/agency", "console")["money"]["issued"], 100_000);
 
-    desk.refuses("kestrel mint 5 --name 'first appeal' --data relief/agency", "another amount");
-    desk.refuses("kestrel mint 5 --name mine --data kiosk", "only the agency");
-    desk.refuses("kestrel enrol phone.txt --data relief/ledger", "not a registrar");
-    desk.refuses("kestrel enrol phone.txt --data phone", "is a phone's");
-    desk.refuses("kestrel certify phone.txt --network relief/network.json --key kiosk.key", "not the key");
-    desk.refuses("kestrel key accept certificate.txt --network relief/network.json --key phone.key", "another key");
-    desk.refuses("kestrel create-network relief", "not empty");
+    machine.refuses("kestrel mint 5 --name 'first appeal' --data relief/agency", "another amount");
+    machine.refuses("kestrel mint 5 --name mine --data kiosk", "only the agency");
+    machine.refuses("kestrel enrol phone.txt --data relief/ledger", "not a registrar");
+    machine.refuses("kestrel enrol phone.txt --data phone", "is a phone's");
+    machine.refuses("kestrel certify phone.txt --network relief/network.json --key kiosk.key", "not the key");
+    machine.refuses("kestrel key accept certificate.txt --network relief/network.json --key phone.key", "another key");
+    machine.refuses("kestrel create-network relief", "not empty");
 
     // With the ledger gone a kiosk still enrols, and the agency can pay that phone once they are linked again.
-    desk.kill("relief/ledger");
-    desk.run("kestrel key new --key late.key && kestrel enrol $(kestrel key public --key late.key) --data kiosk");
-    desk.run("echo Badr,$(kestrel key address --key late.key),700 >> may.csv");
+    machine.kill("relief/ledger");
+    machine.run("kestrel key new --key late.key && kestrel enrol $(kestrel key public --key late.key) --data kiosk");
+    machine.run("echo Badr,$(kestrel key address --key late.key),700 >> may.csv");
     let pay = "kestrel grants may.csv --programme 'May food' --data relief/agency --pay";
-    desk.refuses(pay, "line 3: that account is not known");
-    desk.start(guide.lines().find(|line| line.starts_with("kestrel ledger")).unwrap().trim_end_matches('&'));
-    assert_eq!(desk.get("relief/ledger", "console")["gateways"].as_array().unwrap().len(), 2);
-    PATIENCE.until(|| desk.attempt(pay).is_ok());
-    PATIENCE.until(|| desk.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
+    machine.refuses(pay, "line 3: that account is not known");
+    machine.start(guide.lines().find(|line| line.starts_with("kestrel ledger")).unwrap().trim_end_matches('&'));
+    assert_eq!(machine.get("relief/ledger", "console")["gateways"].as_array().unwrap().len(), 2);
+    PATIENCE.until(|| machine.attempt(pay).is_ok());
+    PATIENCE.until(|| machine.get("relief/ledger", "console")["money"]["unclaimed"] == 700);
 }
 
 #[test]
 fn grants_are_paid_once_whatever_is_killed_or_lost() {
     const ROWS: usize = 12_000;
-    let mut desk = Desk::new();
-    desk.write(
+    let mut machine = Machine::new();
+    machine.write(
         "trace.csv",
         &(1..=20).fold(TRACE_HEADER.into(), |rows: String, n| rows + &format!("0,all,0,{n},1,1\n")),
     );
-    desk.run("kestrel forge trace.csv net --keys 0");
-    let accounts = desk.read("net/accounts.csv");
+    machine.run("kestrel forge trace.csv net --keys 0");
+    let accounts = machine.read("net/accounts.csv");
     let payees: Vec<&str> = accounts.lines().skip(2).map(|row| row.split_once(',').unwrap().1).collect();
     let rows: Vec<String> = (0..ROWS).map(|n| format!("{},{},{n}\n", payees[n % 20], 100 + n)).collect();
     let (file, total) = (format!("address,cents,reference\n{}", rows.concat()), (100..100 + ROWS).sum::<usize>());
-    desk.write("all.csv", &file);
-    desk.write("faulty.csv", &format!("{file}{}nobody,5,\n", rows[0]));
-    desk.start(LEDGER);
-    desk.start(AGENCY);
+    machine.write("all.csv", &file);
+    machine.write("faulty.csv", &format!("{file}{}nobody,5,\n", rows[0]));
+    machine.start(LEDGER);
+    machine.start(AGENCY);
 
     let pay = "kestrel grants all.csv --programme May --data net/all --pay";
-    desk.refuses(pay, &format!("`kestrel mint {total}`"));
-    desk.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total));
-    desk.refuses(
+    machine.refuses(pay, &format!("`kestrel mint {total}`"));
+    machine.run(&format!("kestrel mint {} --name appeal --data net/all", 2 * total));
+    machine.refuses(
         &pay.replace("all.csv", "faulty.csv"),
         "line 12002: a duplicate of line 2\nline 12003: that is not an address",
     );
-    assert!(desk.run(pay.trim_end_matches("--pay")).contains("dry run"));
-    assert_eq!(desk.get("net/all", "console")["money"]["unclaimed"], 0);
+    assert!(machine.run(pay.trim_end_matches("--pay")).contains("dry run"));
+    assert_eq!(machine.get("net/all", "console")["money"]["unclaimed"], 0);
 
     // First the client goes away after a batch, and then the node is killed after one.
-    let begin = |desk: &Desk| {
-        let answer = desk.request("net/all", "POST", "grants?programme=May").body(file.clone()).send().unwrap();
+    let begin = |machine: &Machine| {
+        let answer = machine.request("net/all", "POST", "grants?programme=May").body(file.clone()).send().unwrap();
         let mut lines = BufReader::new(answer.error_for_status().unwrap()).lines();
         lines.next().unwrap().unwrap();
         lines
     };
-    drop(begin(&desk));
-    let listening = begin(&desk);
-    desk.kill("net/all");
+    drop(begin(&machine));
+    let listening = begin(&machine);
+    machine.kill("net/all");
     drop(listening);
-    desk.start(AGENCY);
-    desk.write("all.csv", &format!("address,cents,reference\n{}", rows.iter().rev().cloned().collect::<String>()));
-    desk.run(pay);
-    assert!(desk.run(pay).contains("Paid 0 grants"));
-    assert_eq!(desk.get("net/ledger", "console")["money"]["unclaimed"], total);
+    machine.start(AGENCY);
+    machine.write("all.csv", &format!("address,cents,reference\n{}", rows.iter().rev().cloned().collect::<String>()));
+    machine.run(pay);
+    assert!(machine.run(pay).contains("Paid 0 grants"));
+    assert_eq!(machine.get("net/ledger", "console")["money"]["unclaimed"], total);
 
-    desk.kill("net/all");
-    desk.run("rm -r net/all");
-    desk.start(AGENCY);
-    desk.refuses(pay, "no record");
-    desk.refuses(&format!("kestrel mint {} --name appeal --data net/all", 2 * total), "no record");
-    assert!(desk.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
-    assert_eq!(desk.get("net/all", "console")["money"]["unclaimed"], total);
+    machine.kill("net/all");
+    machine.run("rm -r net/all");
+    machine.start(AGENCY);
+    machine.refuses(pay, "no record");
+    machine.refuses(&format!("kestrel mint {} --name appeal --data net/all", 2 * total), "no record");
+    assert!(machine.run(&format!("{pay} --skip-faults")).contains("Paid 0 grants"));
+    assert_eq!(machine.get("net/all", "console")["money"]["unclaimed"], total);
 }
 
 #[test]
 fn a_double_spend_is_exported_audited_and_made_good_once() {
-    let mut desk = Desk::new();
+    let mut machine = Machine::new();
     let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";
-    desk.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
-    desk.run("kestrel forge trace.csv net --keys 0,2,3");
-    desk.start(LEDGER);
-    desk.start(AGENCY);
+    machine.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
+    machine.run("kestrel forge trace.csv net --keys 0,2,3");
+    machine.start(LEDGER);
+    machine.start(AGENCY);
     for (key, side) in [(2, "west"), (3, "east")] {
         let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/{side}"));
-        desk.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
-        PATIENCE.until(|| desk.get(&format!("net/{side}"), "status")["provisional"] == 0);
+        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        PATIENCE.until(|| machine.get(&format!("net/{side}"), "status")["provisional"] == 0);
     }
-    PATIENCE.until(|| desk.get("net/ledger", "double-spends")["payable"] == 900);
+    PATIENCE.until(|| machine.get("net/ledger", "double-spends")["payable"] == 900);
 
-    desk.run("kestrel export out --network net/network.json --data net/ledger");
+    machine.run("kestrel export out --network net/network.json --data net/ledger");
     let audit = "kestrel audit out --network net/network.json";
-    assert!(desk.run(audit).contains("twice; others lost 9.00"));
-    let download = |name| desk.request("net/ledger", "GET", &format!("export/{name}")).send().unwrap().text().unwrap();
-    assert_eq!(download("losses.csv"), desk.read("out/losses.csv"));
-    for postings in [download("postings.csv"), desk.run("kestrel postings --data net/ledger")] {
-        desk.write("out/postings.csv", &postings);
-        desk.run(audit);
+    assert!(machine.run(audit).contains("twice; others lost 9.00"));
+    let download =
+        |name| machine.request("net/ledger", "GET", &format!("export/{name}")).send().unwrap().text().unwrap();
+    assert_eq!(download("losses.csv"), machine.read("out/losses.csv"));
+    for postings in [download("postings.csv"), machine.run("kestrel postings --data net/ledger")] {
+        machine.write("out/postings.csv", &postings);
+        machine.run(audit);
     }
     for (name, true_part, false_part) in [
         ("out/postings.csv", ",-900", ",-90"),
         ("out/losses.csv", ",600,", ",6000,"),
         ("out/losses.csv", ",900,", ",9000,"),
     ] {
-        let honest = desk.read(name);
-        desk.write(name, &honest.replace(true_part, false_part));
-        desk.refuses(audit, "FAILED");
-        desk.write(name, &honest);
+        let honest = machine.read(name);
+        machine.write(name, &honest.replace(true_part, false_part));
+        machine.refuses(audit, "FAILED");
+        machine.write(name, &honest);
     }
 
-    desk.run("kestrel mint 5000 --name losses --data net/all");
+    machine.run("kestrel mint 5000 --name losses --data net/all");
     let pay = "kestrel grants out/losses.csv --programme losses --data net/all --pay";
-    assert!(desk.run(pay).contains("Paid 2 grants") && desk.run(pay).contains("Paid 0 grants"));
-    assert_eq!(desk.get("net/all", "console")["money"]["reserve"], 4100);
+    assert!(machine.run(pay).contains("Paid 2 grants") && machine.run(pay).contains("Paid 0 grants"));
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
 }
 
 #[test]
 fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
-    let mut desk = Desk::new();
+    let mut machine = Machine::new();
     // Account 1 pays its 9.00 to 2, to 3 and to 4. The ledger hears of each in turn.
-    desk.write(
+    machine.write(
         "trace.csv",
         &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,s2,1,2,900,1\n1,s3,1,3,900,1\n1,s4,1,4,900,1\n"),
     );
-    desk.run("kestrel forge trace.csv net --keys 0,1,2,3,4");
-    desk.start(LEDGER);
-    desk.start(AGENCY);
-    desk.run("kestrel mint 5000 --name losses --data net/all");
-    let hear = |desk: &mut Desk, key: u64| {
+    machine.run("kestrel forge trace.csv net --keys 0,1,2,3,4");
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 5000 --name losses --data net/all");
+    let hear = |machine: &mut Machine, key: u64| {
         let gateway = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", &format!("net/s{key}"));
-        desk.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
-        PATIENCE.until(|| desk.get(&format!("net/s{key}"), "status")["provisional"] == 0);
-        PATIENCE.until(|| desk.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
-        desk.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"))
+        machine.start(&gateway.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}")));
+        PATIENCE.until(|| machine.get(&format!("net/s{key}"), "status")["provisional"] == 0);
+        PATIENCE.until(|| machine.get("net/ledger", "double-spends")["lost"] == 900 * (key - 2));
+        machine.run(&format!("kestrel export out{key} --network net/network.json --data net/ledger"))
     };
     let pay = |file: &str| format!("kestrel grants {file}.csv --programme {file} --data net/all --pay");
-    hear(&mut desk, 2);
-    hear(&mut desk, 3);
-    assert!(desk.run(&pay("out3/losses")).contains("Paid 1 grants"));
-    assert!(hear(&mut desk, 4).contains("9.00 of losses is payable.\n9.00 more is above the caps"));
-    desk.refuses(&pay("out4/losses"), "above his cap");
-    assert!(desk.run(&format!("{} --skip-faults", pay("out4/losses"))).contains("Paid 0 grants"));
+    hear(&mut machine, 2);
+    hear(&mut machine, 3);
+    assert!(machine.run(&pay("out3/losses")).contains("Paid 1 grants"));
+    assert!(hear(&mut machine, 4).contains("9.00 of losses is payable.\n9.00 more is above the caps"));
+    machine.refuses(&pay("out4/losses"), "above his cap");
+    assert!(machine.run(&format!("{} --skip-faults", pay("out4/losses"))).contains("Paid 0 grants"));
 
     let approve = |victim: u64, signer: u64| {
         format!(
@@ -251,19 +252,20 @@ fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
              --network net/network.json --key net/keys/{signer}.key"
         )
     };
-    desk.refuses(&approve(4, 4), "not the key");
-    desk.refuses(&approve(2, 0), "no final loss");
-    desk.refuses(&format!("{} --cents 901", approve(4, 0)), "lost only 9.00");
-    desk.run(&approve(4, 0));
-    desk.run(&approve(3, 0));
-    desk.refuses(&approve(4, 0), "already has a decision");
+    machine.refuses(&approve(4, 4), "not the key");
+    machine.refuses(&approve(2, 0), "no final loss");
+    machine.refuses(&format!("{} --cents 901", approve(4, 0)), "lost only 9.00");
+    machine.run(&approve(4, 0));
+    machine.run(&approve(3, 0));
+    machine.refuses(&approve(4, 0), "already has a decision");
     let audit = "kestrel audit out4 --network net/network.json";
-    assert!(desk.run(audit).contains("She has the receipt"));
-    assert!(desk.run(&pay("out4/decisions")).contains("Paid 1 grants"), "account 3 has had all that it lost");
+    assert!(machine.run(audit).contains("She has the receipt"));
+    assert!(machine.run(&pay("out4/decisions")).contains("Paid 1 grants"), "account 3 has had all that it lost");
     assert!(
-        desk.run(&pay("out4/decisions")).contains("Paid 0 grants") && desk.run(&pay("out4/losses")).contains("Paid 0")
+        machine.run(&pay("out4/decisions")).contains("Paid 0 grants")
+            && machine.run(&pay("out4/losses")).contains("Paid 0")
     );
-    assert_eq!(desk.get("net/all", "console")["money"]["reserve"], 3200);
-    desk.write("out4/decisions.csv", &desk.read("out4/decisions.csv").replace("Amal", "Badr"));
-    desk.refuses(audit, "FAILED");
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 3200);
+    machine.write("out4/decisions.csv", &machine.read("out4/decisions.csv").replace("Amal", "Badr"));
+    machine.refuses(audit, "FAILED");
 }

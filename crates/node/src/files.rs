@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_lattice::{Enrolment, Network, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
-use kestrel_wallet::safekeeping::Secret;
+use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
 
 /// A file that cannot be used.

@@ -62,7 +62,7 @@ pub enum Refusal {
 
 /// Something that the wallet must never forget.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Note {
+pub enum LogEntry {
     /// It signed a block.
     Signed {
         /// The block.
@@ -128,7 +128,7 @@ impl Wallet {
     }
 
     /// The latest payment that an order with an unknown key could be a retry of: one in this account's chain, with the
-    /// same payee and amount, that the wallet has no note of.
+    /// same payee and amount, that the wallet has no entry for.
     pub fn maybe_paid(&mut self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Option<BlockId> {
         let is_remembered = |id: &BlockId| self.saved.contains(id) || self.unsaved.contains(id);
         self.forgotten.find(lattice, self.account, (order.to, order.amount), is_remembered)
@@ -142,21 +142,21 @@ impl Wallet {
     }
 
     /// Proposes the send for an order that is not paid already.
-    pub fn pay(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
+    pub fn pay(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<LogEntry, Refusal> {
         Ok(self.sign(lattice, self.send(lattice, order)?, Some(order.request), None))
     }
 
     /// [`Wallet::pay`] without the BLS signature, which is most of the work. That saves bytes only where many
     /// accounts have a head to prove, and all grants are in one.
-    pub fn grant(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
+    pub fn grant(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<LogEntry, Refusal> {
         let block = self.send(lattice, order)?;
         let signature = self.key.sign(Domain::Block, &lattice.network().id(&block).hash);
         let signature = Signed { signature, bls: None };
-        Ok(Note::Signed { block, signature, request: Some(order.request), recovered: None })
+        Ok(LogEntry::Signed { block, signature, request: Some(order.request), recovered: None })
     }
 
     /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
-    pub fn mint(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<Note, Refusal> {
+    pub fn mint(&self, lattice: &Lattice<impl BlockStore>, order: &Order) -> Result<LogEntry, Refusal> {
         assert!(!self.orders.contains_key(&order.request), "one request never signs two blocks");
         let block = Block::after(&self.head(lattice).ok_or(Refusal::NotReady)?, Body::Mint { amount: order.amount });
         assert!(order.to == block.account && lattice.network().admits(&block).is_ok(), "only the agency mints");
@@ -184,7 +184,11 @@ impl Wallet {
 
     /// Proposes a receive for the next send that this account should claim, from a payer that `has_turn`. No send is
     /// claimed twice in one chain, since the first receive gets whatever its send moves later too.
-    pub fn claim(&mut self, lattice: &Lattice<impl BlockStore>, has_turn: impl FnMut(Address) -> bool) -> Option<Note> {
+    pub fn claim(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        has_turn: impl FnMut(Address) -> bool,
+    ) -> Option<LogEntry> {
         let head = self.head(lattice)?;
         let send = self.inbox.next(lattice, self.account, has_turn)?;
         let recovered = (lattice.status(send).verdict != Verdict::Applied).then(|| lattice.moved(send));
@@ -196,10 +200,10 @@ impl Wallet {
         self.recovered.get(send).copied()
     }
 
-    /// Takes in a note that is on the disk. Returns the payments that it saves.
-    pub fn record(&mut self, lattice: &mut Lattice<impl BlockStore>, note: Note) -> Vec<BlockId> {
-        match note {
-            Note::Signed { block, signature, request, recovered } => {
+    /// Takes in an entry that is on the disk. Returns the payments that it saves.
+    pub fn record(&mut self, lattice: &mut Lattice<impl BlockStore>, entry: LogEntry) -> Vec<BlockId> {
+        match entry {
+            LogEntry::Signed { block, signature, request, recovered } => {
                 self.recovered.extend(block.source_id().zip(recovered));
                 let id = lattice.network().id(&block);
                 let paid = match block.body {
@@ -215,7 +219,7 @@ impl Wallet {
                 self.place(lattice);
                 Vec::new()
             }
-            Note::Saved { receipt, .. } => {
+            LogEntry::Saved { receipt, .. } => {
                 // A receipt covers what is before its block too. Among winners, that is all with a lower number.
                 let wins =
                     |id: &BlockId| lattice.find(id).is_some_and(|at| lattice.winner(self.account, id.seq) == Some(at));
@@ -262,7 +266,7 @@ impl Wallet {
         block: Block,
         request: Option<Hash>,
         recovered: Option<u64>,
-    ) -> Note {
-        Note::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request, recovered }
+    ) -> LogEntry {
+        LogEntry::Signed { signature: self.key.sign_block(&lattice.network().id(&block)), block, request, recovered }
     }
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_agency::paper::Paper;
+use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::{Network, SecretKey};
 use kestrel_ledger::Postgres;
 use kestrel_node::files::{self, KeyFile};
@@ -31,8 +31,8 @@ pub struct Create {
 #[derive(clap::Args)]
 pub struct Certify {
     /// What `kestrel key public` printed at the kiosk, or a file that holds it
-    #[arg(value_name = "PUBLIC_KEY", value_parser = key::paper)]
-    applicant: Paper,
+    #[arg(value_name = "PUBLIC_KEY", value_parser = key::enrolment_text)]
+    applicant: EnrolmentText,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
@@ -72,10 +72,10 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
 }
 
 pub fn certify(Certify { applicant, network, agency }: &Certify) -> Result<()> {
-    let Paper::Key(kiosk) = applicant else { bail!("give what `kestrel key public` prints at the kiosk") };
+    let EnrolmentText::Key(kiosk) = applicant else { bail!("give what `kestrel key public` prints at the kiosk") };
     let (network, agency) = (files::read_network(network)?, agency.open()?.key);
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
     eprintln!("{} may now enrol phones. It takes this certificate with `kestrel key accept`.", kiosk.address());
-    println!("{}", Paper::Certificate(network.certify(&agency, *kiosk)));
+    println!("{}", EnrolmentText::Certificate(network.certify(&agency, *kiosk)));
     Ok(())
 }

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use kestrel_agency::paper::Paper;
+use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_lattice::Amount;
 use reqwest::Method;
 use serde_json::json;
@@ -30,8 +30,8 @@ pub enum Command {
     /// At a running kiosk, enrol a phone's key. Prints its voucher
     Enrol {
         /// What `kestrel key public` printed on the phone, or a file that holds it
-        #[arg(value_name = "PUBLIC_KEY", value_parser = key::paper)]
-        applicant: Paper,
+        #[arg(value_name = "PUBLIC_KEY", value_parser = key::enrolment_text)]
+        applicant: EnrolmentText,
         #[command(flatten)]
         node: Node,
     },
@@ -91,7 +91,7 @@ impl Node {
     }
 }
 
-fn enrol(api: &Api, applicant: &Paper) -> Result<()> {
+fn enrol(api: &Api, applicant: &EnrolmentText) -> Result<()> {
     let enrolled = api.send(api.request(Method::POST, "enrolments").json(&json!({ "key": applicant.to_string() })))?;
     let how = if enrolled["new"] == true { "Enrolled" } else { "Already enrolled:" };
     eprintln!("{how} {}. Its phone takes this voucher with `kestrel key accept`.", words::text(&enrolled["address"]));

@@ -20,7 +20,7 @@ pub enum Advice {
 
 /// What bears on the answer, beside the payment itself.
 #[derive(Debug, Clone, Copy)]
-pub struct Outlook {
+pub struct AdviceContext {
     /// If this device has not caught up, its not knowing of a cheat means nothing.
     pub caught_up: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
@@ -31,7 +31,7 @@ pub struct Outlook {
     pub limit: u64,
 }
 
-impl Outlook {
+impl AdviceContext {
     /// `origin` is that of the payment's money. The answer is never [`Advice::Accept`] for want of knowing better.
     pub fn advise(&self, payment: &State, origin: Origin) -> Advice {
         match payment.stage() {

@@ -9,7 +9,7 @@ mod backlog;
 
 use std::collections::BTreeSet;
 
-pub use advice::{Advice, Outlook};
+pub use advice::{Advice, AdviceContext};
 use backlog::Backlog;
 use kestrel_lattice::{Acct, BlockStatus, BlockStore, Lattice, LocalBody, Ref, Verdict};
 

@@ -1,14 +1,14 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body};
-use kestrel_wallet::history::{Advice, Entry, History, Money, Outlook, Stage};
+use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
-use kestrel_wallet::{Note, Receipt, Wallet};
+use kestrel_wallet::{LogEntry, Receipt, Wallet};
 
 use crate::signing::order;
 use crate::{claim_all, record, wallet};
 
-const OUTLOOK: Outlook = Outlook { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
+const CONTEXT: AdviceContext = AdviceContext { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
 
 /// Brings a history up to date, and returns its newest payment.
 fn look(town: &Town, history: &mut History, wallet: &Wallet, durable: u32) -> Entry {
@@ -30,18 +30,18 @@ fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
     let (mut history, mut stall) = (History::new(town.account(1)), wallet(&town, 1));
     town.send(0, 1, 60);
     let state = look(&town, &mut history, &stall, 0).state;
-    assert_eq!((state.stage(), OUTLOOK.advise(&state, Origin::Clean)), (Stage::Sending, Advice::Wait));
+    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean)), (Stage::Sending, Advice::Wait));
     let state = look(&town, &mut history, &stall, u32::MAX).state;
-    assert_eq!((state.stage(), OUTLOOK.advise(&state, Origin::Clean)), (Stage::Saved, Advice::Accept));
+    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean)), (Stage::Saved, Advice::Accept));
     assert_eq!(history.money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
 
     claim_all(&mut town, &mut stall);
     let state = look(&town, &mut history, &stall, u32::MAX).state;
     assert_eq!(state.stage(), Stage::Provisional);
     assert_eq!(history.money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
-    assert_eq!(Outlook { at_risk: 101, ..OUTLOOK }.advise(&state, Origin::Clean), Advice::Risky);
-    assert_eq!(Outlook { caught_up: false, ..OUTLOOK }.advise(&state, Origin::Clean), Advice::Wait);
-    assert_eq!([Origin::Untraced, Origin::Cheat].map(|origin| OUTLOOK.advise(&state, origin)), [Advice::Risky; 2]);
+    assert_eq!(AdviceContext { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean), Advice::Risky);
+    assert_eq!(AdviceContext { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean), Advice::Wait);
+    assert_eq!([Origin::Untraced, Origin::Cheat].map(|origin| CONTEXT.advise(&state, origin)), [Advice::Risky; 2]);
 
     let version = history.version();
     look(&town, &mut history, &stall, u32::MAX);
@@ -52,11 +52,12 @@ fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
 fn the_owners_payment_is_sending_until_a_witness_has_it() {
     let mut town = Town::new(&[60, 0]);
     let (mut history, mut owner) = (History::new(town.account(1)), wallet(&town, 1));
-    let note = owner.pay(&town.lattice, &order(&town, 1, 2, 60)).unwrap();
-    record(&mut town, &mut owner, note);
+    let signed = owner.pay(&town.lattice, &order(&town, 1, 2, 60)).unwrap();
+    record(&mut town, &mut owner, signed);
     assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Sending);
-    let note = Note::Saved { witness: town.keys[2].public(), receipt: Receipt::sign(&town.keys[2], town.heads[1]) };
-    record(&mut town, &mut owner, note);
+    let signed =
+        LogEntry::Saved { witness: town.keys[2].public(), receipt: Receipt::sign(&town.keys[2], town.heads[1]) };
+    record(&mut town, &mut owner, signed);
     assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Saved);
     assert_eq!(look(&town, &mut History::new(town.account(1)), &wallet(&town, 1), u32::MAX).state.saved, None);
 }
@@ -69,10 +70,10 @@ fn a_fork_is_a_warning_and_losing_it_is_a_flip_that_counts_against_her_limit() {
     assert_eq!(look(&town, &mut history, &stall, u32::MAX).flipped, 0);
     town.fork(1, &paid, false);
     let entry = look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!((OUTLOOK.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Risky, 0));
+    assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Risky, 0));
     town.fork(1, &paid, true);
     let entry = look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!((OUTLOOK.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Refuse, history.version()));
+    assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Refuse, history.version()));
     assert_eq!(history.money(), Money { lost: 60, at_risk: 60, ..Money::default() });
 
     town.anchor();

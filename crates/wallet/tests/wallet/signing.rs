@@ -47,8 +47,8 @@ fn a_waiting_receive_stops_nothing_and_a_waiting_send_stops_only_sends() {
     let mut owner = wallet(&town, 1);
     town.sign(1, Body::Receive { source: BlockId { seq: 9, ..town.heads[2] } });
     assert_eq!(owner.pay(&town.lattice, &order(&town, 1, 2, 51)), Err(Refusal::TooLittle { balance: 50 }));
-    let note = owner.pay(&town.lattice, &order(&town, 1, 2, 10)).unwrap();
-    record(&mut town, &mut owner, note);
+    let entry = owner.pay(&town.lattice, &order(&town, 1, 2, 10)).unwrap();
+    record(&mut town, &mut owner, entry);
 
     town.send(1, 2, 41);
     assert_eq!(owner.pay(&town.lattice, &order(&town, 2, 2, 1)), Err(Refusal::Waiting));
@@ -57,11 +57,11 @@ fn a_waiting_receive_stops_nothing_and_a_waiting_send_stops_only_sends() {
 }
 
 #[test]
-fn only_a_winning_payment_that_the_wallet_has_no_note_of_can_be_a_retrys() {
+fn only_a_winning_payment_that_the_wallet_has_not_logged_can_be_repeated_by_a_retry() {
     let mut town = Town::new(&[50, 0, 0]);
     let mut owner = wallet(&town, 1);
-    let note = owner.pay(&town.lattice, &order(&town, 1, 2, 7)).unwrap();
-    record(&mut town, &mut owner, note);
+    let entry = owner.pay(&town.lattice, &order(&town, 1, 2, 7)).unwrap();
+    record(&mut town, &mut owner, entry);
     assert_eq!(owner.maybe_paid(&town.lattice, &order(&town, 2, 2, 7)), None);
 
     // Its disk was put back to here, and peers have returned two more.

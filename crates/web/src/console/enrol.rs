@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_agency::paper::Paper;
+use kestrel_agency::enrolment::EnrolmentText;
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -37,13 +37,13 @@ pub(super) async fn enrol(
     State(console): State<Arc<Console>>,
     Json(applicant): Json<Applicant>,
 ) -> Result<Json<Enrolled>, Problem> {
-    let Ok(Paper::Key(key)) = applicant.key.parse() else {
+    let Ok(EnrolmentText::Key(key)) = applicant.key.parse() else {
         let advice = "that is not a whole kestrel-key: copy all that `kestrel key public` prints on the phone";
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, advice).code("bad-key"));
     };
     let enrolled = console.handle.with(move |device| {
         let before = device.lattice().len();
-        let voucher = Paper::Voucher(device.enrol(key)?.into()).to_string();
+        let voucher = EnrolmentText::Voucher(device.enrol(key)?.into()).to_string();
         Some(Enrolled { address: key.address().to_string(), voucher, new: device.lattice().len() > before })
     });
     let advice = "this node's key is not a registrar's: the agency must certify it, with `kestrel certify`";

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use kestrel_agency::compensation::Compensation;
-use kestrel_agency::grants::{Fault, Grant, Sheet};
+use kestrel_agency::grants::{Fault, Grant, GrantFile};
 use kestrel_lattice::{Address, Amount, Verdict};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
@@ -31,10 +31,10 @@ impl Plan {
         console.require_agency()?;
         let (programme, agency) = (named(programme)?.to_owned(), console.agency);
         console.handle.with(|device| is_ready(device)).await??;
-        let sheet = super::aside(move || Sheet::read(&programme, &file)).await?;
-        let sheet = sheet.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
-        let mut plan = Self { faults: sheet.faults, ..Self::default() };
-        for grants in sheet.grants.chunks(SLICE).map(<[Grant]>::to_vec) {
+        let rows = super::aside(move || GrantFile::read(&programme, &file)).await?;
+        let rows = rows.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
+        let mut plan = Self { faults: rows.faults, ..Self::default() };
+        for grants in rows.grants.chunks(SLICE).map(<[Grant]>::to_vec) {
             let turn = console.handle.with(move |device| {
                 grants.iter().try_for_each(|grant| plan.sort(device, grant, even_if_doubtful)).map(|()| plan)
             });

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use kestrel_agency::paper::Paper;
-use kestrel_agency::{DoubleSpend, Fate, Losses, Trail};
+use kestrel_agency::enrolment::EnrolmentText;
+use kestrel_agency::{DoubleSpend, Fate, LossSearch, Losses};
 use kestrel_lattice::{Address, BlockStore, Lattice, LocalBody, Proof, Ref, Verdict};
 use kestrel_node::api::Problem;
 use serde::{Deserialize, Serialize};
@@ -35,13 +35,13 @@ impl Console {
         if let Some(kept) = kept.as_ref().filter(|kept| !afresh && began < kept.until) {
             return Ok(kept.losses.clone());
         }
-        let start = self.handle.with(|device| super::has_history(device).map(|()| Trail::start(device.lattice())));
-        let (mut trail, mut is_whole) = (start.await??, false);
+        let start = self.handle.with(|device| super::has_history(device).map(|()| LossSearch::start(device.lattice())));
+        let (mut search, mut is_whole) = (start.await??, false);
         while !is_whole {
-            (is_whole, trail) = self.handle.with(move |device| (trail.step(device.lattice(), SLICE), trail)).await?;
+            (is_whole, search) = self.handle.with(move |device| (search.step(device.lattice(), SLICE), search)).await?;
         }
         let losses = super::aside(move || {
-            let mut losses = trail.finish();
+            let mut losses = search.finish();
             losses.double_spends.sort_by_cached_key(|spend| Reverse(spend.lost()));
             Arc::new(losses)
         });
@@ -189,7 +189,7 @@ pub(super) async fn one(
         spend: Spend::of(spend),
         cap: claims().next().map(|loss| loss.cap),
         above_cap: claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add),
-        key: enrolment.as_ref().map(|enrolment| Paper::Key(enrolment.key).to_string()),
+        key: enrolment.as_ref().map(|enrolment| EnrolmentText::Key(enrolment.key).to_string()),
         registrar: enrolment.and_then(|enrolment| Some(enrolment.registrar?.key.address().to_string())),
         branches,
         flows: spend.flows.iter().take(MOST_FLOWS).map(Flow::of).collect(),

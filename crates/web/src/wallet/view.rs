@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use kestrel_lattice::LocalBody;
 use kestrel_node::Device;
 use kestrel_store::{Disk, Folder, Log};
-use kestrel_wallet::history::{Advice, Direction, Entry, History, Outlook};
+use kestrel_wallet::history::{Advice, AdviceContext, Direction, Entry, History};
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -116,17 +116,17 @@ impl<'a> View<'a> {
     }
 
     pub fn summary(&self) -> Summary {
-        let (lattice, money, outlook) = (self.device.lattice(), self.history.money(), self.outlook());
+        let (lattice, money, context) = (self.device.lattice(), self.history.money(), self.context());
         Summary {
             address: lattice.address(self.history.account()).to_string(),
             agency: lattice.network().agency().address().to_string(),
-            money: outlook.caught_up.then_some(Money {
+            money: context.caught_up.then_some(Money {
                 balance: money.balance,
                 safe: money.balance - money.provisional,
                 provisional: money.provisional,
                 unclaimed: money.unclaimed,
                 lost: money.lost - self.written_off(),
-                at_risk: outlook.at_risk,
+                at_risk: context.at_risk,
             }),
             limit: self.limit.cents,
             payments: self.history.entries().len(),
@@ -137,7 +137,7 @@ impl<'a> View<'a> {
             older_peers: self.device.incompatible_peers().older,
             newer_peers: self.device.incompatible_peers().newer,
             storage_full: self.device.is_storage_full(),
-            equivocation: outlook.equivocation,
+            equivocation: context.equivocation,
         }
     }
 
@@ -171,7 +171,7 @@ impl<'a> View<'a> {
                 Origin::Untraced => "untraced",
                 Origin::Cheat => "cheat",
             }),
-            advice: funds.map(|funds| match self.outlook().advise(&state, funds.origin) {
+            advice: funds.map(|funds| match self.context().advise(&state, funds.origin) {
                 Advice::Accept => "accept",
                 Advice::Wait => "wait",
                 Advice::Risky => "risky",
@@ -184,9 +184,9 @@ impl<'a> View<'a> {
         self.limit.written_off.min(self.history.money().lost_for_good)
     }
 
-    fn outlook(&self) -> Outlook {
+    fn context(&self) -> AdviceContext {
         let lattice = self.device.lattice();
-        Outlook {
+        AdviceContext {
             caught_up: lattice.store().is_caught_up(),
             equivocation: lattice.equivocation().is_some(),
             at_risk: self.history.money().at_risk - self.written_off(),

@@ -9,7 +9,7 @@ use crate::input::Input;
 use crate::world::{VICTIM, WITNESS, WORLD};
 
 thread_local! {
-    /// A phone that has merged and paid: its log, its diary, and a bundle in its depot.
+    /// A phone that has merged and paid: its log, its wallet log, and a bundle in its depot.
     static USED: MemoryDisk = {
         let disk = MemoryDisk::default();
         let mut pair = Pair::new(disk.clone(), WITNESS);
@@ -42,7 +42,7 @@ pub fn file(bytes: &[u8]) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(file.path(), bytes).unwrap();
     _ = files::read_network(file.path());
-    _ = kestrel_wallet::safekeeping::recover(&String::from_utf8_lossy(bytes));
+    _ = kestrel_wallet::keystore::recover(&String::from_utf8_lossy(bytes));
     if let Ok(entry) = postcard::from_bytes::<kestrel_ledger::Entry>(bytes) {
         entry.tip(&WORLD.fixture.network);
         entry.postings(&WORLD.fixture.network).for_each(drop);
@@ -58,7 +58,7 @@ pub fn file_seeds() -> Vec<Vec<u8>> {
     vec![
         serde_json::to_vec(&KeyFile::new(person, None)).unwrap(),
         std::fs::read(folder.path().join("network")).unwrap(),
-        kestrel_wallet::safekeeping::phrase(&person.key).join(" ").into(),
+        kestrel_wallet::keystore::phrase(&person.key).join(" ").into(),
         postcard::to_stdvec(&(checkpoint, anchored, evidence, checkpoint.signature)).unwrap(),
     ]
 }

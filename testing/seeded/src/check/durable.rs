@@ -6,7 +6,7 @@ use std::time::Duration;
 use kestrel_lattice::{BlockId, BlockStore, Hash, Ref};
 use kestrel_node::Message;
 use kestrel_store::{Log, MemoryDisk, WalletLog};
-use kestrel_wallet::Note;
+use kestrel_wallet::LogEntry;
 
 use crate::world::World;
 use crate::{Checked, Seen};
@@ -122,7 +122,7 @@ impl World {
         disk.set_fuse(None);
         let mut blocks = stored_on(disk.clone());
         for note in WalletLog::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
-            if let Note::Signed { block, .. } = note {
+            if let LogEntry::Signed { block, .. } = note {
                 blocks.insert(network.id(&block).hash);
             }
         }

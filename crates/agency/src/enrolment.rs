@@ -11,7 +11,7 @@ const CHECK: usize = 4;
 
 /// One line of text: a name, a colon, and hex that ends in a checksum.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Paper {
+pub enum EnrolmentText {
     /// A public key that asks to be enrolled or certified.
     Key(PublicKey),
     /// A kiosk's answer to a phone.
@@ -20,12 +20,12 @@ pub enum Paper {
     Certificate(Certificate),
 }
 
-/// Text that is no [`Paper`], or whose checksum fails.
+/// Text that is no [`EnrolmentText`], or whose checksum fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 #[error("that is not a whole kestrel-key, kestrel-voucher or kestrel-certificate: copy all of it again")]
-pub struct BadPaper;
+pub struct BadEnrolmentText;
 
-impl fmt::Display for Paper {
+impl fmt::Display for EnrolmentText {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Key(key) => write!(f, "kestrel-key:{}", encode(key)),
@@ -35,19 +35,19 @@ impl fmt::Display for Paper {
     }
 }
 
-impl FromStr for Paper {
-    type Err = BadPaper;
+impl FromStr for EnrolmentText {
+    type Err = BadEnrolmentText;
 
     /// Spaces and line breaks are ignored, since messengers add them.
-    fn from_str(text: &str) -> Result<Self, BadPaper> {
+    fn from_str(text: &str) -> Result<Self, BadEnrolmentText> {
         let text = text.split_whitespace().collect::<String>().to_lowercase();
-        let paper = match text.split_once(':') {
+        let read = match text.split_once(':') {
             Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
             Some(("kestrel-certificate", rest)) => decode(rest).map(Self::Certificate),
             _ => None,
         };
-        paper.ok_or(BadPaper)
+        read.ok_or(BadEnrolmentText)
     }
 }
 
@@ -69,14 +69,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_paper_survives_wrapping_and_not_a_mistyped_character() {
-        let paper = Paper::Voucher(Fixture::new(1).enrolment(1).into());
-        let text = paper.to_string();
-        assert_eq!(format!(" {}\r\n{}\n", &text[..70], &text[70..]).parse(), Ok(paper));
+    fn a_voucher_survives_wrapping_and_not_a_mistyped_character() {
+        let voucher = EnrolmentText::Voucher(Fixture::new(1).enrolment(1).into());
+        let text = voucher.to_string();
+        assert_eq!(format!(" {}\r\n{}\n", &text[..70], &text[70..]).parse(), Ok(voucher));
         for (at, right) in text.char_indices() {
             let mut mistyped = text.clone();
             mistyped.replace_range(at..=at, if right == '0' { "1" } else { "0" });
-            assert_eq!(mistyped.parse::<Paper>(), Err(BadPaper));
+            assert_eq!(mistyped.parse::<EnrolmentText>(), Err(BadEnrolmentText));
         }
     }
 }

@@ -15,7 +15,7 @@ const TRACE_BUDGET: u32 = 20_000;
 
 /// A search under way.
 #[derive(Default)]
-pub struct Trail {
+pub struct LossSearch {
     queue: VecDeque<Address>,
     queued: BTreeSet<Address>,
     walk: Walk,
@@ -56,7 +56,7 @@ struct Walk {
     income: Vec<Ref>,
 }
 
-impl Trail {
+impl LossSearch {
     /// Finds the cheats.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         let queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
@@ -90,15 +90,15 @@ impl Trail {
 
     /// Works out who lost what. It needs no lattice, so it can run on any thread.
     pub fn finish(self) -> Losses {
-        assert!(self.queue.is_empty(), "half a trail would name the wrong losers");
+        assert!(self.queue.is_empty(), "half a search would name the wrong losers");
         losses::follow(self.found)
     }
 
     /// The whole search at one go.
     pub fn whole(lattice: &Lattice<impl BlockStore>) -> Losses {
-        let mut trail = Self::start(lattice);
-        trail.step(lattice, usize::MAX);
-        trail.finish()
+        let mut search = Self::start(lattice);
+        search.step(lattice, usize::MAX);
+        search.finish()
     }
 
     fn read(&mut self, lattice: &Lattice<impl BlockStore>, account: Address, at: Ref) {
