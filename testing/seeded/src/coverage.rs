@@ -34,6 +34,8 @@ kinds! {
     CrashInRecovery: "crashes during recovery",
     Recovery: "recoveries",
     CutLog: "recoveries that cut the log",
+    RepairedFile: "recoveries that repaired a file from its parity",
+    StartFromArchive: "starts with archived blocks off the heap",
     FlippedBit: "flipped bits",
     FullDisk: "flushes on a full disk",
     Wipe: "wiped disks",

@@ -187,6 +187,7 @@ impl World {
 
     fn flip_bit(&mut self, host: usize) -> Checked {
         self.destroy(host, Seen::FlippedBit, |world| {
+            world.hosts[host].has_rotted = true;
             let (disk, mut size) = (&world.hosts[host].disk, 0);
             disk.tamper(|_, bytes, _| size += bytes.len());
             let (mut at, bit) = (world.dice.below(size.max(1)), 1 << world.dice.below(8));

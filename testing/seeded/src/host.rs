@@ -24,6 +24,8 @@ pub struct Host {
     pub address: Address,
     pub disk: MemoryDisk,
     pub backups: Vec<MemoryDisk>,
+    /// A bit has flipped on one of its disks.
+    pub has_rotted: bool,
     pub life: Option<Life>,
     /// Blocks that its disk has been seen to hold durably.
     pub durable: BTreeSet<Hash>,
@@ -64,6 +66,7 @@ impl Host {
             identity,
             disk: MemoryDisk::default(),
             backups: Vec::new(),
+            has_rotted: false,
             life: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
@@ -114,7 +117,7 @@ impl World {
         }
         let mut device = opened.map_err(|error| Broken(format!("{} cannot start: {error}", self.hosts[host].name)))?;
         self.coverage.note_if(is_cut_short, Seen::Resumed);
-        let unproved = self.truth.unproved(device.lattice());
+        let unproved = self.truth.unproved(device.lattice(), self.hosts[host].has_rotted);
         ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
         device.set_config(self.plan.config);
         // A wallet listens for a while after each start. In so short a storm that would leave it no time to pay.
@@ -122,6 +125,8 @@ impl World {
         trace!(self, "{} starts with {} blocks", self.hosts[host].name, device.lattice().len());
         self.coverage.note_if(self.now > Duration::from_secs(1), Seen::Recovery);
         self.coverage.note_if(device.lattice().store().dropped() > 0, Seen::CutLog);
+        self.coverage.note_if(device.lattice().store().repaired() > 0, Seen::RepairedFile);
+        self.coverage.note_if(device.lattice().evicted() > 0, Seen::StartFromArchive);
         self.hosts[host].life = Some(Life {
             device,
             number: self.serial(),

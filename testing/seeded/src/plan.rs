@@ -97,6 +97,13 @@ impl Plan {
             database_failure: dice.sometimes(1..=20),
             edges: Vec::new(),
         };
+        // Half of the seeds archive. The storm's length picks them, so that the others draw what they always drew.
+        let pick = plan.storm.as_millis() as u32;
+        if pick % 2 == 1 {
+            let segment_blocks = 2 + pick / 2 % 30;
+            let (snapshot_blocks, recent_blocks) = (segment_blocks * (1 + pick / 60 % 3), pick / 180 % 3 * 10);
+            plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
+        }
         if plan.has_long_branch {
             // In slices of a few blocks, it would take the checks minutes.
             plan.config = Config::DEFAULT;

@@ -177,10 +177,15 @@ impl Truth {
     }
 
     /// A held block that no peer could be shown to be authentic, even by a checkpoint that does not count yet.
-    pub fn unproved(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
+    ///
+    /// A disk that `has_rotted` may have lost the checkpoints for which archived blocks gave up their signatures.
+    pub fn unproved(&self, lattice: &Lattice<impl BlockStore>, has_rotted: bool) -> Option<BlockId> {
         let heads = signed_or_covered(lattice).into_iter().flat_map(|checkpoint| checkpoint.heads);
         let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
-        let ids = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at)).map(|at| lattice.id(at));
+        let is_settled =
+            |at: &kestrel_lattice::Ref| at.0 < lattice.store().archived() && self.is_anchored(&lattice.id(*at));
+        let unprovable = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at));
+        let ids = unprovable.filter(|at| !(has_rotted && is_settled(at))).map(|at| lattice.id(at));
         let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
         ids.filter(|id| !is_named(id)).last()
     }
