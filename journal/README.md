@@ -10,7 +10,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |
-| | [ledger-recovery](ledger-recovery.md) | Every start hears the gateways, and a restored ledger waits for all of them. |
+| | [ledger-recovery](ledger-recovery.md) | Every start hears the gateways, and a restored ledger waits for all of them. After an equivocation, a new key repeats both sides. |
 | | [pruning-removed](pruning-removed.md) | Every node keeps every block. The next four entries describe what that replaced. |
 | | [pruning](pruning.md) | A snapshot that the ledger has stamped stands for settled history. |
 | | [segments](segments.md) | Forget in place, and give up the log 20 MB at a time. The whole month, measured. |

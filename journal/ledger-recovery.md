@@ -31,6 +31,28 @@ The evidence is written to the database, so a second restart does not lose it.
 - A snapshot that is put back without the command, while every gateway that knows better stays away for 30 s, still ends
   in an equivocation.
 
+## The way on after an equivocation
+Since that last case remains, the agency can name a new key ([how](../docs/ledger.md#after-an-equivocation)). The choices
+were made by argument, and only the last of each was built.
+
+| Question | Option | Why not, or why |
+|---|---|---|
+| Where the new key starts | At one side's tip | The old key would still be believed for disputed numbers, so a node could not tell the chosen side from the other until it held the whole hash chain. |
+| | At checkpoint 1 | The old key would count for nothing at all, but every node would fetch a month of signatures again. |
+| | **At the last common checkpoint** | One key is right for each number, so a signature is checked as before. Every node that is past that point replays its log once. |
+| What it anchors first | Whatever wins now | A provisional rival with a lower hash would displace a final payment. Grouping matters too: an anchored send is judged by the settled balance at its own checkpoint. |
+| | Each side's heads, less the conflicts | Anchored blocks travel without signatures, so nothing would prove the losers, and they could be neither passed on nor audited. |
+| | **Each side's heads, unchanged** | The rule skips a dead head, in these checkpoints only. The head still proves the loser, so the ordinary list of losses has it. |
+| While a node waits for the repeats | A second set of checkpoints | Every way of moving checkpoints would need to know of it. |
+| | **It counts them without anchoring** | To the rest of the system it is a node that is behind. No new message was needed. |
+
+The statement lists every successor key, and has a serial number. So a node needs only the latest, and an agency that
+runs the command twice does not split the network again. The command makes the key itself, for the same reason.
+
+`crates/ledger/tests/handover.rs` splits a random economy three ways, with a fourth side that the agency does not know,
+and then has the new key equivocate too. Nodes from every side get the checkpoints in random order, with restarts. Their
+verdicts must not change before the switch, and must equal the plain rule's after it.
+
 ## The deadline's clock
 A send's wait is counted in the ledger's own running time, which the database keeps. The calendar was the other choice.
 But a ledger that came back from a two-week outage, or with a wrong date, would then reject honest payments in its first
@@ -40,3 +62,7 @@ At first the database kept one running clock, and the time on it at which each s
 simulation found that two ledger processes then mix their clocks: one writes the start and the other the clock, and the
 next to start forces the send early (2 seeds of 2,000). Now it keeps the length of each wait, which any process can only
 understate. That costs a write for each waiting send, so it is saved every 20 minutes, where the clock was every minute.
+
+**A wrong guess:** that one shared clock, with a starting time for each send, would do. The deterministic simulation ran
+two ledger processes on one database, whose clocks drifted apart, and one forced a send early. Each send's note now holds
+the length of its wait.

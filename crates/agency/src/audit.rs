@@ -90,8 +90,16 @@ impl Audit {
         evidence::read_magic(&mut file).then_some(()).ok_or(Finding::Garbled)?;
         loop {
             match evidence::read_piece(&mut file).ok_or(Finding::Garbled)? {
-                Piece::Checkpoint(checkpoint) if checkpoint.is_forged(network) => {
+                Piece::Checkpoint(checkpoint) if checkpoint.is_forged(lattice.network()) => {
                     return Err(Finding::Forged(checkpoint.number));
+                }
+                // Which key may sign which number depends on the agency's latest handover, so that comes first.
+                Piece::Checkpoint(carrier)
+                    if carrier.handover.as_ref().is_some_and(|it| it.replaces(lattice.network())) =>
+                {
+                    (checkpoints.is_empty() && lattice.insert_checkpoint(&carrier))
+                        .then_some(())
+                        .ok_or(Finding::Garbled)?
                 }
                 Piece::Checkpoint(checkpoint) => checkpoints.push(checkpoint),
                 Piece::Block(block, proof) => chunk.push((block, proof)),

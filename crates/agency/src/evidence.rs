@@ -22,7 +22,10 @@ pub(crate) enum Piece {
 
 /// Writes that file, a part at a time.
 pub struct Evidence {
-    checkpoints: std::ops::Range<u32>,
+    /// The latest handover, until it has been written.
+    handover: Option<Checkpoint>,
+    /// Where in the store they are. Those that a handover has voided are left out.
+    checkpoints: std::vec::IntoIter<u32>,
     blocks: std::ops::Range<u32>,
     /// How many of each account's blocks those checkpoints anchor.
     anchored: Vec<u32>,
@@ -34,7 +37,8 @@ impl Evidence {
     /// Of what is held now.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
         Self {
-            checkpoints: 0..lattice.store().checkpoints(),
+            handover: lattice.network().handover().cloned(),
+            checkpoints: Vec::from_iter(lattice.checkpoints_after(0)).into_iter(),
             blocks: 0..lattice.len(),
             anchored: (0..lattice.store().addresses()).map(|account| lattice.anchored(Acct(account))).collect(),
             unwritten: Some(MAGIC.to_vec()),
@@ -57,6 +61,9 @@ impl Evidence {
     }
 
     fn next_piece(&mut self, lattice: &Lattice<impl BlockStore>) -> Piece {
+        if let Some(carrier) = self.handover.take() {
+            return Piece::Checkpoint(carrier);
+        }
         if let Some(index) = self.checkpoints.next() {
             return Piece::Checkpoint(lattice.store().checkpoint(index));
         }

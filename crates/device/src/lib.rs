@@ -4,6 +4,7 @@
 
 mod compaction;
 mod door;
+mod handover;
 mod issuing;
 mod message;
 mod paying;
@@ -69,7 +70,7 @@ pub struct Device<D: Disk> {
     /// A sync that failed. The next flush reports it, and lets nothing out.
     failure: Option<io::Error>,
     storage_full: bool,
-    alarmed: bool,
+    alarm: handover::Alarm,
     /// The uncounted checkpoint that was last logged.
     uncounted: Option<u64>,
     heard: BTreeMap<&'static str, u64>,
@@ -108,8 +109,10 @@ impl<D: Disk> Device<D> {
     ) -> Result<Self, kestrel_store::Error> {
         let mut lattice = Lattice::new(network.clone(), Log::open(&mut disk, network)?);
         sessions::resume(&mut lattice);
+        // A ledger key after the first has a voucher, so that nodes that do not know it yet will link to it.
+        let is_ledger = identity.key.public() == *network.ledger();
         let (mut owner, mut must_sync) = (None, false);
-        if let Some(open) = identity.enrolment.clone().map(Block::open) {
+        if let Some(open) = identity.enrolment.clone().filter(|_| !is_ledger).map(Block::open) {
             let open = lattice.insert(&network.id(&open), &open, None);
             let mut wallet = Wallet::new(identity.key.clone(), lattice.record(open).account);
             let (wallet_log, entries) = WalletLog::open(&mut disk, &identity.address())?;
@@ -128,7 +131,7 @@ impl<D: Disk> Device<D> {
                 has_signed: false,
             });
         }
-        let ledger = (identity.key.public() == *network.ledger()).then(settlement::Ledger::new);
+        let ledger = is_ledger.then(settlement::Ledger::new);
         let role = Role::of(network, &identity.address());
         Ok(Self {
             outputs: Vec::new(),
@@ -136,6 +139,7 @@ impl<D: Disk> Device<D> {
             config: Config::DEFAULT,
             sessions: Sessions::open(&lattice, disk.pieces(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(role, &seed),
+            alarm: handover::Alarm::new(&lattice),
             identity,
             lattice,
             owner,
@@ -151,7 +155,6 @@ impl<D: Disk> Device<D> {
             must_sync,
             failure: None,
             storage_full: false,
-            alarmed: false,
             uncounted: None,
             heard: BTreeMap::new(),
             ledger,
@@ -172,6 +175,7 @@ impl<D: Disk> Device<D> {
         }
         let (recall, witness, payer) = Default::default();
         self.neighbours.insert(peer, Neighbour { key, recall, witness, payer, heard_at: None });
+        self.tell_handover(peer);
         self.gossip.link_up(&self.clock, peer, key.address(), Role::of(self.lattice.network(), &key.address()));
         self.feed.link_up(peer);
         self.sessions.link_up(&self.clock, &self.lattice, peer, key.address());
@@ -206,11 +210,11 @@ impl<D: Disk> Device<D> {
     /// and ten times a second. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.clock.advance(now);
+        self.watch_ledger();
         self.poll_sessions();
         self.recall();
         self.claim();
         self.seek_witnesses();
-        self.watch_for_equivocation();
 
         self.commit();
         if !self.storage_full {
@@ -310,16 +314,6 @@ impl<D: Disk> Device<D> {
             Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
         }
         Ok(())
-    }
-
-    fn watch_for_equivocation(&mut self) {
-        if let Some(number) = self.lattice.equivocation().filter(|_| !self.alarmed) {
-            self.alarmed = true;
-            tracing::error!(
-                number,
-                "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
-            );
-        }
     }
 
     fn log_uncounted(&mut self) {

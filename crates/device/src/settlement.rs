@@ -22,6 +22,8 @@ pub enum SettlementState {
     Unavailable,
     /// Two different checkpoints have this number. The agency must name a new ledger key.
     Equivocation(u64),
+    /// The agency has named another ledger key.
+    Replaced,
 }
 
 impl SettlementState {
@@ -34,6 +36,7 @@ impl SettlementState {
             Self::Behind => "behind",
             Self::Unavailable => "unavailable",
             Self::Equivocation(_) => "equivocation",
+            Self::Replaced => "replaced",
         }
     }
 }

@@ -24,8 +24,12 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     };
     // A ledger's log may be behind its database, or gone. Show what it would hold once it had started.
     let mut whole = Lattice::new(database.network().clone(), MemoryStore::default());
+    let key = *database.network().ledger();
+    let is_replaced = |logged: &Lattice<_>| *logged.network().ledger() != key;
     match logged {
-        Ok(logged) if logged.last_checkpoint().0 >= database.tip()?.number => return print(&logged),
+        Ok(logged) if logged.last_checkpoint().0 >= database.tip()?.number || is_replaced(&logged) => {
+            return print(&logged);
+        }
         Ok(logged) => copy(&logged, &mut whole),
         Err(kestrel_store::Error::NoLog) => {}
         Err(error) => return Err(error).with_context(|| data.display().to_string()),
@@ -36,7 +40,7 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
 
 fn copy(from: &Lattice<impl BlockStore>, to: &mut Lattice<MemoryStore>) {
     (0..from.len()).map(Ref).for_each(|at| _ = to.insert(&from.id(at), &from.block(at), None));
-    (0..from.store().checkpoints()).for_each(|index| _ = to.insert_checkpoint(&from.store().checkpoint(index)));
+    from.checkpoints_after(0).for_each(|index| _ = to.insert_checkpoint(&from.store().checkpoint(index)));
     to.update();
 }
 

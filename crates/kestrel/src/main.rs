@@ -60,6 +60,8 @@ enum Command {
     Backup(ledger::backup::Backup),
     /// Put a stopped ledger's database back, so that it hears all its gateways before it signs again
     Restore(ledger::backup::Restore),
+    /// As the agency, name a new ledger key after the old one has signed two checkpoints with one number
+    ReplaceLedger(ledger::replace::Args),
     /// Print a ledger's postings as CSV, in the order applied
     Postings(ledger::Place),
     /// Start a whole mesh of processes, load it, and check the promises
@@ -109,6 +111,7 @@ fn run(command: Command) -> Result<()> {
         Command::Settlement(command) => ledger::settlement::run(command),
         Command::Backup(args) => ledger::backup::back_up(&args),
         Command::Restore(args) => ledger::backup::restore(&args),
+        Command::ReplaceLedger(args) => ledger::replace::run(&args),
         Command::Postings(database) => ledger::postings(&database),
         Command::Sim(args) => sim::run(args),
         Command::Forge(args) => forge::run(&args),

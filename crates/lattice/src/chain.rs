@@ -11,8 +11,9 @@ const MOST_LOOSE: usize = 64;
 /// Checking those signatures is the caller's business.
 #[derive(Debug, Default)]
 pub struct Chain {
-    /// The unsigned ones that nothing has followed yet.
-    loose: BTreeSet<Hash>,
+    /// The unsigned ones that nothing has followed yet, by number and hash. Only the next number can follow one, or
+    /// else a ledger key that has been replaced could vouch for its successor's numbers.
+    loose: BTreeSet<(u64, Hash)>,
     /// One has come without a signature that it must have.
     is_broken: bool,
 }
@@ -36,12 +37,12 @@ impl Chain {
     fn add_with_heads(&mut self, checkpoint: &Checkpoint, hash: Hash, heads: usize) {
         let is_small = heads <= Self::FEW_HEADS;
         if is_small {
-            self.loose.remove(&checkpoint.prev);
+            self.loose.remove(&(checkpoint.number.wrapping_sub(1), checkpoint.prev));
         }
         if !checkpoint.is_signed() {
             self.is_broken |= !is_small || checkpoint.number.is_multiple_of(Self::SIGNED_EVERY);
             self.is_broken |= self.loose.len() == MOST_LOOSE;
-            self.loose.extend((!self.is_broken).then_some(hash));
+            self.loose.extend((!self.is_broken).then_some((checkpoint.number, hash)));
         }
     }
 
@@ -59,8 +60,7 @@ impl Chain {
                 return Some(checkpoint.number);
             }
         }
-        let loose = chain.loose.first()?;
-        checkpoints.iter().find(|checkpoint| checkpoint.hash(network) == *loose).map(|checkpoint| checkpoint.number)
+        chain.loose.first().map(|(number, _)| *number)
     }
 }
 
@@ -87,6 +87,8 @@ mod tests {
         assert_eq!([&chain[..], &chain[..2]].map(|part| Chain::uncovered(&network, part)), [None, Some(2)]);
         chain[0].heads[0].seq = 2;
         assert_eq!(Chain::uncovered(&network, &chain), Some(1));
+        let earlier = Checkpoint::sign(&network, &ledger, 1, chain[1].hash(&network), Vec::new());
+        assert_eq!(Chain::uncovered(&network, &[chain[1].clone(), earlier]), Some(2));
         for (first, sizes) in [(8, [1, 1]), (1, [129, 1]), (1, [1, 129])] {
             assert_eq!(Chain::uncovered(&network, &unsigned_but_the_last(first, &sizes)), Some(first));
         }

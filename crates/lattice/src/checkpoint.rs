@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Domain, Hash, Network, SecretKey, Signature};
+use crate::{BlockId, Domain, Handover, Hash, Network, SecretKey, Signature};
 
 /// Anchors some heads, and the blocks before them in their accounts.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,16 +15,18 @@ pub struct Checkpoint {
     pub heads: Vec<BlockId>,
     /// The ledger's signature on [`Checkpoint::hash`]; or all zeros, if a later one stands for it in a [`crate::Chain`].
     pub signature: Signature,
+    /// On a new ledger key's first checkpoint, the agency's statement. A node that has that takes the checkpoint without.
+    pub handover: Option<Box<Handover>>,
 }
 
 impl Checkpoint {
     /// Signs a checkpoint. Whoever calls this must never do so twice for one number.
     pub fn sign(network: &Network, ledger: &SecretKey, number: u64, prev: Hash, heads: Vec<BlockId>) -> Self {
-        let unsigned = Self { number, prev, heads, signature: Signature([0; 64]) };
+        let unsigned = Self { number, prev, heads, signature: Signature([0; 64]), handover: None };
         Self { signature: ledger.sign(Domain::Checkpoint, &unsigned.hash(network)), ..unsigned }
     }
 
-    /// Covers everything but the signature.
+    /// Covers everything but the signature, and the handover, which has a signature of its own.
     pub fn hash(&self, network: &Network) -> Hash {
         let mut hasher = network.hasher(b'c');
         hasher.update(&self.number.to_le_bytes()).update(&self.prev.0);
@@ -44,13 +46,19 @@ impl Checkpoint {
         self.signature != Signature::default()
     }
 
-    /// Whether it has one, and is not authentic.
+    /// Whether it has one, or a handover, and is not authentic.
     pub fn is_forged(&self, network: &Network) -> bool {
-        self.is_signed() && !self.is_authentic(network)
+        (self.is_signed() || self.handover.is_some()) && !self.is_authentic(network)
     }
 
-    /// Whether it is well formed, and this network's ledger signed it.
+    /// Whether it is well formed, and is signed by the ledger key whose number it has.
     pub fn is_authentic(&self, network: &Network) -> bool {
-        self.is_well_formed() && network.ledger().signed(Domain::Checkpoint, &self.hash(network), &self.signature)
+        self.is_well_formed()
+            && match &self.handover {
+                Some(handover) => handover.is_authentic(network, self),
+                None => {
+                    network.ledger_for(self.number).signed(Domain::Checkpoint, &self.hash(network), &self.signature)
+                }
+            }
     }
 }

@@ -33,6 +33,8 @@ pub enum Domain {
     Checkpoint,
     /// The ledger wrote this entry in its database.
     Entry,
+    /// The agency names a new ledger key.
+    Handover,
 }
 
 impl Domain {
@@ -48,6 +50,7 @@ impl Domain {
             Self::Certificate => b"kestrel certificate\0",
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
+            Self::Handover => b"kestrel handover\0",
         };
         [tag, &subject.0].concat()
     }

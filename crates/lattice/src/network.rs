@@ -1,6 +1,10 @@
 //! The two keys that define a network, and what they admit.
 
-use crate::{Address, Block, BlockId, Body, Certificate, Domain, Enrolment, Hash, PublicKey, SecretKey};
+use std::sync::Arc;
+
+use crate::{
+    Address, Block, BlockId, Body, Certificate, Checkpoint, Domain, Enrolment, Hash, PublicKey, SecretKey, Successor,
+};
 
 /// Why a block may not be held, whoever signed it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -17,19 +21,30 @@ pub enum Inadmissible {
 }
 
 /// One relief programme. Every hash is keyed by it, so nothing signed for one network means anything in another.
-#[derive(Debug, Clone, PartialEq, Eq)]
+///
+/// It is named by its first two keys for good. Two values are equal if they have one name, whichever handover they know.
+#[derive(Debug, Clone)]
 pub struct Network {
     agency: PublicKey,
-    ledger: PublicKey,
+    first_ledger: PublicKey,
     agency_address: Address,
     name: Hash,
+    handover: Option<Arc<Checkpoint>>,
 }
+
+impl PartialEq for Network {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Network {}
 
 impl Network {
     /// The network of this agency and this ledger.
     pub fn new(agency: PublicKey, ledger: PublicKey) -> Self {
         let name = Hash(blake3::derive_key("kestrel 2027 network", &[agency.address().0, ledger.address().0].concat()));
-        Self { agency, ledger, agency_address: agency.address(), name }
+        Self { agency, first_ledger: ledger, agency_address: agency.address(), name, handover: None }
     }
 
     /// The key that mints, enrols, and certifies registrars.
@@ -37,9 +52,38 @@ impl Network {
         &self.agency
     }
 
-    /// The key that signs checkpoints.
+    /// The key that signs checkpoints now.
     pub fn ledger(&self) -> &PublicKey {
-        &self.ledger
+        self.ledger_for(u64::MAX)
+    }
+
+    /// The only key that may sign the checkpoint with this number. For 0, the first key, which names the network.
+    pub fn ledger_for(&self, number: u64) -> &PublicKey {
+        self.successor_for(number).map_or(&self.first_ledger, |successor| &successor.key)
+    }
+
+    /// Whether the checkpoint with this number repeats an earlier key's heads, so that some may anchor nothing.
+    pub fn is_repeat(&self, number: u64) -> bool {
+        self.successor_for(number).is_some_and(|successor| number <= successor.repeats_to)
+    }
+
+    /// The checkpoint that carries the latest [`crate::Handover`] that is known.
+    pub fn handover(&self) -> Option<&Checkpoint> {
+        self.handover.as_deref()
+    }
+
+    /// The ledger keys after the first.
+    pub fn successors(&self) -> &[Successor] {
+        self.handover().and_then(|carrier| carrier.handover.as_ref()).map_or(&[], |handover| &handover.successors)
+    }
+
+    /// The same network once it has followed this authentic handover; or with none, as it was founded.
+    pub fn with_handover(&self, carrier: Option<&Checkpoint>) -> Self {
+        Self { handover: carrier.cloned().map(Arc::new), ..self.clone() }
+    }
+
+    fn successor_for(&self, number: u64) -> Option<&Successor> {
+        self.successors().iter().rfind(|successor| successor.after < number)
     }
 
     /// Tells this network from any other.

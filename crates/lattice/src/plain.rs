@@ -125,14 +125,19 @@ fn is_dead(anchors: &Anchors, id: &BlockId) -> bool {
     anchors.get(&(id.account, id.seq)).is_some_and(|(anchor, _)| anchor != id)
 }
 
-/// What this checkpoint adds to the anchors, unless some of it is not held.
+/// What this checkpoint adds to the anchors, unless some of it is not held. A head that conflicts with them adds nothing:
+/// only a new ledger key's repeat of an old checkpoint has one.
 fn newly_anchored(blocks: &Blocks, anchors: &Anchors, checkpoint: &Checkpoint) -> Option<Anchors> {
     let mut more = Anchors::new();
     for head in &checkpoint.heads {
-        let mut next = Some(*head);
+        blocks.get(head)?;
+        let (mut next, mut branch) = (Some(*head), Anchors::new());
         while let Some(id) = next.filter(|id| !anchors.contains_key(&(id.account, id.seq))) {
-            more.insert((id.account, id.seq), (id, checkpoint.number));
+            branch.insert((id.account, id.seq), (id, checkpoint.number));
             next = blocks.get(&id)?.prev_id();
+        }
+        if next.is_none_or(|id| !is_dead(anchors, &id)) {
+            more.extend(branch);
         }
     }
     Some(more)

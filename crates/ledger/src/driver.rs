@@ -95,6 +95,7 @@ fn log(state: State) {
         State::Equivocation(number) => {
             tracing::error!(number, "ALARM: two checkpoints have one number; signing no more")
         }
+        State::Replaced => tracing::error!("the agency has named another ledger key; signing no more"),
         State::Behind => tracing::warn!("shown checkpoints that the database lacks; signing none until it has them"),
         state => tracing::info!("settlement is {}", state.name()),
     }

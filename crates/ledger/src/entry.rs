@@ -39,7 +39,7 @@ pub(crate) struct Anchored {
 impl Content {
     pub fn sign(mut self, network: &Network, key: &SecretKey) -> Entry {
         // One that a gateway has brought back may lean on the next, and the database may be read before it has that.
-        if !self.checkpoint.is_signed() {
+        if !self.checkpoint.is_signed() && *network.ledger_for(self.checkpoint.number) == key.public() {
             self.checkpoint.signature = key.sign(Domain::Checkpoint, &self.checkpoint.hash(network));
         }
         Entry { signature: key.sign(Domain::Entry, &self.subject(network)), content: self }

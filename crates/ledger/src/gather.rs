@@ -27,6 +27,11 @@ pub fn gather<S: BlockStore>(
     let unpaid = postings.iter().filter(|(_, posting)| posting.change == 0).map(|(at, _)| *at).chain(earlier);
     let sources = unpaid.filter_map(|at| lattice.source(at, &lattice.record(at)));
     let mut queue: Vec<Ref> = sources.filter(|source| lattice.status(*source).verdict == Verdict::Lost).collect();
+    if lattice.network().is_repeat(checkpoint.number) {
+        // A head that lost to the other side of an equivocation must be held too, before its checkpoint counts.
+        queue
+            .extend(checkpoint.heads.iter().filter_map(|head| lattice.find(head)).filter(|at| !lattice.is_winner(*at)));
+    }
 
     let mut past = BTreeSet::new();
     while let Some(at) = queue.pop() {

@@ -15,6 +15,7 @@ mod deadline;
 mod driver;
 mod entry;
 mod gather;
+mod handover;
 mod listening;
 mod request;
 mod settings;
@@ -26,6 +27,7 @@ pub use database::{
 };
 pub use driver::run;
 pub use entry::Entry;
+pub use handover::{Change, HandoverPlan, record_handover};
 pub use kestrel_node::SettlementState as State;
 pub use request::{Request, Response, catch_up};
 pub use settings::Settings;

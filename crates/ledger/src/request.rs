@@ -70,7 +70,9 @@ pub fn catch_up<S: BlockStore>(
     most: usize,
 ) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
-    insert_entries(lattice, &read(database, before, most)?.1);
+    if database.network().ledger() == lattice.network().ledger() {
+        insert_entries(lattice, &read(database, before, most)?.1);
+    }
     Ok(lattice.last_checkpoint().0 > before)
 }
 

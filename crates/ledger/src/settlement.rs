@@ -156,6 +156,10 @@ impl Settlement {
             return None;
         }
         self.due = now + self.settings.interval;
+        if self.is_replaced(lattice) {
+            self.state = State::Replaced;
+            return None;
+        }
         let Some(tip) = self.tip else { return Some(self.read(lattice)) };
         self.observe(lattice, now, is_admitting);
         self.state = self.judge(lattice, tip, now);
@@ -182,6 +186,9 @@ impl Settlement {
         response: Response,
     ) -> Result<(), DatabaseError> {
         let away = self.away.take().expect("a response follows a request");
+        if self.is_replaced(lattice) {
+            return Ok(());
+        }
         let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
         let hurry = match response.0.inspect(|(written, _)| self.notes.saved(written)).map(|(_, done)| done) {
             Ok(Done::Committed(entry)) => {
@@ -226,6 +233,10 @@ impl Settlement {
         if !is_admitting {
             self.deadline.look(lattice, &mut self.notes, now, self.settings.interval);
         }
+    }
+
+    fn is_replaced<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
+        *lattice.network().ledger() != self.key.public()
     }
 
     fn stop_listening(&mut self) {

@@ -91,7 +91,7 @@ pub fn read_network(path: &Path) -> Result<Network, BadFile> {
 
 /// Writes `network.json`.
 pub fn write_network(path: &Path, network: &Network) -> Result<(), BadFile> {
-    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger() };
+    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0) };
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 

@@ -66,7 +66,7 @@ pub struct Header {
 impl Header {
     /// That of a network's first segment.
     pub fn first_of(network: &Network) -> Self {
-        Self { agency: *network.agency(), ledger: *network.ledger(), ..Self::default() }
+        Self { agency: *network.agency(), ledger: *network.ledger_for(0), ..Self::default() }
     }
 
     pub fn network(&self) -> Network {

@@ -82,7 +82,13 @@ impl Bomb {
                 }
                 Shape::Checkpoints => {
                     let (number, prev, signature) = (u64::from(serial) << 1, unknown.hash, Signature([1; 64]));
-                    lattice.insert_checkpoint(&Checkpoint { number, prev, heads: vec![unknown], signature });
+                    lattice.insert_checkpoint(&Checkpoint {
+                        number,
+                        prev,
+                        heads: vec![unknown],
+                        signature,
+                        handover: None,
+                    });
                     if serial % 1000 == 0 {
                         let block = Block::after(&head, send(open.account, 1));
                         head = network.id(&block);

@@ -67,7 +67,9 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
     println!("  network.json  public: every device and auditor needs a copy");
     println!("  agency.key    mints, pays grants and certifies kiosks; its node runs in agency/");
     println!("  ledger.key    signs checkpoints; its node runs in ledger/");
-    println!("Neither key can be replaced. Write down each one's words: kestrel key phrase --key {name}/agency.key");
+    println!(
+        "The agency's key cannot be replaced. Write down each key's words: kestrel key phrase --key {name}/agency.key"
+    );
     Ok(())
 }
 

@@ -51,6 +51,7 @@ pub(super) fn history(payments: &Value) -> String {
 pub(super) fn status(status: &Value) -> String {
     let state = match status["settlement"].as_str() {
         _ if !status["equivocation"].is_null() => "ALARM: the ledger has signed two checkpoints with one number".into(),
+        _ if status["switching_ledger"] == true => "changing over to the ledger's new key".into(),
         _ if status["storage_full"] == true => "the disk is full".into(),
         _ if !status["uncounted_checkpoint"].is_null() => {
             format!("lacks blocks for checkpoint {}, so nothing more is final here", status["uncounted_checkpoint"])

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_lattice::Address;
-use kestrel_ledger::{Database, DatabaseError, Sqlite};
+use kestrel_ledger::{Database, DatabaseError, Postgres, Sqlite};
 use kestrel_store::Folder;
 
 use super::{Place, read};
@@ -43,10 +43,14 @@ pub fn restore(Restore { from, place, gateway }: &Restore) -> Result<()> {
     let _lock = place.data.as_ref().map(lock).transpose()?;
     let mut database = match (&backup, &place.data, &place.database) {
         (Some(backup), Some(dir), None) => Box::new(kestrel_ledger::open_or_replace(dir, backup.network())?),
+        (Some(backup), None, Some(url)) => match Postgres::create(url, backup.network()) {
+            Ok(()) | Err(DatabaseError::Exists(_)) => read(None, Some(url))?,
+            Err(error) => return Err(error.into()),
+        },
         _ => read(place.data.as_deref(), place.database.as_deref())?,
     };
-    let is_ours = backup.as_ref().is_none_or(|backup| backup.network() == database.network());
-    ensure!(is_ours, DatabaseError::Foreign("that database".into()));
+    let is_ours = backup.as_ref().is_none_or(|backup| backup.network().ledger() == database.network().ledger());
+    ensure!(is_ours, "that database belongs to another ledger than the backup");
     let gateways = kestrel_ledger::restore(&mut *database, backup.as_mut(), gateway)?;
     println!("The database has all checkpoints up to number {}.", database.tip()?.number);
     println!("Once started, the ledger signs nothing until it has heard these gateways:");

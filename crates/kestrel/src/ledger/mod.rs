@@ -1,6 +1,7 @@
 //! `kestrel ledger`, `kestrel create-ledger` and `kestrel postings`. See `docs/ledger.md`.
 
 pub mod backup;
+pub mod replace;
 pub mod settlement;
 
 use std::io::{BufWriter, Write};
@@ -54,9 +55,8 @@ pub struct Place {
 }
 
 pub fn run(Args { device, mirror, database, unreplicated, wait_for_gateways, deadline }: Args) -> Result<()> {
-    let config = device.config(Vec::new())?;
+    let mut config = device.config(Vec::new())?;
     let network = &config.network;
-    ensure!(config.identity.key.public() == *network.ledger(), "that is not the key of this network's ledger");
     // Opening the database may repair it, which must not happen under a process that is using it.
     if config.data.exists() {
         Folder::lock(&config.data).with_context(|| config.data.display().to_string())?;
@@ -73,6 +73,9 @@ pub fn run(Args { device, mirror, database, unreplicated, wait_for_gateways, dea
             open_database(&url, if unreplicated { Replication::Waived } else { Replication::Required }, network)?
         }
     };
+    // Only the database knows whether it belongs to the network's first ledger key or a later one.
+    config.network = database.network().clone();
+    ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
     let [wait_for_gateways, deadline] =
         [wait_for_gateways, deadline].map(|seconds| Duration::from_secs(seconds.into()));
     let settings = Settings { wait_for_gateways, deadline, ..settings };

@@ -1,10 +1,12 @@
 //! A ledger with no mirror is put back to an old disk while its only gateway is away, and signs a number again.
+//! The alarm spreads, and the agency ends it by naming a new key.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::rig::Node;
+use crate::rig::{Node, TRACE_HEADER};
 use crate::{PATIENCE, Valley, settled};
 
 /// What the stallholder is told of her grant.
@@ -40,4 +42,94 @@ fn the_alarm_reaches_a_phone_that_never_meets_the_ledger_and_outlives_its_restar
     assert_eq!(phone.call("GET /v1/wallet", "").unwrap()["equivocation"], true);
     assert_eq!(advice(&phone), "risky", "not even a final payment is sure");
     assert!(valley.output("status --data net/all").unwrap().contains("ALARM"));
+}
+
+/// Accounts 1 and 2 pay honestly, one on each side. Account 5 pays all it has to 6 on one side, and to 7 on the other.
+const TWO_SIDES: &str = "0,all,0,1,1000,1\n0,all,0,2,1000,1\n0,all,0,3,1000,1\n0,all,0,4,1000,1\n0,all,0,5,1000,1
+1,s1,1,8,10,1\n2,s1,5,6,1000,1\n1,s2,2,9,20,1\n2,s2,5,7,1000,1\n";
+
+#[test]
+fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_the_two_conflict() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,3,4,5,7,10");
+    // Phones archive after a few blocks, so that they must switch from an archive and a snapshot.
+    let phone = |account: u16, gateway: u16| {
+        let line = format!("node --segment-blocks 8 --peer {}:900{gateway}", valley.host);
+        valley.start(&line, &account.to_string(), &format!("phone{account}"), 9000 + account)
+    };
+    let (left, right) = (|| phone(3, 1), || phone(4, 2));
+    ["phone3", "phone4"].into_iter().for_each(|data| valley.copy("net/all", data));
+    valley.copy("net/all", "agency");
+    let agency = || valley.start(&format!("node --ledger {}:9000", valley.host), "0", "agency", 9020);
+    settled(&[&valley.ledger(""), &agency()]);
+
+    // The operator restores a copy, and overrules the wait for the one gateway that knows better.
+    valley.copy("net/ledger", "old");
+    settled(&[&valley.ledger("--wait-for-gateways 1"), &valley.gateway(1), &left()]);
+    valley.copy("old", "net/ledger");
+    let (ledger, far, far_phone) = (valley.ledger(""), valley.gateway(2), right());
+    PATIENCE.until(|| valley.output("settlement overrule --data net/ledger").is_ok());
+    settled(&[&ledger, &far, &far_phone]);
+    // That side gets further, so that the other's number is not the highest.
+    pay(&far_phone, &valley.address(2));
+    settled(&[&ledger, &far, &far_phone]);
+    drop((ledger, far, far_phone));
+    let finals = ["phone3", "phone4"].map(|data| valley.output(&format!("dump --data {data}")).unwrap());
+    let near = valley.gateway(1);
+    let ledger = valley.ledger("");
+    PATIENCE.until(|| near.status().is_some_and(|status| status["equivocation"].is_u64()));
+    drop((ledger, near));
+
+    let replace = "replace-ledger new --network net/network.json --side net/s1 --side net/ledger --key net/keys";
+    assert!(valley.output(&format!("{replace}/1.key")).unwrap_err().contains("not the key of this network's agency"));
+    valley.output(&format!("{replace}/0.key")).unwrap();
+    fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+    let new_ledger = || valley.start("ledger --mirror new-mirror", "new", "new/ledger", 9000);
+
+    // The old ledger is left running where gateways dial too. One phone starts with nothing.
+    let old_ledger = valley.start("ledger", "ledger", "net/ledger", 9100);
+    let (ledger, nodes) =
+        (new_ledger(), [valley.gateway(1), valley.gateway(2), left(), right(), phone(10, 2), agency()]);
+    let key = valley.output("key address --key new/ledger.key").unwrap();
+    let has_switched = |status: Value| status["ledger"] == key.trim() && status["switching_ledger"] == false;
+    nodes.iter().for_each(|node| PATIENCE.until(|| node.status().is_some_and(has_switched)));
+    PATIENCE.until(|| old_ledger.status().is_some_and(|status| status["settlement"] == "replaced"));
+    let before = settled(&nodes.iter().chain([&ledger]).collect::<Vec<_>>());
+    assert_eq!(advice(&nodes[3]), "accept");
+
+    // Finality goes on, also after the new ledger has lost its block log.
+    drop((ledger, old_ledger));
+    fs::remove_file(valley.path("new/ledger/blocks.log")).unwrap();
+    let ledger = new_ledger();
+    pay(&nodes[2], &valley.address(4));
+    assert!(settled(&nodes.iter().chain([&ledger]).collect::<Vec<_>>()).as_u64() > before.as_u64());
+    valley.output("export exported --network net/network.json --data new/ledger").unwrap();
+    valley.output("audit exported --network net/network.json").unwrap();
+    drop((ledger, nodes));
+
+    let dumps = ["phone3", "phone4", "phone10", "new/ledger"]
+        .map(|data| valley.output(&format!("dump --data {data}")).unwrap());
+    assert!(dumps.iter().all(|dump| dump.lines().collect::<BTreeSet<_>>() == dumps[0].lines().collect()));
+    let now = outcomes(&dumps[0]);
+    let changed =
+        |dump: &str| Vec::from_iter(outcomes(dump).into_iter().filter(|(id, was)| now[id] != *was).map(|it| it.0));
+    assert_eq!(changed(&finals[0]), [""; 0]);
+    let mut changed: Vec<_> = changed(&finals[1]).into_iter().map(|id| (now[&id].clone(), id)).collect();
+    changed.sort();
+    assert_eq!(Vec::from_iter(changed.iter().map(|it| &it.0[..])), ["bad-source,1,0", "lost,1,0"]);
+    let conflicts = fs::read_to_string(valley.path("new/conflicts.csv")).unwrap();
+    assert!(conflicts.contains(&format!("{},applied,1000,lost,0", changed[1].1)), "{conflicts}");
+    assert!(conflicts.lines().skip(1).all(|row| row.starts_with(&valley.address(5))), "{conflicts}");
+    let losses = fs::read_to_string(valley.path("exported/losses.csv")).unwrap();
+    assert!(losses.lines().count() == 2 && losses.contains(&format!("{},1000,", valley.address(7))), "{losses}");
+}
+
+fn pay(phone: &Node, to: &str) {
+    let order = json!({ "to": to, "amount": 5 }).to_string();
+    PATIENCE.until(|| phone.call("POST /v1/payments", &order).is_some_and(|payment| payment["saved"] == true));
+}
+
+/// Each block's verdict, whether it is final, and what it moved.
+fn outcomes(dump: &str) -> BTreeMap<String, String> {
+    let rows = dump.lines().skip(1).map(|row| row.split(',').collect::<Vec<_>>());
+    rows.map(|row| (row[0].into(), row[9..12].join(","))).collect()
 }

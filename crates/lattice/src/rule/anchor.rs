@@ -21,7 +21,7 @@ pub(super) struct Attempt {
 
 enum Obstacle {
     Missing(BlockId),
-    /// The checkpoint would undo an anchor, so it never counts.
+    /// The checkpoint would undo an anchor, so it never counts; unless it is a repeat, whose head is then skipped.
     Contradiction,
 }
 
@@ -39,15 +39,22 @@ impl Attempt {
 
 impl<S: BlockStore> Lattice<S> {
     /// Anchors all that a checkpoint names, if that is held by now. Returns those blocks.
+    /// While the lattice is switching, it only waits for them.
     pub(super) fn try_to_anchor(&mut self, attempt: &mut Attempt) -> Option<Vec<Ref>> {
         match attempt.obstacle {
             Some(Obstacle::Missing(id)) => _ = self.find(&id)?,
             Some(Obstacle::Contradiction) => return None,
             None => {}
         }
+        let may_skip = self.is_switching() || self.network.is_repeat(attempt.checkpoint.number);
         for head in &attempt.checkpoint.heads[attempt.branches.len()..] {
-            attempt.branches.push(self.branch_to(head).map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);
+            let branch = match self.branch_to(head) {
+                Err(Obstacle::Contradiction) if may_skip => Ok((self.account(&head.account)?, Vec::new())),
+                branch => branch,
+            };
+            attempt.branches.push(branch.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);
         }
+        attempt.branches.retain(|(_, branch)| !branch.is_empty() && !self.is_switching());
         Some(self.anchor(&attempt.branches))
     }
 

@@ -27,9 +27,18 @@ pub(super) struct Checkpoints {
     #[serde(skip)]
     next: Option<Attempt>,
     recent: Recent,
+    /// Where in the store the checkpoint is that carries the handover which the network follows.
+    pub handover: Option<u32>,
+    pub is_switching: bool,
+    pub resets: u32,
 }
 
 impl Checkpoints {
+    /// Where in the store all are that have not been voided.
+    pub fn held(&self) -> impl Iterator<Item = u32> {
+        self.counted.iter().chain(self.pending.values()).copied()
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         put(out, self);
         put_ascending(out, self.counted.iter().copied());
@@ -69,9 +78,21 @@ impl Recent {
 }
 
 impl<S: BlockStore> Lattice<S> {
-    /// Holds a checkpoint. False if it was held already.
+    /// Holds a checkpoint. False if it was held already, or a handover has made it void.
     pub fn insert_checkpoint(&mut self, checkpoint: &Checkpoint) -> bool {
-        if self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network)) {
+        let is_new = match &checkpoint.handover {
+            Some(handover) if handover.replaces(&self.network) => true,
+            Some(old)
+                if old.successors.last().map(|it| &it.key) != Some(self.network.ledger_for(checkpoint.number)) =>
+            {
+                false
+            }
+            _ => {
+                !self.holds_checkpoint(checkpoint.number, &checkpoint.hash(&self.network))
+                    && !self.is_old_rival(checkpoint)
+            }
+        };
+        if !is_new {
             return false;
         }
         let heads: Option<Vec<Ref>> = checkpoint.heads.iter().map(|head| self.find(head)).collect();
@@ -116,7 +137,9 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The checkpoint that names an account's last anchored block, and those after it as far as a signature.
     pub fn last_anchor(&self, account: Acct) -> Option<Vec<Checkpoint>> {
-        let mut chain = vec![self.checkpoints_numbered(self.of(account).anchored_by.into()).next()?];
+        let mut chain = vec![
+            self.checkpoints_numbered(self.of(account).anchored_by.into()).next().filter(|_| !self.is_switching())?,
+        ];
         while let Some(last) = chain.last().filter(|last| !last.is_signed()) {
             let hash = last.hash(&self.network);
             let mut rivals = self.checkpoints_numbered(last.number + 1);
@@ -154,10 +177,37 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     pub(super) fn note_checkpoint(&mut self, checkpoint: &Checkpoint, index: u32) {
+        if checkpoint.handover.as_ref().is_some_and(|handover| handover.replaces(&self.network)) {
+            self.follow_handover(checkpoint, index);
+        }
+        if !self.is_old_rival(checkpoint) {
+            self.hold_checkpoint(checkpoint, index);
+        }
+    }
+
+    pub(super) fn hold_checkpoint(&mut self, checkpoint: &Checkpoint, index: u32) {
         if self.checkpoints_numbered(checkpoint.number).next().is_some() {
             self.note_equivocation(checkpoint.number);
         }
         self.checkpoints.pending.insert((checkpoint.number, checkpoint.hash(&self.network)), index);
+    }
+
+    fn is_old_rival(&self, checkpoint: &Checkpoint) -> bool {
+        self.is_before_handover(checkpoint.number) && self.checkpoints_numbered(checkpoint.number).next().is_some()
+    }
+
+    /// Forgets those that count after number `stands`, and those up to number `pending_to` that do not count.
+    pub(super) fn void_checkpoints(&mut self, stands: u64, pending_to: u64) {
+        if stands < self.last_checkpoint().0 {
+            let last_hash = self.checkpoints_numbered(stands).next().map(|last| last.hash(&self.network));
+            let Checkpoints { counted, recent, is_switching, .. } = &mut self.checkpoints;
+            counted.truncate(stands as usize);
+            (*recent, *is_switching) = (Recent::default(), true);
+            self.checkpoints.last_hash = last_hash.unwrap_or_default();
+        }
+        let Checkpoints { pending, equivocation, next, resets, .. } = &mut self.checkpoints;
+        pending.retain(|(number, _), _| *number > pending_to);
+        (*equivocation, *next, *resets) = (None, None, *resets + 1);
     }
 
     /// Counts the next checkpoint, if it is held and so is all that it needs.
@@ -167,7 +217,11 @@ impl<S: BlockStore> Lattice<S> {
         let Some((&(_, hash), &index)) = next.filter(|_| self.equivocation().is_none()) else { return false };
         let mut attempt = self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.store.checkpoint(index)));
         if attempt.checkpoint.prev != self.checkpoints.last_hash {
-            self.note_equivocation(number - 1);
+            match self.network.handover().filter(|carrier| number <= carrier.number) {
+                // This node is on a side that parted even earlier than the agency knew. It fetches the whole chain again.
+                Some(carrier) if carrier.number > 1 => self.void_checkpoints(0, carrier.number - 1),
+                _ => self.note_equivocation(number - 1),
+            }
             return false;
         }
         let Some(anchored) = self.try_to_anchor(&mut attempt) else {
@@ -177,7 +231,9 @@ impl<S: BlockStore> Lattice<S> {
         self.checkpoints.pending.remove(&(number, hash));
         self.checkpoints.counted.push(index);
         self.checkpoints.last_hash = hash;
-        self.checkpoints.recent.add(anchored);
+        if !self.is_switching() {
+            self.checkpoints.recent.add(anchored);
+        }
         true
     }
 

@@ -10,6 +10,7 @@ mod claims;
 mod column;
 mod effect;
 mod evict;
+mod handover;
 mod order;
 mod postings;
 mod propose;
@@ -96,11 +97,15 @@ struct Account {
 }
 
 impl<S: BlockStore> Lattice<S> {
-    /// The lattice of everything in `store`, with its verdicts up to date.
+    /// The lattice of everything in `store`, and of any handover that `network` knows, with its verdicts up to date.
     pub fn new(network: Network, store: S) -> Self {
-        let mut lattice = Self::unread(network, store);
+        let mut lattice = Self::unread(network.with_handover(None), store);
         let seen = lattice.restore().unwrap_or(0);
         lattice.replay(seen);
+        if let Some(carrier) = network.handover() {
+            lattice.insert_checkpoint(carrier);
+            lattice.update();
+        }
         lattice
     }
 
@@ -139,8 +144,7 @@ impl<S: BlockStore> Lattice<S> {
         }
         self.replay_to(self.store.blocks());
         self.update();
-        let payees = (0..self.store.addresses()).map(Acct).filter(|account| !self.of(*account).has_blocks);
-        self.payees = payees.map(|account| (self.address(account), account)).collect();
+        self.index_payees();
     }
 
     /// Holds a block, unless it is held already. `id` is [`Network::id`] of `block`.
@@ -219,6 +223,7 @@ impl<S: BlockStore> Lattice<S> {
     /// Brings every verdict and balance up to date with what was inserted.
     pub fn update(&mut self) {
         while self.count_next_checkpoint() {}
+        self.finish_switch();
         self.take_effect();
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Lattice;
 use super::order::CausalOrder;
-use crate::{Acct, BlockStore, Checkpoint, LateCredit, LocalBody, Posting, Ref};
+use crate::{Acct, BlockId, BlockStore, Checkpoint, LateCredit, LocalBody, Posting, Ref};
 
 /// Works out the postings of the checkpoints that count, one checkpoint after another from the first.
 #[derive(Default)]
@@ -32,13 +32,13 @@ impl PostingHistory {
 
     /// Passes the next checkpoint.
     pub fn pass(&mut self, lattice: &Lattice<impl BlockStore>, next: &Checkpoint) {
-        self.heights.extend(heights(lattice, next));
+        self.heights.extend(self.advances(lattice, next));
         self.passed = next.number;
     }
 
     /// The blocks that the next checkpoint anchors, in an order to apply them in, and their postings.
     pub fn postings(&self, lattice: &Lattice<impl BlockStore>, next: &Checkpoint) -> Vec<(Ref, Posting)> {
-        let ends: BTreeMap<Acct, u32> = heights(lattice, next).collect();
+        let ends = self.advances(lattice, next);
         let start = |account| self.height(account);
         let mut late_sends: BTreeMap<Acct, Vec<Ref>> = BTreeMap::new();
         for (&account, &end) in &ends {
@@ -58,10 +58,13 @@ impl PostingHistory {
         ends.iter().for_each(|(account, end)| order.extend_to(*account, *end, usize::MAX));
         lattice.postings(next.number, order.into_blocks(), start, |at| lattice.moved(at))
     }
-}
 
-fn heights(lattice: &Lattice<impl BlockStore>, counted: &Checkpoint) -> impl Iterator<Item = (Acct, u32)> {
-    counted.heads.iter().map(|head| (lattice.account(&head.account).expect("an anchored block is held"), head.seq + 1))
+    /// The new height of each account that the next checkpoint advances.
+    fn advances(&self, lattice: &Lattice<impl BlockStore>, next: &Checkpoint) -> BTreeMap<Acct, u32> {
+        let height =
+            |head: &BlockId| (lattice.account(&head.account).expect("an anchored block is held"), head.seq + 1);
+        lattice.anchored_heads(next).map(height).filter(|(account, end)| *end > self.height(*account)).collect()
+    }
 }
 
 impl<S: BlockStore> Lattice<S> {

@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {
@@ -107,6 +107,8 @@ impl<S: BlockStore> Lattice<S> {
         }
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
         (self.statuses, self.claims, self.checkpoints) = large;
+        self.network =
+            self.network.with_handover(self.checkpoints.handover.map(|index| self.store.checkpoint(index)).as_ref());
         let those =
             |is: fn(&Account) -> bool| (0..).map(Acct).zip(&accounts).filter(move |(_, it)| is(it)).map(|it| it.0);
         self.unanchored = those(|account| account.anchored < account.chain.len()).collect::<BTreeSet<_>>();

@@ -49,10 +49,14 @@ pub fn open(
     // A copy that is made now vouches for nothing: the other may be old, and may have had no mirror until today.
     let (main, mirror, settings) = match (open_copy(dir, network), open_copy(mirror_dir, network)) {
         (Ok(main), Ok(mirror)) => (main, mirror, Settings::REDUNDANT),
-        (Ok(main), Err(error)) => (main, replace_copy(mirror_dir, error, network)?, Settings::ALONE),
-        (Err(error), Ok(mirror)) => (replace_copy(dir, error, network)?, mirror, Settings::ALONE),
+        (Ok(main), Err(error)) => {
+            let mirror = replace_copy(mirror_dir, error, main.network())?;
+            (main, mirror, Settings::ALONE)
+        }
+        (Err(error), Ok(mirror)) => (replace_copy(dir, error, mirror.network())?, mirror, Settings::ALONE),
         (Err(error), Err(_)) => return Err(error),
     };
+    require_key(&mirror, main.network(), mirror_dir)?;
     let mut database = Mirrored { main, mirror };
     database.tip()?;
     let notes = database.notes()?;
@@ -68,7 +72,13 @@ pub fn open(
 
 /// Opens the database in a folder in order to copy into it, after making an empty one if it is missing or corrupt.
 pub fn open_or_replace(dir: &Path, network: &Network) -> Result<Sqlite, DatabaseError> {
-    open_copy(dir, network).or_else(|error| replace_copy(dir, error, network))
+    let database = open_copy(dir, network).or_else(|error| replace_copy(dir, error, network))?;
+    require_key(&database, network, dir).map(|()| database)
+}
+
+fn require_key(database: &Sqlite, network: &Network, dir: &Path) -> Result<(), DatabaseError> {
+    let is_same = database.network().ledger() == network.ledger();
+    if is_same { Ok(()) } else { Err(DatabaseError::OtherKey(dir.display().to_string())) }
 }
 
 impl Sqlite {

@@ -10,7 +10,7 @@ mod sqlite;
 
 pub use backup::{back_up, restore};
 pub use folder::{create, open, open_or_replace};
-use kestrel_lattice::{BlockStore, Hash, Lattice, Network, Posting};
+use kestrel_lattice::{BlockStore, Checkpoint, Hash, Lattice, Network, Posting, PublicKey};
 pub use mirrored::Mirrored;
 pub use notes::{Note, NoteChanges, Notes};
 pub(crate) use notes::{NoteCache, gateways};
@@ -49,6 +49,20 @@ pub trait Database {
     fn write_notes(&mut self, changes: &NoteChanges) -> Result<(), DatabaseError>;
 }
 
+/// The column `handover`.
+fn encode_handover(network: &Network) -> Vec<u8> {
+    postcard::to_stdvec(&network.handover()).expect("plain data always serialises")
+}
+
+/// The network of a row of the table `network`.
+fn decode_network(agency: [u8; 128], first_ledger: [u8; 128], handover: &[u8]) -> Result<Network, DatabaseError> {
+    let network = Network::new(PublicKey(agency), PublicKey(first_ledger));
+    let is_sound = |carrier: &Option<Checkpoint>| carrier.as_ref().is_none_or(|it| it.is_authentic(&network));
+    let carrier = postcard::from_bytes(handover).ok().filter(is_sound);
+    let carrier = carrier.ok_or_else(|| DatabaseError::Corrupt("its handover is not what the agency signed".into()))?;
+    Ok(network.with_handover(carrier.as_ref()))
+}
+
 /// The number and hash of the last checkpoint in a database; zeros if it has none.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Tip {
@@ -77,6 +91,9 @@ pub enum DatabaseError {
     /// It names other keys.
     #[error("the ledger in {0} belongs to another network")]
     Foreign(String),
+    /// It is of the same network, and of the ledger before or after a handover.
+    #[error("the database in {0} belongs to another of this network's ledger keys; give each key folders of its own")]
+    OtherKey(String),
     /// Another version of Kestrel wrote it.
     #[error(
         "the ledger's database in {0} has format {1}, and this version of Kestrel reads only format {FORMAT}; \

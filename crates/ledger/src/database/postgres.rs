@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, PublicKey};
+use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::Row;
 
 use super::backup::note_copy;
 use super::primary::{Primary, Servers};
-use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip};
+use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
 
 /// A server that is frozen, or waits for a standby that has gone, never answers. By then another may be the primary.
@@ -45,10 +45,13 @@ impl Postgres {
     pub fn create(url: &str, network: &Network) -> Result<(), DatabaseError> {
         Session::new(url)?.run(ANSWER_WITHIN, async |primary| {
             primary.client.batch_execute(concat!("BEGIN;", include_str!("postgres.sql"))).await?;
-            let (agency, ledger) = (&network.agency().0[..], &network.ledger().0[..]);
+            let (agency, ledger) = (&network.agency().0[..], &network.ledger_for(0).0[..]);
             primary
                 .client
-                .execute("INSERT INTO network VALUES ($1, $2, $3)", &[&(FORMAT as i32), &agency, &ledger])
+                .execute(
+                    "INSERT INTO network VALUES ($1, $2, $3, $4)",
+                    &[&(FORMAT as i32), &agency, &ledger, &encode_handover(network)],
+                )
                 .await?;
             primary.commit(false).await
         })
@@ -63,11 +66,11 @@ impl Postgres {
             if format != FORMAT {
                 return Err(DatabaseError::Format("that database".into(), format));
             }
-            let row = primary.client.query_one("SELECT agency, ledger FROM network", &[]).await?;
+            let row = primary.client.query_one("SELECT agency, ledger, handover FROM network", &[]).await?;
             if replication == Replication::Required && !primary.is_replicated().await? {
                 return Err(DatabaseError::Unreplicated);
             }
-            Ok(Network::new(PublicKey(bytes(&row, 0)?), PublicKey(bytes(&row, 1)?)))
+            decode_network(bytes(&row, 0)?, bytes(&row, 1)?, row.try_get(2)?)
         })?;
         Ok(Self { session, network, replication, safe: Tip::default() })
     }

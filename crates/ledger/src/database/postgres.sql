@@ -1,7 +1,7 @@
 -- The ledger's database. The schema itself refuses a repeat, a gap, an overdraft and any change to the past.
 
 -- One row. Writers take turns by locking it.
-CREATE TABLE network (format integer NOT NULL, agency bytea NOT NULL, ledger bytea NOT NULL);
+CREATE TABLE network (format integer NOT NULL, agency bytea NOT NULL, ledger bytea NOT NULL, handover bytea NOT NULL);
 
 -- One row, with the id of the transaction that wrote it. Loading a dump writes it again under another id.
 CREATE TABLE written_in (id text NOT NULL);

@@ -2,10 +2,10 @@
 
 use std::path::Path;
 
-use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting, PublicKey};
+use kestrel_lattice::{Address, BlockId, Hash, LateCredit, Network, Posting};
 use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, TransactionBehavior, params};
 
-use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip};
+use super::{Database, DatabaseError, FORMAT, Note, NoteChanges, Notes, Tip, decode_network, encode_handover};
 use crate::Entry;
 
 /// The cache holds the address index and the balances of a million accounts. The log holds several large
@@ -31,8 +31,8 @@ impl Sqlite {
         }
         transaction.execute_batch(include_str!("sqlite.sql"))?;
         transaction.pragma_update(None, "user_version", FORMAT)?;
-        let keys = [network.agency().0, network.ledger().0];
-        transaction.execute("INSERT INTO network (agency, ledger) VALUES (?, ?)", keys)?;
+        let row = params![network.agency().0, network.ledger_for(0).0, encode_handover(network)];
+        transaction.execute("INSERT INTO network (agency, ledger, handover) VALUES (?, ?, ?)", row)?;
         transaction.commit()?;
         Ok(Self { connection, network: network.clone() })
     }
@@ -54,8 +54,8 @@ impl Sqlite {
         drop(reader);
         let connection = Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
         connection.execute_batch(SETTINGS)?;
-        let network = connection.query_row("SELECT agency, ledger FROM network", [], |row| {
-            Ok(Network::new(PublicKey(row.get(0)?), PublicKey(row.get(1)?)))
+        let network = connection.query_row_and_then("SELECT agency, ledger, handover FROM network", [], |row| {
+            decode_network(row.get(0)?, row.get(1)?, &row.get::<_, Vec<u8>>(2)?)
         })?;
         // A process that died between its write and its fsync left a commit that can be read but is not durable.
         connection.execute_batch("PRAGMA wal_checkpoint(FULL)")?;

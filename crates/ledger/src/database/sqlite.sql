@@ -3,7 +3,8 @@
 -- One row.
 CREATE TABLE network (
     agency     BLOB NOT NULL,
-    ledger     BLOB NOT NULL,
+    ledger     BLOB NOT NULL, -- the first key, which names the network
+    handover   BLOB NOT NULL, -- to this database's key, if that is a later one
     written_in TEXT NOT NULL DEFAULT '' -- the identity of the folder in which a ledger last ran on this file
 ) STRICT;
 

@@ -46,6 +46,10 @@ pub struct Status {
     archived: u32,
     /// The number that the ledger signed twice, if it has.
     equivocation: Option<u64>,
+    /// The address of the key that signs checkpoints. The agency changes it after an equivocation.
+    ledger: String,
+    /// Whether its verdicts still rest on an earlier key's checkpoints, while it fetches the new key's.
+    switching_ledger: bool,
     /// Bytes of messages received since the start, by what they were for.
     heard_bytes: BTreeMap<&'static str, u64>,
     /// Blocks received since the start that were held already.
@@ -119,6 +123,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             repaired_files: lattice.store().repaired(),
             archived: lattice.store().archived(),
             equivocation: lattice.equivocation(),
+            ledger: lattice.network().ledger().address().to_string(),
+            switching_ledger: lattice.is_switching(),
             heard_bytes: device.heard().clone(),
             repeats: lattice.repeats(),
             merge: device.merge_progress().map(|progress| Merge {

@@ -111,7 +111,9 @@ impl Admission {
                 self.insert_entry(lattice, segment as usize);
             } else if let Some(&start) = self.starts.get(*checkpoints) {
                 let checkpoint = self.hashed.checkpoint(*checkpoints, start);
-                self.admitted.checkpoints += u32::from(lattice.insert_checkpoint(&checkpoint));
+                // A handover may have come since its signature was checked.
+                let stands = self.hashed.graph.network.ledger_for(start.0) == lattice.network().ledger_for(start.0);
+                self.admitted.checkpoints += u32::from(stands && lattice.insert_checkpoint(&checkpoint));
                 (*checkpoints, slice) = (*checkpoints + 1, slice.saturating_sub(1 + 4 * checkpoint.heads.len()));
             } else {
                 break;

@@ -184,7 +184,7 @@ impl Hashed {
         let targets = named.map(|(_, entry)| Target::Entry(*entry)).chain(stub.other_heads.iter().copied());
         let mut heads: Vec<BlockId> = targets.map(|target| self.id(target)).collect();
         heads.sort_unstable();
-        Checkpoint { number, prev, heads, signature: stub.signature }
+        Checkpoint { number, prev, heads, signature: stub.signature, handover: None }
     }
 
     fn lay_segments(&mut self) -> Result<(), Error> {

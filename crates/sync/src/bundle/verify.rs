@@ -129,14 +129,14 @@ pub(super) fn check_checkpoints(hashed: &Hashed) -> Result<Vec<(u64, Hash)>, Err
         next = Some((checkpoint.number.wrapping_add(1), hash));
         starts.push(start);
         chain.add(&checkpoint, hash);
-        claims.extend(checkpoint.is_signed().then_some((hash, &stub.signature)));
+        claims.extend(checkpoint.is_signed().then_some((network.ledger_for(checkpoint.number), hash, &stub.signature)));
     }
     if !chain.is_closed() {
         return Err(Error::Unproved);
     }
     all_hold(&claims, |claims| {
         let mut batch = Batch::default();
-        claims.iter().for_each(|(hash, signature)| batch.add(network.ledger(), Domain::Checkpoint, hash, signature));
+        claims.iter().for_each(|(key, hash, signature)| batch.add(key, Domain::Checkpoint, hash, signature));
         batch.holds()
     })?;
     Ok(starts)

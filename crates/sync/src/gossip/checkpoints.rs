@@ -99,9 +99,13 @@ impl Checkpoints {
         checkpoints: &[Checkpoint],
     ) -> Result<(), Offence> {
         let network = lattice.network();
+        // A handover changes which key may sign which number, so nothing is taken together with it.
+        let is_news = |it: &&Checkpoint| it.handover.as_ref().is_some_and(|handover| handover.replaces(network));
+        let checkpoints = checkpoints.iter().find(is_news).map_or(checkpoints, std::slice::from_ref);
         let is_sound = |checkpoint: &Checkpoint| checkpoint.is_well_formed() && !checkpoint.is_forged(network);
         if !checkpoints.iter().all(is_sound) || Chain::uncovered(network, checkpoints).is_some() {
-            return Err(Offence::Checkpoint);
+            // A peer that has yet to hear of a handover still believes the old key.
+            return network.handover().map(drop).ok_or(Offence::Checkpoint);
         }
         self.links.entry(peer).and_modify(|link| _ = link.requests.answered(clock, &()));
         if checkpoints.iter().filter(|checkpoint| lattice.insert_checkpoint(checkpoint)).count() > 0 {

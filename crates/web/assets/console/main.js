@@ -47,7 +47,7 @@ async function refresh() {
       notices,
       equivocation && note("bad", "warning", t("notice-equivocation")),
       !money && note("care", "wait", t("notice-catching-up")),
-      ["behind", "unavailable", "equivocation"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
+      ["behind", "unavailable", "equivocation", "replaced"].includes(settlement) && note("bad", "warning", t("notice-not-signing", { settlement })),
     );
   } catch (error) {
     show(notices, note("bad", "alone", explain(error)));

@@ -188,7 +188,7 @@ impl<'a> View<'a> {
         let lattice = self.device.lattice();
         AdviceContext {
             caught_up: lattice.store().is_caught_up(),
-            equivocation: lattice.equivocation().is_some(),
+            equivocation: lattice.is_disputed(),
             at_risk: self.history.money().at_risk - self.written_off(),
             limit: self.limit.cents,
         }

@@ -7,7 +7,7 @@ tab-overview = Overview
 tab-grants = Grants
 tab-enrol = Enrol
 agency = The agency
-notice-equivocation = Alarm: the ledger has signed two checkpoints with one number. Nothing more can become final.
+notice-equivocation = Alarm: the ledger has signed two checkpoints with one number. Nothing more can become final until the agency names a new ledger key.
 notice-catching-up = This node has not caught up with another yet, so it shows no figures.
 notice-not-signing = The ledger is not signing ({ $settlement }). Its log says why.
 

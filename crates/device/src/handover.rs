@@ -1,0 +1,45 @@
+//! The alarm when the ledger signs one number twice, and passing on the handover to a new key that ends it.
+
+use kestrel_lattice::{BlockStore, Lattice};
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, gossip};
+
+use super::{Device, Message};
+
+/// What the device last saw of its lattice.
+pub(super) struct Alarm {
+    is_raised: bool,
+    resets: u32,
+}
+
+impl Alarm {
+    pub fn new(lattice: &Lattice<impl BlockStore>) -> Self {
+        Self { is_raised: false, resets: lattice.resets() }
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// Begins every link, so that a peer knows the new key before it meets anything that the key has signed.
+    pub(super) fn tell_handover(&mut self, peer: Peer) {
+        if let Some(carrier) = self.lattice.network().handover().cloned() {
+            self.send(peer, Message::Gossip(gossip::Message::Checkpoints(vec![carrier])));
+        }
+    }
+
+    pub(super) fn watch_ledger(&mut self) {
+        let equivocation = self.lattice.equivocation();
+        if let Some(number) = equivocation.filter(|_| !self.alarm.is_raised) {
+            tracing::error!(
+                number,
+                "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
+            );
+        }
+        self.alarm.is_raised = equivocation.is_some();
+        if std::mem::replace(&mut self.alarm.resets, self.lattice.resets()) != self.lattice.resets() {
+            tracing::warn!(ledger = %self.lattice.network().ledger().address(), "the agency has named a new ledger key");
+            // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
+            let peers: Vec<Peer> = self.neighbours.keys().copied().collect();
+            peers.into_iter().for_each(|peer| self.hang_up(peer));
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The agency's statement that a new key signs the checkpoints: the way on after the ledger has equivocated.
+//!
+//! The new key goes on from the last checkpoint that all sides have in common. Its first checkpoint is empty, and
+//! carries the statement. The next ones repeat the heads of the old key's later checkpoints, one side after another.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, Domain, Hash, Network, PublicKey, SecretKey, Signature};
+
+/// Names every ledger key after the network's first, so that a node needs no earlier statement.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The statement with the highest serial number replaces all others.
+    pub serial: u64,
+    /// In order. The last is the ledger's key now.
+    pub successors: Vec<Successor>,
+    signature: Signature,
+}
+
+/// One ledger key, and the checkpoints that are its to sign.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// The key.
+    pub key: PublicKey,
+    /// The last checkpoint that an earlier key may have signed.
+    pub after: u64,
+    /// The last checkpoint that repeats an earlier key's heads. Where two sides conflict, such a head is dead.
+    pub repeats_to: u64,
+}
+
+impl Handover {
+    /// Adds a successor to those that `network` knows, in the place of any that began no earlier.
+    pub fn sign(network: &Network, agency: &SecretKey, serial: u64, successor: Successor) -> Self {
+        let mut successors = network.successors().to_vec();
+        successors.retain(|earlier| earlier.after < successor.after);
+        successors.push(successor);
+        let unsigned = Self { serial, successors, signature: Signature::default() };
+        Self { signature: agency.sign(Domain::Handover, &unsigned.subject(network)), ..unsigned }
+    }
+
+    /// Whether the agency signed it, and its new key signed `carrier` as its first checkpoint. One that has been
+    /// replaced is authentic only if that checkpoint still stands.
+    pub(crate) fn is_authentic(&self, network: &Network, carrier: &Checkpoint) -> bool {
+        self.successors.last().is_some_and(|last| {
+            carrier.heads.is_empty()
+                && (self.replaces(network) || *network.ledger_for(carrier.number) == last.key)
+                && last.after.checked_add(1) == Some(carrier.number)
+                && network.agency().signed(Domain::Handover, &self.subject(network), &self.signature)
+                && last.key.signed(Domain::Checkpoint, &carrier.hash(network), &carrier.signature)
+        })
+    }
+
+    /// Whether it replaces the statement that `network` follows. Any two are ordered, so all nodes end with the same.
+    pub fn replaces(&self, network: &Network) -> bool {
+        let rank = |handover: &Self| (handover.serial, handover.successors.last().map(|last| last.key.0));
+        network.handover().and_then(|carrier| carrier.handover.as_deref()).map(rank) < Some(rank(self))
+    }
+
+    fn subject(&self, network: &Network) -> Hash {
+        let mut hasher = network.hasher(b'h');
+        hasher.update(&self.serial.to_le_bytes());
+        for Successor { key, after, repeats_to } in &self.successors {
+            hasher.update(&key.0).update(&after.to_le_bytes()).update(&repeats_to.to_le_bytes());
+        }
+        Hash(hasher.finalize().into())
+    }
+}

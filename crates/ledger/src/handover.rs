@@ -1,0 +1,143 @@
+//! The way on after an equivocation: one chain of checkpoints, under a new key, that anchors what every side did.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{
+    BlockId, BlockStore, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey, Successor, Verdict,
+};
+
+use crate::gather::gather;
+use crate::{Database, DatabaseError};
+
+/// Which old checkpoints the new key repeats. Each *side* is the lattice of a stopped node. Where two conflict, what
+/// the earlier side has counted wins.
+pub struct HandoverPlan<'a, S> {
+    sides: &'a [Lattice<S>],
+    /// The last checkpoint that is left as it is.
+    common: u64,
+    /// Each one's side, and its place in that side's store.
+    repeats: Vec<(usize, u32)>,
+    /// The numbers of checkpoints that cannot be repeated, since no side has all their blocks or the one before them.
+    pub incomplete: Vec<u64>,
+}
+
+/// A payment that was final on some side, and has another outcome after the handover.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Change {
+    /// The send.
+    pub id: BlockId,
+    /// Its verdict there, and the cents that it moved.
+    pub was: (Verdict, u64),
+    /// The same from now on.
+    pub now: (Verdict, u64),
+}
+
+impl<'a, S: BlockStore> HandoverPlan<'a, S> {
+    /// Plans for at least one side. `merged` holds the blocks of them all, and no checkpoint.
+    pub fn new(sides: &'a [Lattice<S>], merged: &Lattice<impl BlockStore>) -> Self {
+        let (first, network) = (&sides[0], sides[0].network());
+        let kept = counted(first);
+        let mut known: BTreeSet<Hash> = kept.iter().map(|at| first.store().checkpoint(*at).hash(network)).collect();
+        known.insert(Hash::default());
+
+        // Each side's counted chain, and then all else that it has stored, since that may have counted elsewhere.
+        let stored =
+            |(side, lattice): (usize, &'a Lattice<S>)| (0..lattice.store().checkpoints()).map(move |at| (side, at));
+        let mut rest: Vec<(usize, u32)> = sides.iter().enumerate().flat_map(stored).collect();
+        rest.sort_by_cached_key(|(side, at)| sides[*side].store().checkpoint(*at).number);
+        let chains = sides.iter().enumerate().flat_map(|(side, it)| counted(it).into_iter().map(move |at| (side, at)));
+        let standing: Vec<BTreeSet<u32>> = sides.iter().map(|side| side.checkpoints_after(0).collect()).collect();
+
+        let (mut common, mut others, mut incomplete) = (kept.len() as u64, Vec::new(), BTreeMap::new());
+        for (side, at) in chains.chain(rest) {
+            let checkpoint = sides[side].store().checkpoint(at);
+            let (number, hash) = (checkpoint.number, checkpoint.hash(network));
+            if known.contains(&hash) {
+                continue;
+            }
+            // One that an earlier handover has voided is in nobody's way, and has most likely been repeated already.
+            if standing[side].contains(&at) && sides[side].network().ledger_for(number) == network.ledger_for(number) {
+                common = common.min(number - 1);
+            }
+            let is_news = checkpoint.heads.iter().any(|head| !first.find(head).is_some_and(|at| first.is_anchored(at)));
+            if known.contains(&checkpoint.prev) && checkpoint.heads.iter().all(|head| merged.find(head).is_some()) {
+                known.insert(hash);
+                others.extend(is_news.then_some((side, at)));
+            } else if is_news {
+                incomplete.insert(hash, number);
+            }
+        }
+        let repeats = kept[common as usize..].iter().map(|at| (0, *at)).chain(others).collect();
+        Self { sides, common, repeats, incomplete: Vec::from_iter(BTreeSet::from_iter(incomplete.into_values())) }
+    }
+
+    /// The last checkpoint that is left as it is.
+    pub fn common(&self) -> u64 {
+        self.common
+    }
+
+    /// Signs the handover and the repeats into `merged`. `serial` should be the time, so that a later handover wins.
+    pub fn sign(&self, merged: &mut Lattice<impl BlockStore>, agency: &SecretKey, key: &SecretKey, serial: u64) {
+        let (first, network) = (&self.sides[0], self.sides[0].network());
+        let earlier = self.sides.iter().filter_map(|side| Some(side.network().handover()?.handover.as_ref()?.serial));
+        let serial = earlier.fold(serial, |serial, earlier| serial.max(earlier + 1));
+        let repeats_to = self.common + 1 + self.repeats.len() as u64;
+        let successor = Successor { key: key.public(), after: self.common, repeats_to };
+        let handover = Some(Box::new(Handover::sign(network, agency, serial, successor)));
+
+        let numbered = |number| first.checkpoints_numbered(number).next();
+        let prev = numbered(self.common).map_or(Hash::default(), |common| common.hash(network));
+        merged.insert_checkpoint(&Checkpoint {
+            handover,
+            ..Checkpoint::sign(network, key, self.common + 1, prev, Vec::new())
+        });
+        for checkpoint in (1..=self.common).filter_map(numbered) {
+            merged.insert_checkpoint(&checkpoint);
+            merged.update();
+        }
+        merged.update();
+        for (side, at) in &self.repeats {
+            let ((number, prev), heads) = (merged.last_checkpoint(), self.sides[*side].store().checkpoint(*at).heads);
+            merged.insert_checkpoint(&Checkpoint::sign(network, key, number + 1, prev, heads));
+            merged.update();
+        }
+        assert_eq!(merged.last_checkpoint().0, repeats_to, "every repeat counts");
+    }
+
+    /// The payments that the handover, which `merged` has counted, has changed although they were final.
+    pub fn changes(&self, merged: &Lattice<impl BlockStore>) -> Vec<Change> {
+        let mut changes = BTreeMap::new();
+        for side in self.sides {
+            let is_send = |at: &_| matches!(side.record(*at).body, LocalBody::Send { .. });
+            for at in side.refs(0..side.len()).filter(|at| side.status(*at).is_final).filter(is_send) {
+                let (id, was) = (side.id(at), (side.status(at).verdict, side.moved(at)));
+                let here = merged.find(&id).expect("every side's blocks are held");
+                let now = (merged.status(here).verdict, merged.moved(here));
+                changes.extend((was != now).then_some((id, Change { id, was, now })));
+            }
+        }
+        changes.into_values().collect()
+    }
+}
+
+/// Writes all the checkpoints that `merged` counts into the new key's empty database.
+pub fn record_handover(
+    merged: &Lattice<impl BlockStore>,
+    key: &SecretKey,
+    database: &mut dyn Database,
+) -> Result<(), DatabaseError> {
+    let (mut history, mut kept) = (PostingHistory::default(), BTreeSet::new());
+    while let Some(next) = history.next(merged) {
+        let postings = history.postings(merged, &next);
+        let (content, keeps) = gather(merged, next.clone(), &postings, |account| history.height(account), &kept);
+        database.append(&content.sign(merged.network(), key))?;
+        kept.extend(keeps);
+        history.pass(merged, &next);
+    }
+    Ok(())
+}
+
+/// Where in its store the checkpoints are that a lattice counts.
+fn counted(lattice: &Lattice<impl BlockStore>) -> Vec<u32> {
+    lattice.checkpoints_after(0).take(lattice.last_checkpoint().0 as usize).collect()
+}
