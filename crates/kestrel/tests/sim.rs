@@ -183,6 +183,12 @@ fn the_ledger_outlives_either_of_its_disks() {
 }
 
 #[test]
+fn a_valley_returns_with_losers_while_a_fault_is_aimed_at_a_new_phone() {
+    let (printed, report) = run(&["returning-valley", "--seconds", "30"]);
+    assert!(report["forked_accounts"] == 12 && printed.contains("restored from its phrase"), "{printed}");
+}
+
+#[test]
 fn the_promises_hold_in_chaos() {
     holds(&["chaos"], &[]);
 }

@@ -18,27 +18,41 @@ impl Mesh {
     /// A payment with a fresh idempotency key.
     pub fn order(&self, payee: usize, amount: u64) -> Order {
         let key = format!("sim-{}", self.keys_used.fetch_add(1, SeqCst));
-        Order { key, to: self.address(payee).to_owned(), amount, due: None }
+        Order { key, to: self.address(payee).to_owned(), amount, distinct_from: None, due: None }
     }
 
     /// Asks for a payment once.
     pub(crate) async fn pay_once(&self, node: usize, order: &Order) -> Call<Paid> {
         let request = self.http.post(self.url(node, "payments")).header("Idempotency-Key", &order.key);
-        let call = self.call(node, request.json(&serde_json::json!({ "to": order.to, "amount": order.amount }))).await;
+        let mut body = serde_json::json!({ "to": order.to, "amount": order.amount });
+        if let Some(earlier) = &order.distinct_from {
+            body["distinct_from"] = earlier.as_str().into();
+        }
+        let call = self.call(node, request.json(&body)).await;
         self.record(node, Event::Pay(Pay { order: order.clone(), call: call.clone() }));
         call
     }
 
     /// Asks for a payment, with the same key, until it is saved or refused or these seconds have passed.
     ///
-    /// It gives up when the phone loses its disk, because the app that remembered the key is lost with it.
+    /// It goes on if the phone loses its disk. A wallet may answer that it has perhaps paid this before, and the client
+    /// insists only if it has used the key on no earlier disk.
     pub async fn pay(&self, node: usize, order: &Order, seconds: f64) -> Option<Paid> {
         let (disk, deadline, mut last) = (self.disks_lost(node), self.history.now() + seconds, None);
-        while self.disks_lost(node) == disk && self.history.now() < deadline {
-            let call = self.pay_once(node, order).await;
+        let mut order = order.clone();
+        while self.history.now() < deadline {
+            let call = self.pay_once(node, &order).await;
             last = call.told.or(last);
-            if [409, 422].contains(&call.status) || last.as_ref().is_some_and(|paid: &Paid| paid.saved) {
+            let is_first_disk = self.disks_lost(node) == disk;
+            if call.status == 422
+                || call.status == 409 && !is_first_disk
+                || last.as_ref().is_some_and(|paid: &Paid| paid.saved)
+            {
                 break;
+            }
+            if call.status == 409 {
+                let problem: serde_json::Value = serde_json::from_str(&call.error).unwrap_or_default();
+                order.distinct_from = problem["earlier"].as_str().map(str::to_owned);
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }

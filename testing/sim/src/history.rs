@@ -183,6 +183,9 @@ pub struct Order {
     pub to: String,
     /// In cents.
     pub amount: u64,
+    /// After a 409, the earlier payment that this one is no retry of.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub distinct_from: Option<String>,
     /// When the load meant to send it. Staged and deliberately bad payments have none, and are not timed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub due: Option<f64>,
@@ -244,13 +247,17 @@ pub struct Advice {
     pub saved: Option<bool>,
     /// Whether the payer is a known cheat.
     pub payer_forked: bool,
+    /// The cents that it moved.
+    pub moved: Option<u64>,
+    /// `cheat` if the money passed through a known cheat.
+    pub origin: Option<String>,
     /// Such as `accept` or `refuse`.
     pub advice: Option<String>,
 }
 
 impl Advice {
     pub(crate) fn status(&self) -> BlockStatus {
-        BlockStatus { verdict: self.verdict, is_final: !self.can_flip, moved: None }
+        BlockStatus { verdict: self.verdict, is_final: !self.can_flip, moved: self.moved }
     }
 
     /// Whether she was told that it is saved, or to hand over the goods.

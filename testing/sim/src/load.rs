@@ -128,15 +128,17 @@ impl Clients {
         });
     }
 
-    /// Makes one request that must sign nothing.
+    /// Makes one request that must pay nothing more: a mistake, or a retry, also on a later disk.
     async fn err(self: Arc<Self>, payer: usize, payee: usize, seed: u64) {
         let (mesh, rng) = (&self.mesh, &mut ChaCha8Rng::seed_from_u64(seed));
-        let earlier = self.recall(rng).filter(|made| made.disk == mesh.disks_lost(made.payer));
+        let earlier = self.recall(rng);
         let (payer, order) = match (rng.random_range(0..8), earlier) {
             (0, _) => (payer, mesh.order(payee, 0)),
             (1, _) => (payer, mesh.order(payee, mesh.grant * mesh.plan.accounts as u64 + 1)),
             (2, _) => (payer, Order { to: mesh.address(payee).chars().rev().collect(), ..mesh.order(payee, 7) }),
-            (3, Some(Made { payer, order, .. })) => (payer, Order { amount: order.amount + 1, due: None, ..order }),
+            (3, Some(Made { payer, order, disk, .. })) if disk == mesh.disks_lost(payer) => {
+                (payer, Order { amount: order.amount + 1, due: None, ..order })
+            }
             (_, Some(Made { payer, order, .. })) => (payer, Order { due: None, ..order }),
             (_, None) => return,
         };

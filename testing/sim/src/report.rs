@@ -45,6 +45,8 @@ struct Report {
     payments: usize,
     saved: usize,
     refused: usize,
+    /// Tries that a wallet stopped because it had perhaps paid them before it lost its disk.
+    maybe_paid: usize,
     misses: usize,
     saved_p50_s: f64,
     saved_p99_s: f64,
@@ -88,6 +90,7 @@ impl Report {
             excused_forks: findings.excused_forks,
             crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
             disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
+            maybe_paid: record.pays().filter(|(_, pay)| pay.call.status == 409).count(),
             ..Self::default()
         };
         for block in record.ledger.values() {
@@ -136,7 +139,7 @@ impl Report {
                 sent: pay.call.sent,
                 ..Timed::default()
             });
-            payment.refused |= [409, 422].contains(&pay.call.status);
+            payment.refused |= pay.call.status == 422;
             if let Some(paid) = &pay.call.told {
                 payment.id = Some(&paid.id);
                 payment.saved = payment.saved.or(paid.saved.then_some(entry.t));

@@ -145,11 +145,17 @@ impl Mesh {
         let witness = self.honest_neighbour(phone)?;
         let cut = self.cut_off(&[phone, witness]);
         sleep(seconds).await;
-        self.pay_saved(phone, witness, 4242).await?;
+        let first = self.order(witness, 4242);
+        let is_saved = self.pay(phone, &first, STEP_SECONDS).await.is_some_and(|paid| paid.saved);
+        ensure!(is_saved, "{}'s first payment was not saved", self.name(phone));
         block_in_place(|| self.replace_disk(phone, Disk::Main, old))?;
         self.heal(cut);
         block_in_place(|| self.restart(phone))?;
-        self.pay_saved(phone, witness, 2424).await.map(drop)
+        self.pay_saved(phone, witness, 2424).await?;
+        // The first key was lost with the disk. The check sees to it that this retry does not pay twice.
+        let answered =
+            || async { Some(self.pay_once(phone, &first).await.status).filter(|status| ![0, 503].contains(status)) };
+        until(STEP_SECONDS, "an answer to the retry", answered).await.map(drop)
     }
 
     /// Kills or freezes the database's primary server, and brings it back as a standby.

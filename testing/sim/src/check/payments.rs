@@ -16,15 +16,18 @@ struct Key<'a> {
     node: &'a str,
     log: &'a NodeLog,
     disk: usize,
+    /// When the key was first sent, on any disk.
+    first_sent: f64,
     tries: Vec<(f64, &'a Pay)>,
 }
 
 pub(super) fn check(record: &Record, funds: &Funds, findings: &mut Findings) {
-    let mut keys = BTreeMap::new();
+    let (mut keys, first_sent) = (BTreeMap::new(), record.key_times());
     for (entry, pay) in record.pays() {
         let (node, log) = (entry.node.as_str(), &record.nodes[&entry.node]);
-        let disk = log.disk_at(pay.call.sent);
-        let key = keys.entry((node, disk, &pay.order.key)).or_insert(Key { node, log, disk, tries: Vec::new() });
+        let (disk, first_sent) = (log.disk_at(pay.call.sent), first_sent[&(&entry.node, &pay.order.key)]);
+        let key =
+            keys.entry((node, disk, &pay.order.key)).or_insert(Key { node, log, disk, first_sent, tries: Vec::new() });
         key.tries.push((entry.t, pay));
     }
     let keys: Vec<_> = keys.into_values().collect();
@@ -34,15 +37,12 @@ pub(super) fn check(record: &Record, funds: &Funds, findings: &mut Findings) {
         refusals_are_right(record, key, funds, findings);
     }
     nothing_else_is_signed(record, &keys, findings);
+    retries_pay_nothing_more(record, findings);
     grants_are_paid_once(record, findings);
     honest_wallets_do_not_fork(record, &keys, findings);
 }
 
 impl<'a> Key<'a> {
-    fn first_sent(&self) -> f64 {
-        self.tries.iter().map(|(_, pay)| pay.call.sent).fold(f64::INFINITY, f64::min)
-    }
-
     fn ids(&self) -> BTreeSet<&'a str> {
         self.tries.iter().filter_map(|(_, pay)| Some(pay.call.told.as_ref()?.id.as_str())).collect()
     }
@@ -63,7 +63,7 @@ fn saved_is_kept(record: &Record, key: &Key, findings: &mut Findings) {
         findings.require(status == if paid.saved { 201 } else { 202 }, Promise::Contract, || {
             format!("{node} answered {status} with saved={} for {id}", paid.saved)
         });
-        findings.require(!paid.saved || !key.log.was_cut_off(key.first_sent(), *t), Promise::Saved, || {
+        findings.require(!paid.saved || !key.log.was_cut_off(key.first_sent, *t), Promise::Saved, || {
             format!("{node} said at {t:.2} s that {id} was saved, and had been alone since before it was asked")
         });
         let is_lost = record.settled.is_some() && !record.ledger.contains_key(id);
@@ -115,9 +115,13 @@ fn refusals_are_right(record: &Record, key: &Key, funds: &Funds, findings: &mut 
         let is_known = call.told.is_some() || [0, 401, 409, 422, 503].contains(&call.status);
         require(is_known, "which is no answer of the contract");
         if call.status == 409 {
-            let is_forgotten = |send: &Block| key.disk > 0 || record.before.contains_key(&send.id);
+            let is_forgotten =
+                |send: &Block| key.disk > 0 || key.log.role == Role::Cheat || record.before.contains_key(&send.id);
             let mut alike = record.ledger.values().filter(|send| terms(send) == wanted(key.log, order));
-            require(alike.any(is_forgotten), "which is like no payment that it can have forgotten");
+            require(
+                alike.any(is_forgotten) || record.settled.is_none(),
+                "which is like no payment that it can have forgotten",
+            );
             let is_answered = |(answered, pay): &(f64, &Pay)| *answered < call.sent && pay.call.told.is_some();
             require(!key.tries.iter().any(is_answered), "whose key it knew");
         }
@@ -160,6 +164,22 @@ fn nothing_else_is_signed(record: &Record, keys: &[Key], findings: &mut Findings
     }
 }
 
+/// However many disks a key was sent to, at most one of the blocks that it signed wins.
+fn retries_pay_nothing_more(record: &Record, findings: &mut Findings) {
+    let mut orders = BTreeMap::<Terms, (BTreeSet<&String>, usize)>::new();
+    for (entry, pay) in record.pays() {
+        orders.entry(wanted(&record.nodes[&entry.node], &pay.order)).or_default().0.insert(&pay.order.key);
+    }
+    for send in new_sends(record).filter(|send| send.verdict != Verdict::Lost) {
+        orders.entry(terms(send)).and_modify(|(_, winners)| *winners += 1);
+    }
+    for (terms, (keys, winners)) in orders {
+        findings.require(winners <= keys.len(), Promise::Contract, || {
+            format!("the keys {keys:?} paid {terms:?} {winners} times")
+        });
+    }
+}
+
 /// The agency paid each row of its file once, and nothing else.
 fn grants_are_paid_once(record: &Record, findings: &mut Findings) {
     let mut times = BTreeMap::<Terms, (usize, usize)>::new();
@@ -187,7 +207,12 @@ fn honest_wallets_do_not_fork(record: &Record, keys: &[Key], findings: &mut Find
         }
         let is_excused = log.has_excuse
             && (1..).zip(&log.disks_lost).any(|(disk, &lost)| {
-                let tries = keys.iter().filter(|key| key.node == node && key.disk == disk).flat_map(|key| &key.tries);
+                // An old disk can answer a retry without signing.
+                let new_keys = keys.iter().filter(|key| key.node == node && key.disk == disk);
+                let is_old = |id| keys.iter().any(|key| key.node == node && key.disk < disk && key.ids().contains(id));
+                let tries = new_keys
+                    .filter(|key| key.first_sent >= lost || !key.ids().into_iter().any(is_old))
+                    .flat_map(|key| &key.tries);
                 let signed =
                     tries.filter(|(_, pay)| pay.call.told.is_some()).map(|(t, _)| *t).fold(f64::INFINITY, f64::min);
                 missed_a_neighbour(log, lost, signed)

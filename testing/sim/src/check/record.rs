@@ -171,14 +171,19 @@ impl Record {
         })
     }
 
-    /// For each payment, when its key was first sent.
-    pub(crate) fn order_times(&self) -> BTreeMap<&str, f64> {
+    /// For each node and idempotency key, when it was first sent.
+    pub(crate) fn key_times(&self) -> BTreeMap<(&String, &String), f64> {
         let mut first_asked = BTreeMap::<_, f64>::new();
         for (entry, pay) in self.pays() {
             let first = first_asked.entry((&entry.node, &pay.order.key)).or_insert(pay.call.sent);
             *first = first.min(pay.call.sent);
         }
-        let mut times = BTreeMap::new();
+        first_asked
+    }
+
+    /// For each payment, when its key was first sent.
+    pub(crate) fn order_times(&self) -> BTreeMap<&str, f64> {
+        let (first_asked, mut times) = (self.key_times(), BTreeMap::new());
         for (entry, pay) in self.pays() {
             if let Some(paid) = &pay.call.told {
                 times.entry(paid.id.as_str()).or_insert(first_asked[&(&entry.node, &pay.order.key)]);

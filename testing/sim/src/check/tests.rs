@@ -393,6 +393,7 @@ fn a_payee_must_be_told_the_truth() {
             ("must mean rejected", &[("history", "'applied','can_flip'", "'lost','can_flip'")]),
             ("not safe", &[("history", "'applied','can_flip'", "'waiting','can_flip'")]),
             ("not safe", &[("history", "'payer_forked':false", "'payer_forked':true")]),
+            ("not safe", &[("history", "'payer_forked':false", "'payer_forked':false,'origin':'cheat'")]),
             ("not safe", &[("history", "'can_flip':true,'saved':true", "'can_flip':true,'saved':false")]),
         ],
     );
@@ -402,6 +403,22 @@ fn a_payee_must_be_told_the_truth() {
     let wrong = ("history", "'applied','can_flip':true", "'unfunded','can_flip':false");
     breaks(Promise::Finality, &[("and it ended as", &[wrong])]);
     breaks(Promise::Balances, &[("honest and funded", &[wrong])]);
+}
+
+#[test]
+fn a_retry_on_a_new_disk_must_not_pay_again() {
+    let wiped = ("history", "", "{'t':7,'node':'a','event':'disk-lost'}");
+    let stopped = "{'t':9,'node':'a','event':'pay','key':'k1','to':'B','amount':10,'sent':8,'status':409}";
+    assert_eq!(judge(&[wiped, ("history", "", stopped)]).breaches, []);
+    let unanswered = ("history", "'status':409", "'status':0");
+    let again = ("dump", "", "A.5.a,A,5,A.4.a,send,B,10,,,applied,0,10");
+    breaks(
+        Promise::Contract,
+        &[
+            ("2 times", &[wiped, ("history", "", stopped), unanswered, again]),
+            ("whose key it knew", &[("history", "", stopped)]),
+        ],
+    );
 }
 
 #[test]

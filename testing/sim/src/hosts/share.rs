@@ -108,7 +108,7 @@ impl Share {
             if first.stage != Stage::Starting {
                 start_nodes()?;
             }
-            // A paused node waits for the power cut, which cannot be timed. A share that returns aims afresh.
+            // A paused node waits for the power cut, which cannot be timed. A share that returns draws its targets afresh.
             let (is_over, elapsed) = (
                 Arc::<AtomicBool>::default(),
                 if let Stage::Paying(began) = tick.stage { tick.now - began } else { 0.0 },
@@ -118,7 +118,7 @@ impl Share {
                 is_over.store(true, SeqCst);
                 over
             };
-            let strikes = crate::aimed::strike(mesh, aimed, elapsed, mesh.seed, &is_over);
+            let strikes = crate::aimed::strike(mesh, aimed, elapsed, self.start, &is_over);
             let (over, struck, ()) = tokio::join!(over, strikes, mesh.open_links(1.0));
             over.and(struck)?;
             mesh.record_traffic(&before);
