@@ -86,8 +86,8 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
                 Checked::Verified(verified) => return Ok::<_, Box<dyn Error>>(verified),
                 Checked::Unrepaired(doubted) => doubted,
             };
-            let mend = doubted.request().prepare(packer).ok_or("no answer")?.run();
-            pleas.push(postcard::to_stdvec(&doubted.request())?.len());
+            let mend = doubted.request(7).prepare(packer).ok_or("no answer")?.run();
+            pleas.push(postcard::to_stdvec(&doubted.request(7))?.len());
             mends.push(postcard::to_stdvec(&mend)?.len());
             doubted.repair(mend)?;
             checked = doubted.review();

@@ -61,9 +61,20 @@ impl<S: BlockStore> Lattice<S> {
         Hash(self.network.hasher(b'd').update(&self.last_checkpoint().1.0).update(sum.as_flattened()).finalize().into())
     }
 
-    /// Covers the blocks that have lost for good, of which the digest says nothing. Also only a hint.
-    pub fn dead_checksum(&self) -> u32 {
-        self.statuses.dead
+    /// Covers all that is held: the digest, how many blocks there are, and those that have lost for good.
+    ///
+    /// Devices whose fingerprints differ should reconcile. It is only a hint that they need not: to make two agree, a
+    /// cheat needs thousands of blocks at each, and then gains the time until their next periodic reconciliation.
+    pub fn fingerprint(&self) -> Hash {
+        let (mut hasher, lost) = (self.network.hasher(b'f'), self.statuses.lost_sum.map(u64::to_le_bytes));
+        Hash(
+            hasher
+                .update(&self.digest().0)
+                .update(&self.len().to_le_bytes())
+                .update(lost.as_flattened())
+                .finalize()
+                .into(),
+        )
     }
 
     /// All the money there is.

@@ -66,8 +66,8 @@ pub(super) struct Statuses {
     pub waiting: BTreeSet<Ref>,
     /// The sum, over provisional blocks, of the hash weighted by the verdict. Order does not matter to a sum.
     pub sum: [u64; 4],
-    /// The sum of some bytes of the hash of every block that has lost for good.
-    pub dead: u32,
+    /// The sum of the hashes of the blocks that have lost for good.
+    pub lost_sum: [u64; 4],
     pub provisional: u32,
     pub revisions: u64,
 }
@@ -77,7 +77,7 @@ impl Statuses {
     pub fn push(&mut self, hash: &Hash) {
         self.bytes.push(Verdict::Waiting as u8);
         self.provisional += 1;
-        self.add(hash, weight(Verdict::Waiting));
+        add(&mut self.sum, hash, weight(Verdict::Waiting));
     }
 
     pub fn len(&self) -> u32 {
@@ -130,7 +130,7 @@ impl Statuses {
         }
         self.recovered.extend((recovered > 0).then_some((at, recovered)));
         self.waiting.extend((verdict == Verdict::Waiting).then_some(at));
-        self.add(hash, weight(verdict).wrapping_sub(weight(old.verdict)));
+        add(&mut self.sum, hash, weight(verdict).wrapping_sub(weight(old.verdict)));
         let byte = self.byte_mut(at);
         *byte = *byte & !VERDICT | verdict as u8 | JUDGED;
         true
@@ -139,10 +139,10 @@ impl Statuses {
     pub fn set_final(&mut self, at: Ref, hash: &Hash) {
         let old = self.get(at);
         if !old.is_final {
-            self.add(hash, weight(old.verdict).wrapping_neg());
+            add(&mut self.sum, hash, weight(old.verdict).wrapping_neg());
             self.provisional -= 1;
             if old.verdict == Verdict::Lost {
-                self.dead = self.dead.wrapping_add(u32::from_le_bytes(std::array::from_fn(|i| hash.0[28 + i])));
+                add(&mut self.lost_sum, hash, 1);
             }
             *self.byte_mut(at) |= FINAL;
         }
@@ -165,11 +165,11 @@ impl Statuses {
     fn byte_mut(&mut self, at: Ref) -> &mut u8 {
         self.bytes.get_mut(at)
     }
+}
 
-    fn add(&mut self, hash: &Hash, weight: u64) {
-        for (sum, word) in self.sum.iter_mut().zip(hash.0.as_chunks().0) {
-            *sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(weight));
-        }
+fn add(sums: &mut [u64; 4], hash: &Hash, weight: u64) {
+    for (sum, word) in sums.iter_mut().zip(hash.0.as_chunks().0) {
+        *sum = sum.wrapping_add(u64::from_le_bytes(*word).wrapping_mul(weight));
     }
 }
 

@@ -74,7 +74,7 @@ impl Admission {
     }
 
     /// All that [`Admission::resume`] needs, given the bundle's bytes. Their own proofs will not do: some may have
-    /// been mended, and the aggregates are in the store by now.
+    /// been repaired, and the aggregates are in the store by now.
     pub fn rest(&self, bundle: &[u8]) -> Vec<u8> {
         let mut rest =
             postcard::to_stdvec(&(&self.proofs, &self.hashed.graph.proofs)).expect("plain data always serialises");

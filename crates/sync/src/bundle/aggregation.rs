@@ -9,21 +9,21 @@ use super::contents::{AggregateStub, Contents, NONE};
 /// what it costs to pass one on for the sake of a few heads.
 const MANY_AGGREGATES: usize = 64;
 
-/// Aggregates the heads that have shares, if there are enough to fill an aggregate. The shares are not checked: the reader does
-/// that anyway, and pleads if one was garbled.
+/// Aggregates the heads that have BLS signatures, if there are enough to fill an aggregate. The BLS signatures are not checked: the reader does
+/// that anyway, and asks for a repair if one was garbled.
 pub(super) fn aggregate(contents: &mut Contents, heads_a_aggregate: usize) {
-    let share = |(index, proof): (usize, &StoredProof)| match proof {
-        StoredProof::Signed(Signed { bls: Some(share), .. }) => Some((index, *share)),
+    let bls = |(index, proof): (usize, &StoredProof)| match proof {
+        StoredProof::Signed(Signed { bls: Some(bls), .. }) => Some((index, *bls)),
         _ => None,
     };
-    let shares: Vec<(usize, BlsSignature)> = contents.proofs.iter().enumerate().filter_map(share).collect();
-    if shares.len() < heads_a_aggregate {
+    let signatures: Vec<(usize, BlsSignature)> = contents.proofs.iter().enumerate().filter_map(bls).collect();
+    if signatures.len() < heads_a_aggregate {
         return;
     }
     let heads_a_aggregate =
-        if shares.len() < MANY_AGGREGATES * heads_a_aggregate { heads_a_aggregate } else { 2 * heads_a_aggregate };
-    let sums: Vec<_> = shares.par_chunks(heads_a_aggregate).map(sum_what_adds_up).collect();
-    for (index, _) in shares {
+        if signatures.len() < MANY_AGGREGATES * heads_a_aggregate { heads_a_aggregate } else { 2 * heads_a_aggregate };
+    let sums: Vec<_> = signatures.par_chunks(heads_a_aggregate).map(sum_what_adds_up).collect();
+    for (index, _) in signatures {
         if let StoredProof::Signed(signed) = &mut contents.proofs[index] {
             signed.bls = None;
         }
@@ -37,15 +37,15 @@ pub(super) fn aggregate(contents: &mut Contents, heads_a_aggregate: usize) {
     number_by_first_use(contents);
 }
 
-fn sum_what_adds_up(shares: &[(usize, BlsSignature)]) -> Option<(Vec<usize>, BlsSignature)> {
-    let sum = |shares: &[(usize, BlsSignature)]| {
+fn sum_what_adds_up(signatures: &[(usize, BlsSignature)]) -> Option<(Vec<usize>, BlsSignature)> {
+    let sum = |signatures: &[(usize, BlsSignature)]| {
         Some((
-            shares.iter().map(|(index, _)| *index).collect(),
-            BlsSignature::sum(shares.iter().map(|(_, share)| *share))?,
+            signatures.iter().map(|(index, _)| *index).collect(),
+            BlsSignature::sum(signatures.iter().map(|(_, bls)| *bls))?,
         ))
     };
-    sum(shares).or_else(|| {
-        sum(&shares.iter().copied().filter(|(_, share)| BlsSignature::sum([*share]).is_some()).collect::<Vec<_>>())
+    sum(signatures).or_else(|| {
+        sum(&signatures.iter().copied().filter(|(_, bls)| BlsSignature::sum([*bls]).is_some()).collect::<Vec<_>>())
     })
 }
 

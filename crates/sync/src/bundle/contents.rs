@@ -56,14 +56,9 @@ pub(super) enum Pointer {
     Entry(u32),
     /// The first that arrived at that place. Only one `open` is possible, so it may be in the account table.
     First(Place),
-    /// The one at that place whose hash starts so.
-    Tagged(Place, Box<Tag>),
-    /// One that the reader may not hold.
+    /// One that has rivals, or that the reader may not hold.
     Whole(Place, Box<Hash>),
 }
-
-/// So long that a cheat cannot find two blocks of its own that share one, and spoil every bundle with them.
-pub(super) type Tag = [u8; 16];
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
@@ -81,7 +76,7 @@ impl Pointer {
     pub fn place(&self) -> Option<Place> {
         match self {
             Self::Entry(_) => None,
-            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(*place),
+            Self::First(place) | Self::Whole(place, _) => Some(*place),
         }
     }
 
@@ -89,14 +84,14 @@ impl Pointer {
     pub fn account(&self, first_entries: &[u32]) -> u32 {
         match self {
             Self::Entry(entry) => first_entries.partition_point(|first| first <= entry) as u32 - 1,
-            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => place.account,
+            Self::First(place) | Self::Whole(place, _) => place.account,
         }
     }
 
     pub fn place_mut(&mut self) -> Option<&mut Place> {
         match self {
             Self::Entry(_) => None,
-            Self::First(place) | Self::Tagged(place, _) | Self::Whole(place, _) => Some(place),
+            Self::First(place) | Self::Whole(place, _) => Some(place),
         }
     }
 }

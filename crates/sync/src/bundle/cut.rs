@@ -7,27 +7,27 @@ use kestrel_lattice::{Acct, BlockStore, Checkpoint, Hash, Lattice, Ref};
 use crate::MissingSet;
 
 /// A bundle may grow by one part in so many, to be of use to every device.
-const TRIFLE: usize = 32;
+const WIDENING: usize = 32;
 /// An `open` takes about as many bytes as this many other blocks.
 const BLOCKS_AN_OPEN: usize = 24;
 
 impl MissingSet {
-    /// All that was held at the mark, if the peer holds only a trifle of it.
+    /// All that was held at the mark, if the peer holds next to none of it.
     ///
-    /// A wiped phone has its own chain back, and some live news, before its first round ends. A bundle that built on
+    /// A wiped phone has its own chain back, and some live news, before its first reconciliation ends. A bundle that built on
     /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
     pub fn widen(&self, lattice: &Lattice<impl BlockStore>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
-        if held > self.blocks.len() / TRIFLE || self.most_checkpoints.is_some() {
+        if held > self.blocks.len() / WIDENING || self.most_checkpoints.is_some() {
             return None;
         }
         let weight = |at: &Ref| if lattice.fields(*at).seq == 0 { BLOCKS_AN_OPEN } else { 1 };
         let blocks: Vec<Ref> = (0..self.mark).map(Ref).collect();
         let [lacked, all] = [&self.blocks, &blocks].map(|blocks| blocks.iter().map(weight).sum::<usize>());
-        (all - lacked <= lacked / TRIFLE).then(|| Self { checkpoint: 0, ..self.with(blocks) })
+        (all - lacked <= lacked / WIDENING).then(|| Self { checkpoint: 0, ..self.with(blocks) })
     }
 
-    /// The older part of this missing set, of at most `most` blocks. A sequel, or a later round, brings the rest.
+    /// The older part of this missing set, of at most `most` blocks. A later bundle brings the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
     /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
@@ -86,6 +86,28 @@ impl MissingSet {
             cut.peer_only.sort_unstable();
         }
         cut
+    }
+
+    /// About `most` of these blocks that can be proved without the others, which are deferred: first the `open`s, then
+    /// what checkpoints name, then what is signed, each with all that leads to it. There is always one at least.
+    ///
+    /// This works where [`MissingSet::cut`] finds no moment. It takes more bytes, since it parts receives from sources.
+    pub fn oldest_proved(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
+        let (store, blocks) = (lattice.store(), || self.blocks.iter().copied());
+        let checkpoints = lattice.checkpoints_after(self.checkpoint).filter(|at| store.blocks_before(*at) <= self.mark);
+        let named = checkpoints.flat_map(|at| lattice.resolve_checkpoint(at).held);
+        let opens = blocks().filter(|at| lattice.fields(*at).seq == 0);
+        let mut chosen = BTreeSet::new();
+        for head in opens.chain(named).chain(blocks().filter(|at| lattice.stored_proof(*at).is_some())) {
+            let is_new = |at: &Ref| self.blocks.binary_search(at).is_ok() && !chosen.contains(at);
+            let run: Vec<Ref> = lattice.lineage(head).take_while(is_new).collect();
+            if !chosen.is_empty() && chosen.len() + run.len() > most {
+                break;
+            }
+            chosen.extend(run);
+        }
+        let deferred = blocks().filter(|at| !chosen.contains(at)).chain(self.deferred.iter().copied()).collect();
+        Self { deferred, ..self.with(chosen.into_iter().collect()) }
     }
 
     /// The same, with other blocks.

@@ -5,7 +5,7 @@ use kestrel_lattice::{BlockStore, Lattice, Ref};
 use super::contents::Contents;
 use super::extract::{Copied, Packer, Pass};
 use super::names::Mentioned;
-use super::{MOST_BLOCKS, MOST_HEAP, aggregation, format, heap, thinning};
+use super::{MOST_BLOCKS, aggregation, format, heap, thinning};
 use crate::MissingSet;
 
 /// A bundle that is not coded yet.
@@ -20,9 +20,11 @@ pub struct Draft {
 /// The lattice may grow meanwhile.
 pub struct Extraction {
     missing: MissingSet,
-    /// Fewer blocks are tried until they take no more memory than this, or cannot be cut any shorter.
+    /// Fewer blocks are tried until they take no more memory than this, or little more if they cannot be cut.
     aim: usize,
     most_blocks: usize,
+    /// Whether it has fallen back on [`MissingSet::oldest_proved`].
+    is_subset: bool,
     mentioned: Mentioned,
     copied: Copied,
     /// Which pass it is in, and how far along.
@@ -33,19 +35,32 @@ pub struct Extraction {
 }
 
 impl Extraction {
-    /// Starts on what the peer lacks, or the older part of that if it is more than one bundle holds.
+    /// Starts on what the peer is missing, or the older part of that if it is more than one bundle holds.
     pub fn new(lattice: &Lattice<impl BlockStore>, missing: MissingSet) -> Self {
-        Self::within(lattice, missing, heap::AIM, MOST_BLOCKS)
+        Self::within(lattice, missing, heap::AIM, MOST_BLOCKS, false)
     }
 
-    fn within(lattice: &Lattice<impl BlockStore>, missing: MissingSet, aim: usize, most_blocks: usize) -> Self {
-        let mut missing = if missing.blocks.len() > most_blocks { missing.cut(lattice, most_blocks) } else { missing };
+    fn within(
+        lattice: &Lattice<impl BlockStore>,
+        mut missing: MissingSet,
+        aim: usize,
+        most_blocks: usize,
+        is_subset: bool,
+    ) -> Self {
+        if missing.blocks.len() > most_blocks && !is_subset {
+            missing = missing.cut(lattice, most_blocks);
+        }
+        let is_subset = is_subset || missing.blocks.len() > MOST_BLOCKS;
+        if is_subset {
+            missing = missing.oldest_proved(lattice, most_blocks);
+        }
         missing.peer_only.sort_unstable();
         let (mentioned, copied) = Default::default();
         Self {
             missing,
             aim,
             most_blocks,
+            is_subset,
             mentioned,
             copied,
             pass: 0,
@@ -63,7 +78,8 @@ impl Extraction {
     pub fn advance(&mut self, lattice: &Lattice<impl BlockStore>, mut slice: usize) -> Option<Draft> {
         // The proofs that it had chosen may have been dropped.
         if lattice.store().compactions() != self.compactions {
-            *self = Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks);
+            *self =
+                Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks, self.is_subset);
         }
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
@@ -75,15 +91,20 @@ impl Extraction {
                 (self.pass, self.done) = if end == len { (self.pass + 1, 0) } else { (self.pass, end) };
                 continue;
             }
-            let mark = if self.missing.most_checkpoints.is_some() { 0 } else { self.missing.mark };
+            let mark = if self.is_subset || self.missing.most_checkpoints.is_some() { 0 } else { self.missing.mark };
             let draft = Draft { contents: packer.finish(), mark };
             let (heap, blocks) = (draft.heap(), self.missing.blocks.len());
-            if heap <= self.aim || blocks > self.most_blocks {
-                return Some(if heap <= MOST_HEAP { draft } else { Draft { contents: Contents::default(), mark: 0 } });
+            let is_uncut = blocks > self.most_blocks;
+            if heap <= self.aim || is_uncut && heap <= heap::with_margin(self.aim) {
+                return Some(draft);
+            } else if self.most_blocks == 0 {
+                // Only blocks that were never admitted from a peer can have so few proofs.
+                return Some(Draft { contents: Contents::default(), mark: 0 });
             }
             let heads: usize = draft.contents.checkpoints.iter().map(|stub| 1 + stub.other_heads.len()).sum();
             let fewer = self.most_blocks.min(blocks.max(heads)) as u64 * self.aim as u64 / heap as u64;
-            *self = Self::within(lattice, std::mem::take(&mut self.missing), self.aim, fewer as usize * 9 / 10);
+            let missing = std::mem::take(&mut self.missing);
+            *self = Self::within(lattice, missing, self.aim, fewer as usize * 9 / 10, self.is_subset || is_uncut);
         }
         None
     }
@@ -114,7 +135,7 @@ impl Draft {
         self.contents.heap()
     }
 
-    /// It has the blocks lacked that are below this.
+    /// It has the missing blocks that are below this. It is 0 if they could not be cut at any one place in the log.
     pub fn mark(&self) -> u32 {
         self.mark
     }
@@ -156,11 +177,42 @@ mod tests {
         }
         let missing = MissingSet { mark: 10_000, blocks: (0..10_000).map(Ref).collect(), ..MissingSet::default() };
         let [whole, cut] = [2_500_000, 1_000_000].map(|aim| {
-            Extraction::within(&lattice, missing.clone(), aim, MOST_BLOCKS).advance(&lattice, usize::MAX).unwrap()
+            Extraction::within(&lattice, missing.clone(), aim, MOST_BLOCKS, false)
+                .advance(&lattice, usize::MAX)
+                .unwrap()
         });
         assert_eq!(whole.blocks(), 10_000);
         assert!((4000..5200).contains(&cut.blocks()) && cut.mark() as usize == cut.blocks());
         let read = |draft: Draft| format::decode(&draft.encode(), MOST_BLOCKS, 1_000_000).map(drop);
         assert_eq!([whole, cut].map(read), [Err(crate::bundle::Error::TooLarge), Ok(())]);
+    }
+
+    /// A cheat's bundle may be as large as any reader allows, and take more than that once a relay has packed it.
+    #[test]
+    fn blocks_that_came_as_one_bundle_go_on_in_parts_if_they_must() {
+        let fixture = Fixture::new(1);
+        let [mut relay, mut peer] = [(); 2].map(|()| Lattice::new(fixture.network.clone(), MemoryStore::default()));
+        let mut heads: Vec<BlockId> = (0..10).map(|who| fixture.network.id(&fixture.open(who))).collect();
+        (0..10).for_each(|who| _ = relay.insert(&heads[who], &fixture.open(who as u64), None));
+        // Each account claims the last one's block in turn, and has no proof until its last.
+        for count in 0..5000 {
+            let (who, source) = (count % 10, heads[(count + 9) % 10]);
+            let block = Block::after(&heads[who], Body::Receive { source });
+            heads[who] = fixture.network.id(&block);
+            let proof = (count >= 4990).then(|| StoredProof::Signed(fixture.key(who as u64).sign_block(&heads[who])));
+            relay.insert(&heads[who], &block, proof.as_ref());
+        }
+        relay.update();
+        let mut bundles = 0;
+        while peer.len() < relay.len() {
+            let blocks = (0..relay.len()).map(Ref).filter(|at| peer.find(&relay.id(*at)).is_none()).collect();
+            let missing = MissingSet { mark: relay.len(), blocks, ..MissingSet::default() };
+            let draft = Extraction::within(&relay, missing, 250_000, MOST_BLOCKS, false).advance(&relay, usize::MAX);
+            let bytes = draft.unwrap().encode();
+            assert!(format::decode(&bytes, MOST_BLOCKS, heap::with_margin(250_000)).is_ok());
+            assert!(crate::bundle::admit_small(&mut peer, &bytes, 10).unwrap().blocks > 0);
+            bundles += 1;
+        }
+        assert!(bundles > 2 && peer.digest() == relay.digest());
     }
 }

@@ -1,10 +1,12 @@
 //! From a lattice and a peer's missing set to the contents of a bundle, in passes that can each be interrupted.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use kestrel_coder::{Entry, Segment};
-use kestrel_lattice::{BlockId, BlockStore, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
+use kestrel_lattice::{Acct, BlockId, BlockStore, Chain, Hash, Lattice, LocalBody, Ref, Signed, StoredProof};
 
+use super::LONGEST_SEGMENT;
 use super::contents::{AggregateStub, CheckpointStub, Contents, NONE, Pointer, first_entries, spans};
 use super::names::{AccountName, Mentioned, Names};
 use crate::MissingSet;
@@ -32,7 +34,7 @@ impl Pass {
     };
 }
 
-/// What the passes so far have made. Blocks go by their place in the list of those lacked.
+/// What the passes so far have made. Blocks go by their place in the list of those missing.
 #[derive(Default)]
 pub(super) struct Copied {
     /// The heads that checkpoints name and that are held here, each with its checkpoint.
@@ -49,6 +51,8 @@ pub(super) struct Copied {
     /// The entry and the block of each head that needs a proof, and the proof.
     heads: Vec<(u32, Ref)>,
     proofs: Vec<Option<StoredProof>>,
+    /// Whether an account has several heads, for those that may. Finding out takes as long as it has rivals.
+    has_many_heads: BTreeMap<Acct, bool>,
     contents: Contents,
 }
 
@@ -176,6 +180,24 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         if heirs[index] != NONE {
             segment_of[heirs[index] as usize] = segment_of[index];
         }
+        if segment.len == LONGEST_SEGMENT + 1 {
+            self.split_segment(self.copied.entries[index] as usize);
+        }
+    }
+
+    /// Ends a segment that has grown too long at its last block with a proof, and moves the rest to a new one.
+    fn split_segment(&mut self, number: usize) {
+        let Copied { named, heirs, entries: segment_of, segments, has_many_heads, .. } = self.copied;
+        let (Stretch { first, last, len }, blocks) = (segments[number], &self.missing.blocks);
+        let heir = |index: &usize| Some(heirs[*index] as usize).filter(|heir| *heir != NONE as usize);
+        let chain: Vec<usize> = std::iter::successors(Some(first), heir).take(len as usize + 1).collect();
+        let named: BTreeSet<Ref> = named.iter().map(|(_, at)| *at).collect();
+        let has_proof = |at: Ref| named.contains(&at) || self.lattice.stored_proof(at).is_some();
+        let Some(end) = chain[..len as usize - 1].iter().rposition(|index| has_proof(blocks[*index])) else { return };
+        chain[end + 1..].iter().for_each(|index| segment_of[*index] = segments.len() as u32);
+        segments[number] = Stretch { first, last: chain[end], len: end as u32 + 1 };
+        segments.push(Stretch { first: chain[end + 1], last, len: len - 1 - end as u32 });
+        has_many_heads.insert(self.lattice.record(blocks[first]).account, true);
     }
 
     fn name_owner(&mut self, segment: usize) {
@@ -267,9 +289,9 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         let (_, head) = self.copied.heads[index];
         match self.lattice.stored_proof(head).expect("a segment ends at a block with a proof") {
             StoredProof::Signed(signed) => {
-                // Without its share it is never aggregated, so the proof of the fork stays small.
-                let share = signed.bls.filter(|_| !self.is_forked(head));
-                self.copied.proofs[index] = Some(StoredProof::Signed(Signed { bls: share, ..signed }));
+                // An aggregate has one head of an account at most, and the proof of a fork should stay small.
+                let bls = signed.bls.filter(|_| !self.has_many_heads(head));
+                self.copied.proofs[index] = Some(StoredProof::Signed(Signed { bls, ..signed }));
             }
             StoredProof::Aggregated(aggregate) => self.copy_aggregate(aggregate),
         }
@@ -298,10 +320,13 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         self.copied.contents.aggregates.push(stub);
     }
 
-    fn is_forked(&self, head: Ref) -> bool {
-        let account = self.lattice.record(head).account;
-        self.missing.forked.contains_key(&account)
-            || self.lattice.is_forked(account) && self.lattice.heads(account, self.missing.mark).count() > 1
+    fn has_many_heads(&mut self, head: Ref) -> bool {
+        let (lattice, account) = (self.lattice, self.lattice.record(head).account);
+        if lattice.is_forked(account) {
+            let has_many = || lattice.heads(account, self.missing.mark).count() > 1;
+            self.copied.has_many_heads.entry(account).or_insert_with(has_many);
+        }
+        self.missing.forked.contains_key(&account) || self.copied.has_many_heads.get(&account) == Some(&true)
     }
 
     /// After the last pass. Replaces each account's provisional number by its place in the account table.
@@ -347,7 +372,7 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         self.lattice.block(receive).source_id().expect("a receive has a source")
     }
 
-    /// A block's place among those lacked. They are mostly consecutive, which leaves little to search.
+    /// A block's place among those missing. They are mostly consecutive, which leaves little to search.
     fn index(&self, at: Ref) -> Option<usize> {
         let blocks = &self.missing.blocks;
         let (from_first, to_last) = (at.0.checked_sub(blocks.first()?.0)?, blocks.last()?.0.checked_sub(at.0)?);

@@ -7,7 +7,7 @@ use super::contents::{
     AggregateStub, CheckpointStub, Contents, ITEMS_A_NAME, ITEMS_A_PAIRING, spans, unanchored_heads,
 };
 use super::pointers::Pointers;
-use super::{Error, anchors, heap};
+use super::{Error, LONGEST_SEGMENT, anchors, heap};
 
 const VERSION: u8 = 1;
 /// What stops a small bundle from taking much memory. One that would be denser is padded.
@@ -35,6 +35,9 @@ pub(super) fn decode(bytes: &[u8], most_blocks: usize, most_heap: usize) -> Resu
     let (_padding, bodies) = (take_part(&mut rest)?, take_part(&mut rest)?);
     let room = most_heap.saturating_sub(bytes.len());
     let bodies = kestrel_coder::decode_within(bodies, budget.items.min(most_blocks), room)?;
+    if bodies.segments.iter().any(|segment| segment.len > LONGEST_SEGMENT) {
+        return Err(Error::TooLarge);
+    }
     let entries = bodies.entries.len();
     budget.spend(entries, entries * heap::ENTRY + (entries * heap::HASHING).max(bytes.len()))?;
     let mut contents = Contents { bodies, ..Contents::default() };
@@ -102,7 +105,7 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
 #[derive(Default)]
 struct Proofs {
     is_aggregated: Bit,
-    has_share: Bit,
+    has_bls: Bit,
     /// How many aggregates have been named. The next head's is one of the last few, or else the next.
     aggregates: u32,
     ages: Number,
@@ -121,7 +124,7 @@ impl Proofs {
             return budget.spend(ITEMS_A_PAIRING, 0);
         }
         bytes(coder, &mut signed.signature.0);
-        if self.has_share.code(coder, signed.bls.is_some()) {
+        if self.has_bls.code(coder, signed.bls.is_some()) {
             bytes(coder, &mut signed.bls.get_or_insert_default().0);
         }
         *proof = StoredProof::Signed(signed);

@@ -9,8 +9,13 @@ use super::contents::Contents;
 
 /// With the 130 MB that a phone needs for five million blocks, this is its allowance of 500 MB.
 pub const MOST_HEAP: usize = 370_000_000;
-/// A packer aims lower, since whoever passes the blocks on cannot cut them, and may need a little more.
+/// A packer aims lower, since whoever passes the blocks on cannot cut them cheaply, and may need a little more.
 pub(super) const AIM: usize = MOST_HEAP - MOST_HEAP / 32;
+
+/// The limit that goes with an aim.
+pub(super) const fn with_margin(aim: usize) -> usize {
+    aim + aim / 31
+}
 
 /// The coder's models, and threads.
 pub(super) const FIXED: usize = 1 << 16;
@@ -36,10 +41,11 @@ impl Contents {
         let Self { table, bodies, sources, checkpoints, anchors, proofs, aggregates, .. } = self;
         let pointers = sources.len() + checkpoints.iter().map(|stub| stub.other_heads.len()).sum::<usize>();
         let aggregated: usize = aggregates.iter().map(|stub| stub.other_heads.len()).sum();
-        let shares = proofs.iter().filter(|proof| matches!(proof, StoredProof::Signed(signed) if signed.bls.is_some()));
+        let signatures =
+            proofs.iter().filter(|proof| matches!(proof, StoredProof::Signed(signed) if signed.bls.is_some()));
         let (entries, segments, opens) = (bodies.entries.len(), bodies.segments.len(), table.opens.len());
         let (known, full) = (table.known.len(), table.full.len());
-        let aggregates = aggregates.len() + shares.count().div_ceil(16);
+        let aggregates = aggregates.len() + signatures.count().div_ceil(16);
         let sends =
             bodies.entries.iter().filter(|entry| matches!(entry, Entry::Send { .. } | Entry::Mint { .. })).count();
 

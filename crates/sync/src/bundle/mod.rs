@@ -42,6 +42,9 @@ pub use verify::{Checked, Verified};
 
 /// The most blocks in one bundle.
 pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::ENTRY + heap::HASHING);
+/// The most blocks in one segment. A relay cannot split blocks that have one proof, so those must fit any bundle alone,
+/// even if it has to write each name in them in full.
+pub const LONGEST_SEGMENT: u32 = 1 << 19;
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 pub(crate) const MOST_SIGNED: usize = 256;
 

@@ -59,18 +59,15 @@ impl<'a, S: BlockStore> Names<'a, S> {
         &self.mentioned.names[number as usize]
     }
 
-    /// Names a block that the peer does not lack, or an `open` in the account table.
+    /// Names a block below the mark that is not an entry.
     pub fn held(&mut self, at: Ref) -> Pointer {
         let Fields { account, seq, .. } = self.lattice.fields(at);
-        if self.missing.deferred.contains(&at) {
-            return self.whole(&self.lattice.id(at));
-        }
         let place = Place { account: self.account(account), seq };
         let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.missing.mark);
         let peer_may_have_rival = self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
-        if seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival()) {
-            let hash = self.lattice.record(at).hash;
-            Pointer::Tagged(place, Box::new(std::array::from_fn(|i| hash.0[i])))
+        let is_contested = seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival());
+        if is_contested || self.missing.deferred.contains(&at) {
+            Pointer::Whole(place, Box::new(self.lattice.record(at).hash))
         } else {
             Pointer::First(place)
         }

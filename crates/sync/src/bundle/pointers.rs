@@ -17,7 +17,6 @@ pub(super) struct Pointers {
 #[derive(Default)]
 struct Model {
     is_entry: Bit,
-    has_hash: Bit,
     is_whole: Bit,
     same_account: Bit,
     last_account: u32,
@@ -41,8 +40,7 @@ impl Pointers {
 
     /// The segment that starts at entry `start` follows a block that the reader holds, or an earlier entry of its account.
     pub fn base(&mut self, coder: &mut impl Coder, account: u32, start: u32, base: &mut Pointer) -> Result<(), Error> {
-        self.within(coder, account.into(), start, base)?;
-        if matches!(base, Pointer::Whole(..)) { Err(Error::Corrupt) } else { Ok(()) }
+        self.within(coder, account.into(), start, base)
     }
 
     /// A block that is not an entry, in any account.
@@ -88,16 +86,12 @@ impl Pointers {
             _ => last.wrapping_add(model.seqs[1].code_signed(coder, (distance as i32).into()) as u32),
         };
         let place = Place { account: account as u32, seq: *last };
-        *pointer = if !model.has_hash.code(coder, !matches!(pointer, Pointer::First(_))) {
-            Pointer::First(place)
-        } else if model.is_whole.code(coder, matches!(pointer, Pointer::Whole(..))) {
+        *pointer = if model.is_whole.code(coder, matches!(pointer, Pointer::Whole(..))) {
             let mut hash = if let Pointer::Whole(_, hash) = pointer { hash.clone() } else { Box::default() };
             bytes(coder, &mut hash.0);
             Pointer::Whole(place, hash)
         } else {
-            let mut tag = if let Pointer::Tagged(_, tag) = pointer { tag.clone() } else { Box::default() };
-            bytes(coder, &mut *tag);
-            Pointer::Tagged(place, tag)
+            Pointer::First(place)
         };
         Ok(())
     }

@@ -57,6 +57,14 @@ impl Decoded {
             outside: Vec::new(),
             firsts: BTreeMap::new(),
         };
+        // A block is taken only after its prev. Any other block that is named in full need not be held.
+        let is_absent = |base: &Pointer| {
+            let Pointer::Whole(Place { account, seq }, hash) = base else { return false };
+            accounts[*account as usize].here.and_then(|here| lattice.find_in(here, *seq, hash)).is_none()
+        };
+        if bases.iter().any(is_absent) {
+            return Err(Error::PastMissing);
+        }
         let (bases, sources) = (finder.all(bases)?, finder.all(sources)?);
         let checkpoints = (checkpoints.into_iter())
             .map(|CheckpointStub { start, other_heads, signature }| {
@@ -134,19 +142,17 @@ impl<S: BlockStore> Finder<'_, S> {
     fn find(&mut self, pointer: &Pointer) -> Option<Target> {
         let outside = match pointer {
             Pointer::Entry(entry) => return Some(Target::Entry(*entry)),
-            Pointer::First(place) => self.opened(*place).or_else(|| self.held(*place, &[]))?,
-            Pointer::Tagged(place, tag) => self.held(*place, &**tag)?,
+            Pointer::First(place) => self.opened(*place).or_else(|| self.first(*place))?,
             Pointer::Whole(place, hash) => Outside { place: *place, hash: **hash, here: None },
         };
         self.outside.push(outside);
         Some(Target::Outside(self.outside.len() as u32 - 1))
     }
 
-    fn held(&mut self, place: Place, tag: &[u8]) -> Option<Outside> {
+    fn first(&mut self, place: Place) -> Option<Outside> {
         let (lattice, account) = (self.lattice, self.accounts[place.account as usize].here?);
-        let first = || lattice.starting_with(account, place.seq, tag).min();
-        let is_crowded = tag.is_empty() && lattice.is_forked(account);
-        let at = if is_crowded { *self.firsts.entry(place).or_insert_with(first) } else { first() }?;
+        let first = || lattice.at_seq(account, place.seq).min();
+        let at = if lattice.is_forked(account) { *self.firsts.entry(place).or_insert_with(first) } else { first() }?;
         Some(Outside { place, hash: lattice.record(at).hash, here: Some(at) })
     }
 

@@ -18,11 +18,11 @@ const BATCH: usize = 256;
 pub enum Checked {
     /// All is proved.
     Verified(Verified),
-    /// Some aggregates do not hold, which a single garbled share is enough for.
+    /// Some aggregates do not hold, which a single garbled BLS signature is enough for.
     Unrepaired(Unrepaired),
 }
 
-/// A bundle that may be believed.
+/// A bundle that is proved.
 #[derive(Debug)]
 pub struct Verified {
     pub(super) hashed: Hashed,
@@ -46,12 +46,12 @@ impl Resolved {
         let heads = unanchored_heads(&graph.bodies, &graph.anchors).collect();
         let (proofs, aggregates) = (0..graph.proofs.len(), 0..graph.aggregates.len());
         let mut bundle = Verified { hashed, starts, heads, uses: Vec::new() };
-        let doubts = bundle.check_proofs(proofs.collect(), aggregates)?;
+        let failed = bundle.check_proofs(proofs.collect(), aggregates)?;
         // An aggregate that is passed on was checked by its holder, so it fails only for a wrong guess or a lie.
-        if doubts.iter().any(|aggregate| !bundle.hashed.graph.aggregates[*aggregate].other_heads.is_empty()) {
+        if failed.iter().any(|aggregate| !bundle.hashed.graph.aggregates[*aggregate].other_heads.is_empty()) {
             return Err(Error::Unproved);
         }
-        Ok(Unrepaired { bundle, aggregates: doubts }.review())
+        Ok(Unrepaired { bundle, aggregates: failed }.review())
     }
 }
 

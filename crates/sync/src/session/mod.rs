@@ -146,7 +146,7 @@ impl<D: PieceStore> Sessions<D> {
             links: BTreeMap::new(),
             transfers: Transfers::open(&Clock::default(), lattice, store, u64::from_le_bytes(dice), role),
             packer: Packer::new(key, enrolment, &secret),
-            repairs: Repairs::default(),
+            repairs: Repairs::new(seed),
             permits: Permits::default(),
             admission: role.controls_admission().then(AdmissionControl::default),
             is_admitting: false,

@@ -239,7 +239,5 @@ impl Link {
 }
 
 fn digest<S: BlockStore>(lattice: &Lattice<S>) -> [u8; 8] {
-    let hash =
-        blake3::Hasher::new().update(&lattice.digest().0).update(&lattice.dead_checksum().to_le_bytes()).finalize();
-    std::array::from_fn(|i| hash.as_bytes()[i])
+    *lattice.fingerprint().0.first_chunk().expect("a hash has 32 bytes")
 }

@@ -13,8 +13,8 @@ use crate::bundle::{Repair, RepairRequest, Unrepaired};
 use crate::{Peer, Requests, Timer};
 
 /// The repairs that are open at this end, both ways.
-#[derive(Default)]
 pub(super) struct Repairs {
+    salts: blake3::OutputReader,
     cases: BTreeMap<u32, Case>,
     opened: u32,
     /// The peers for whom a job is running. Each gets one at a time.
@@ -35,6 +35,12 @@ pub(super) struct Case {
 }
 
 impl Repairs {
+    /// `seed` is secret.
+    pub fn new(seed: &[u8; 32]) -> Self {
+        let salts = blake3::Hasher::new_keyed(seed).update(b"repairs").finalize_xof();
+        Self { salts, cases: BTreeMap::new(), opened: 0, serving: BTreeSet::new() }
+    }
+
     pub fn open(&mut self, incoming: Incoming, bundle: Unrepaired) {
         let (asked, unable, request) = (BTreeMap::new(), BTreeSet::new(), Requests::new(Timer::RepairRequest));
         self.insert(Case { incoming, bundle, since: None, request, asked, unable });
@@ -64,7 +70,9 @@ impl Repairs {
             if let Some(&peer) = next.filter(|_| case.request.is_empty()) {
                 case.request.ask(cx.clock, peer);
                 *case.asked.entry(peer).or_default() += 1;
-                cx.send(peer, Message::WantRepair(*number, case.bundle.request()));
+                let mut salt = [0; 8];
+                self.salts.fill(&mut salt);
+                cx.send(peer, Message::WantRepair(*number, case.bundle.request(u64::from_le_bytes(salt))));
             }
             let timer = match next {
                 None if is_small => return true,

@@ -1,4 +1,4 @@
-//! Aggregates: made for many heads, passed on whole, and mended when a share was garbled.
+//! Aggregates: made for many heads, passed on whole, and repaired when a share was garbled.
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Aggregate, BlockStore, BlsSignature, Proof, Ref, Signed, StoredProof};
@@ -32,21 +32,21 @@ fn signed_blocks(device: &Device) -> usize {
     (PEOPLE as u32..device.len()).filter_map(|at| device.signed(Ref(at))).count()
 }
 
-fn doubt(bytes: &[u8], device: &Device) -> Unrepaired {
+fn fails(bytes: &[u8], device: &Device) -> Unrepaired {
     match Decoded::decode(bytes).unwrap().resolve(device).unwrap().verify().unwrap() {
-        Checked::Unrepaired(doubted) => doubted,
+        Checked::Unrepaired(unrepaired) => unrepaired,
         Checked::Verified(_) => panic!("a garbled share went unnoticed"),
     }
 }
 
-fn mend(bytes: &[u8], device: &mut Device, giver: &Device) {
-    let mut doubted = doubt(bytes, device);
-    let mend = doubted.request().prepare(giver).unwrap().run();
-    let mut lie = postcard::to_stdvec(&mend).unwrap();
+fn repair(bytes: &[u8], device: &mut Device, giver: &Device) {
+    let mut unrepaired = fails(bytes, device);
+    let repair = unrepaired.request(7).prepare(giver).unwrap().run();
+    let mut lie = postcard::to_stdvec(&repair).unwrap();
     *lie.last_mut().unwrap() ^= 1;
-    assert_eq!(doubted.repair(postcard::from_bytes(&lie).unwrap()), Err(Error::Unproved));
-    doubted.repair(mend).unwrap();
-    let Checked::Verified(verified) = doubted.review() else { panic!("one plea is enough") };
+    assert_eq!(unrepaired.repair(postcard::from_bytes(&lie).unwrap()), Err(Error::Unproved));
+    unrepaired.repair(repair).unwrap();
+    let Checked::Verified(verified) = unrepaired.review() else { panic!("one request is enough") };
     verified.admit(device);
 }
 
@@ -100,7 +100,7 @@ fn an_aggregate_alone_proves_one_branch_of_a_fork_and_nothing_else() {
 }
 
 #[test]
-fn garbled_shares_cost_only_their_own_heads_signatures_and_a_relay_can_mend_them_too() {
+fn garbled_bls_signatures_cost_only_their_own_heads_signatures_and_a_relay_can_repair_them_too() {
     let world = World::new(1, PEOPLE as u64);
     let wrong = world.keys[0].sign_block(&world.fixture.network.id(&world.opens[0])).bls;
     let packer = busy(&world, |payer, share| match payer {
@@ -111,9 +111,9 @@ fn garbled_shares_cost_only_their_own_heads_signatures_and_a_relay_can_mend_them
     });
     let [mut peer, mut third, mut fourth] = [(); 3].map(|()| world.enrolled());
     let bytes = pack(&packer, &peer);
-    assert!(doubt(&bytes, &peer).request().prepare(&third).is_none());
-    mend(&bytes, &mut peer, &packer);
-    mend(&bytes, &mut third, &peer);
+    assert!(fails(&bytes, &peer).request(7).prepare(&third).is_none());
+    repair(&bytes, &mut peer, &packer);
+    repair(&bytes, &mut third, &peer);
     unpack(&pack(&third, &fourth), &mut fourth).unwrap();
     for device in [&peer, &third, &fourth] {
         assert_eq!((ids(device), signed_blocks(device)), (ids(&packer), 5));
@@ -121,26 +121,26 @@ fn garbled_shares_cost_only_their_own_heads_signatures_and_a_relay_can_mend_them
 }
 
 #[test]
-fn a_forged_head_is_not_mended_by_any_answer() {
+fn a_forged_head_is_not_repaired_by_any_answer() {
     let world = World::new(1, PEOPLE as u64);
     let (mut packer, peer) = (busy(&world, |_, share| Some(share)), world.enrolled());
     let theft = world.next(&packer, 1, send(world.opens[2].account, 5));
     let id = packer.network().id(&theft);
     packer.insert(&id, &theft, Some(&StoredProof::Signed(world.keys[2].sign_block(&id))));
     let bytes = pack(&packer, &peer);
-    let mut doubted = doubt(&bytes, &peer);
-    let answer = doubted.request().prepare(&packer).unwrap().run();
-    assert_eq!(doubted.repair(answer.clone()), Err(Error::Unproved));
+    let mut unrepaired = fails(&bytes, &peer);
+    let answer = unrepaired.request(7).prepare(&packer).unwrap().run();
+    assert_eq!(unrepaired.repair(answer.clone()), Err(Error::Unproved));
 
     let (honest, mut rng) = (postcard::to_stdvec(&answer).unwrap(), StdRng::seed_from_u64(1));
     for _ in 0..40 {
         let mut changed = honest.clone();
         *changed.choose_mut(&mut rng).unwrap() ^= 1 << rng.random_range(0..2);
         if let Ok(answer) = postcard::from_bytes::<Repair>(&changed) {
-            assert!(doubted.repair(answer).is_err());
+            assert!(unrepaired.repair(answer).is_err());
         }
     }
-    assert!(matches!(doubted.review(), Checked::Unrepaired(_)));
+    assert!(matches!(unrepaired.review(), Checked::Unrepaired(_)));
 }
 
 proptest! {

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod aggregates;
+mod cheats;
 mod hostile;
 mod sizes;
 mod tangles;

@@ -6,9 +6,10 @@ use kestrel_sync::bundle::{Admitted, Draft, Extraction};
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
 
-use crate::world::{Device, World, check, copy, ids, missing, pack, unpack};
+use crate::world::{Device, World, check, copy, ids, missing, pack, reconcile, unpack};
 
-/// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears them late and may err.
+/// Blocks that fork anywhere and claim anything, and the checkpoints of a ledger that hears them late or never,
+/// anchors receives that still wait, and may err.
 pub struct Tangle {
     world: World,
     blocks: Vec<Block>,
@@ -27,18 +28,22 @@ impl Tangle {
             let prev = id(if rng.random_bool(forking) { own.choose(rng) } else { own.last() }.unwrap());
             let cents = rng.random_range(1..=Amount::MOST) >> rng.random_range(0..64) | 1;
             let any = id(blocks.choose(rng).unwrap());
+            let pays_it = |block: &&Block| matches!(block.body, Body::Send { to, .. } if to == account);
+            let payment = blocks.iter().filter(pays_it).choose(rng).map_or(any, id);
             let body = match rng.random_range(0..20) {
                 0..8 if account == world.opens[0].account => mint(cents),
                 8 => Body::Receive { source: BlockId { hash: Hash(rng.random()), seq: rng.random(), ..any } },
                 9 => Body::Receive { source: BlockId { account: Address(rng.random()), ..any } },
                 10 => Body::Send { to: Address(rng.random()), amount: cents.try_into().unwrap(), minute: rng.random() },
                 11 => send(Address(std::array::from_fn(|i| if i < 8 { any.account.0[i] } else { 0 })), cents),
-                12..17 => Body::Receive { source: any },
+                12..14 => Body::Receive { source: any },
+                14..17 => Body::Receive { source: payment },
                 _ => send(any.account, cents),
             };
             blocks.push(Block::after(&prev, body));
             if rng.random_bool(anchoring) {
-                for block in &blocks[..rng.random_range(0..=blocks.len())] {
+                let cut_off = world.opens.choose(rng).unwrap().account;
+                for block in blocks[..rng.random_range(0..=blocks.len())].iter().filter(|it| it.account != cut_off) {
                     ledger.insert(&id(block), block, None);
                 }
                 ledger.update();
@@ -114,6 +119,21 @@ proptest! {
     }
 
     #[test]
+    fn one_reconciliation_and_its_two_bundles_leave_two_devices_with_the_same(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        // In these a receive may have come long before its source.
+        let mut ends = [(); 2].map(|()| tangle.twin(&tangle.device(&mut rng), &mut rng));
+        let (due, (missing, _)) = (&ids(&ends[0]) | &ids(&ends[1]), reconcile(&ends, rng.random()));
+        let bundles = [0, 1].map(|from| Draft::extract(&ends[from], &missing[from]).encode());
+        for (to, end) in ends.iter_mut().enumerate() {
+            unpack(&bundles[1 - to], end).unwrap();
+            prop_assert_eq!(&ids(end), &due);
+        }
+        prop_assert!(ends.iter().any(|end| end.equivocation().is_some()) || ends[0].fingerprint() == ends[1].fingerprint());
+    }
+
+    #[test]
     fn the_bytes_do_not_depend_on_the_order_of_arrival(seed: u64) {
         let mut rng = StdRng::seed_from_u64(seed);
         let tangle = Tangle::new(&mut rng);
@@ -169,7 +189,7 @@ proptest! {
     }
 
     #[test]
-    fn a_cut_lack_is_read_rightly_by_a_peer_that_holds_later_blocks(seed: u64) {
+    fn a_cut_missing_set_is_read_rightly_by_a_peer_that_holds_later_blocks(seed: u64) {
         let mut rng = StdRng::seed_from_u64(seed);
         let tangle = Tangle::new(&mut rng);
         let [packer, peer] = [(); 2].map(|()| tangle.device(&mut rng));
@@ -182,7 +202,21 @@ proptest! {
     }
 
     #[test]
-    fn a_lack_cut_to_size_arrives_in_turns(seed: u64) {
+    fn subsets_of_any_size_bring_everything_in_turns(seed: u64) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let tangle = Tangle::new(&mut rng);
+        let (mut packer, mut peer) = (tangle.world.empty(), tangle.device(&mut rng));
+        // Blocks that came in bundles have few proofs.
+        (0..3).for_each(|_| _ = unpack(&pack(&tangle.device(&mut rng), &packer), &mut packer).unwrap());
+        while !ids(&peer).is_superset(&ids(&packer)) {
+            let subset = missing(&packer, &peer).oldest_proved(&packer, rng.random_range(0..8));
+            let admitted = unpack(&Draft::extract(&packer, &subset).encode(), &mut peer).unwrap();
+            prop_assert!(admitted.blocks > 0 && admitted.blocks as usize == subset.blocks.len());
+        }
+    }
+
+    #[test]
+    fn a_missing_set_cut_to_size_arrives_in_turns(seed: u64) {
         let mut rng = StdRng::seed_from_u64(seed);
         let tangle = Tangle::new(&mut rng);
         let (mut packer, mut most) = (tangle.world.empty(), 1);
@@ -201,7 +235,27 @@ proptest! {
 }
 
 #[test]
-fn a_cut_lack_names_accounts_apart_from_those_enrolled_after_the_cut() {
+fn tangles_have_receives_that_are_anchored_before_their_sources_or_without_any() {
+    let (mut early, mut unfounded) = (0, 0);
+    for seed in 0..250 {
+        let Tangle { world, blocks, checkpoints } = Tangle::new(&mut StdRng::seed_from_u64(seed));
+        let mut device = world.empty();
+        blocks.iter().for_each(|block| _ = device.insert(&device.network().id(block), block, None));
+        for checkpoint in &checkpoints {
+            device.insert_checkpoint(checkpoint);
+            device.update();
+            let anchored = (0..device.len()).map(Ref).filter(|at| device.is_anchored(*at));
+            for source in anchored.filter_map(|at| device.block(at).source_id()).map(|id| device.find(&id)) {
+                early += usize::from(source.is_some_and(|at| !device.status(at).is_final));
+                unfounded += usize::from(source.is_none());
+            }
+        }
+    }
+    assert!(early >= 25 && unfounded >= 25, "{early} {unfounded}");
+}
+
+#[test]
+fn a_cut_missing_set_names_accounts_apart_from_those_enrolled_after_the_cut() {
     let world = World::new(1, 400);
     let (mut packer, mut peer) = (world.empty(), world.empty());
     let open = |device: &mut Device, open: &Block| _ = device.insert(&device.network().id(open), open, None);
@@ -214,7 +268,7 @@ fn a_cut_lack_names_accounts_apart_from_those_enrolled_after_the_cut() {
 }
 
 #[test]
-fn a_lack_is_never_cut_to_nothing() {
+fn a_missing_set_is_never_cut_to_nothing() {
     let world = World::new(1, 1);
     let (peer, mut packer) = (world.enrolled(), world.enrolled());
     for cents in 1..=2 {

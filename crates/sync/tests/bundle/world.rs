@@ -1,11 +1,12 @@
 //! Devices to pack for, and the shortest way from one to another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, LocalBody, MemoryStore, Ref, SecretKey, StoredProof};
 use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Admitted, Checked, Decoded, Draft, Error, Verified};
+use kestrel_sync::reconcile::{Asker, Message, Reconciliation};
 
 pub type Device = Lattice<MemoryStore>;
 
@@ -59,9 +60,9 @@ impl World {
         self.extend(device, payee, Body::Receive { source });
     }
 
-    /// Anchors up to `most` blocks, as the ledger does.
+    /// Anchors up to `most` blocks, as a ledger does whose deadline has always passed.
     pub fn anchor(&self, ledger: &mut Device, most: usize) -> Checkpoint {
-        let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose(most).heads);
+        let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose_forcing(most, |_| true).heads);
         let checkpoint = Checkpoint::sign(&self.fixture.network, &self.fixture.ledger, number + 1, prev, heads);
         ledger.insert_checkpoint(&checkpoint);
         ledger.update();
@@ -77,7 +78,7 @@ pub fn ids(device: &Device) -> BTreeSet<BlockId> {
     (0..device.len()).map(|at| device.id(Ref(at))).collect()
 }
 
-/// What a round would find.
+/// What a reconciliation would find.
 pub fn missing(packer: &Device, peer: &Device) -> MissingSet {
     let mut missing = MissingSet { mark: packer.len(), checkpoint: peer.last_checkpoint().0, ..MissingSet::default() };
     missing.blocks = (0..packer.len()).map(Ref).filter(|at| peer.find(&packer.id(*at)).is_none()).collect();
@@ -94,11 +95,23 @@ pub fn missing(packer: &Device, peer: &Device) -> MissingSet {
     missing
 }
 
+/// What a real one finds at each end, and its messages, each with the end that it went to.
+pub fn reconcile(ends: &[Device; 2], key: [u8; 16]) -> ([MissingSet; 2], Vec<(usize, Message)>) {
+    let (leader, first) = Reconciliation::lead(&ends[0], ends[0].len(), key, Asker::Both);
+    let (mut sides, mut heard) = ([leader, Reconciliation::follow(ends[1].len())], Vec::new());
+    let mut flying: VecDeque<(usize, Message)> = first.into_iter().map(|message| (1, message)).collect();
+    while let Some((to, message)) = flying.pop_front() {
+        heard.push((to, message.clone()));
+        flying.extend(sides[to].receive(&ends[to], message).unwrap().into_iter().map(|reply| (1 - to, reply)));
+    }
+    (sides.map(|mut side| side.take_outcome().unwrap().missing), heard)
+}
+
 pub fn pack(packer: &Device, peer: &Device) -> Vec<u8> {
     Draft::extract(packer, &missing(packer, peer)).encode()
 }
 
-/// Takes a doubt for a refusal.
+/// Takes a failed aggregate for a refusal.
 pub fn check(bytes: &[u8], device: &Device) -> Result<Verified, Error> {
     match Decoded::decode(bytes)?.resolve(device)?.verify()? {
         Checked::Verified(verified) => Ok(verified),

@@ -81,7 +81,7 @@ pub fn bundle(bytes: &[u8]) {
     let mut lattice = WORLD.lattice(WORLD.shared);
     match decoded.resolve(&lattice).and_then(|resolved| resolved.verify()) {
         Ok(Checked::Verified(verified)) => _ = verified.admit(&mut lattice),
-        Ok(Checked::Unrepaired(doubted)) => _ = doubted.request(),
+        Ok(Checked::Unrepaired(doubted)) => _ = doubted.request(7),
         Err(_) => {}
     }
     _ = bundle::admit_small(&mut lattice, bytes, 64);
