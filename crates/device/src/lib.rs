@@ -1,16 +1,19 @@
 //! The protocol as a state machine: events and the time go in, actions come out.
 //!
-//! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised.
+//! Nothing leaves but through [`Device::flush`], which first makes durable whatever was signed or promised. The crate
+//! has no socket, clock, thread or mapped file: heavy work goes out as jobs, and [`Device::wake_at`] says when it next
+//! wants a flush. `docs/protocol.md` describes what it says to its peers.
 
 mod compaction;
-mod door;
 mod handover;
 mod issuing;
+mod links;
 mod message;
 mod paying;
 mod recall;
 mod sessions;
 mod settlement;
+mod sleep;
 mod uplink;
 mod versions;
 mod witness;
@@ -49,7 +52,8 @@ pub struct Device<D: Disk> {
     /// The ledger has none.
     owner: Option<Owner<D>>,
     neighbours: BTreeMap<Peer, Neighbour>,
-    knocks: Meter,
+    /// How often each key has linked up lately.
+    link_ups: Meter,
     refused: versions::Refused,
     gossip: Gossip,
     feed: Feed,
@@ -60,11 +64,11 @@ pub struct Device<D: Disk> {
     config: Config,
     jobs: Vec<Job>,
     compaction: compaction::Compaction<D::File>,
-    /// The latest time that it was told, and when it next wants waking.
     clock: Clock,
+    sleep: sleep::Sleep,
     actions: Vec<Action>,
     /// The blocks below this are durable in the log, or are this wallet's own and in its wallet log.
-    grounded: u32,
+    durable_len: u32,
     /// The log has a block of this wallet's that may not be durable there. Tools read only the log.
     must_sync: bool,
     /// A sync that failed. The next flush reports it, and lets nothing out.
@@ -145,13 +149,14 @@ impl<D: Disk> Device<D> {
             owner,
             neighbours: BTreeMap::new(),
             feed: Feed::new(role),
-            knocks: door::knocks(),
+            link_ups: links::meter(),
             refused: BTreeMap::new(),
             jobs: Vec::new(),
             compaction: compaction::Compaction::default(),
             clock: Clock::default(),
+            sleep: sleep::Sleep::new(),
             actions: Vec::new(),
-            grounded: 0,
+            durable_len: 0,
             must_sync,
             failure: None,
             storage_full: false,
@@ -162,15 +167,11 @@ impl<D: Disk> Device<D> {
         })
     }
 
-    /// Tells it the time. After a sleep, call this before anything else.
-    pub fn set_time(&mut self, now: Duration) {
-        self.clock.advance(now);
-    }
-
     /// A link has come up to a device that proved it holds `key`.
     pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        self.sleep.has_news = true;
         self.refused.remove(&key.address());
-        if !self.lets_in(&key) {
+        if !self.accepts_link(&key) {
             return self.actions.push(Action::Close(peer));
         }
         let (recall, witness, payer) = Default::default();
@@ -183,6 +184,7 @@ impl<D: Disk> Device<D> {
 
     /// A link has gone down.
     pub fn link_down(&mut self, peer: Peer) {
+        self.sleep.has_news = true;
         self.neighbours.remove(&peer);
         self.gossip.link_down(peer);
         self.feed.link_down(peer);
@@ -193,7 +195,7 @@ impl<D: Disk> Device<D> {
     pub fn receive(&mut self, peer: Peer, bytes: &[u8], now: Duration) {
         self.clock.advance(now);
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
-        neighbour.heard_at = Some(now);
+        (neighbour.heard_at, self.sleep.has_news) = (Some(now), true);
         let key = neighbour.key;
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
@@ -202,14 +204,14 @@ impl<D: Disk> Device<D> {
         self.lattice.update();
         if let Err(offence) = handled {
             tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
-            self.shut_out(&key);
+            self.ban(&key);
         }
     }
 
     /// Does what is due, makes it durable, and returns what the world is to do. Call it after each batch of events,
-    /// and ten times a second. After an error the device must not be used again.
+    /// and at [`Device::wake_at`]. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
-        self.clock.advance(now);
+        self.wake(now);
         self.watch_ledger();
         self.poll_sessions();
         self.recall();
@@ -234,6 +236,7 @@ impl<D: Disk> Device<D> {
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
         self.log_uncounted();
+        self.fall_asleep();
         Ok(std::mem::take(&mut self.actions))
     }
 
@@ -245,6 +248,7 @@ impl<D: Disk> Device<D> {
 
     /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts.
     pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
+        self.sleep.has_news = true;
         let inserted = insert(&mut self.lattice);
         self.lattice.update();
         inserted
@@ -350,7 +354,7 @@ impl<D: Disk> Device<D> {
     fn sync_log(&mut self) {
         self.failure = self.failure.take().or(self.lattice.store_mut().sync().err());
         if !self.storage_full {
-            self.grounded = self.lattice.len();
+            self.durable_len = self.lattice.len();
         }
     }
 

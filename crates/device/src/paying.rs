@@ -1,10 +1,8 @@
 //! Signing: payments when a client asks, and receives by itself.
 
-use std::time::Duration;
-
 use kestrel_lattice::{BlockId, Body, Ref};
 use kestrel_store::Disk;
-use kestrel_sync::Meter;
+use kestrel_sync::{Meter, Timer};
 use kestrel_wallet::{LogEntry, Order, Refusal, Wallet};
 
 use super::Device;
@@ -15,7 +13,7 @@ const CLAIMS_A_FLUSH: usize = 64;
 /// Every receive must reach a witness before the next payment can be saved. So one payer's payments are claimed no
 /// faster than a radio link can carry the claims.
 pub(super) fn claims() -> Meter {
-    Meter::new(2048, Duration::from_millis(16))
+    Meter::new(2048, Timer::ClaimRefill.period())
 }
 
 impl<D: Disk> Device<D> {
@@ -81,10 +79,18 @@ impl<D: Disk> Device<D> {
         for _ in 0..CLAIMS_A_FLUSH {
             let may_sign = self.may_sign();
             let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| {
-                owner.wallet.claim(&self.lattice, |payer| owner.claimed.take(self.clock.now(), payer))
+                owner.wallet.claim(&self.lattice, |payer| {
+                    let may_claim = owner.claimed.take(self.clock.now(), payer);
+                    if !may_claim {
+                        self.clock.wake_after(Timer::FollowUp);
+                    }
+                    may_claim
+                })
             });
-            if receive.is_none_or(|entry| self.sign(entry).is_err()) {
-                return;
+            match receive.map(|entry| self.sign(entry)) {
+                Some(Ok(_)) => {}
+                Some(Err(_)) => return self.clock.wake_after(Timer::Retry),
+                None => return,
             }
         }
     }
@@ -103,7 +109,7 @@ impl<D: Disk> Device<D> {
         let id = self.lattice.network().id(block);
         let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
-        if !extends_last && self.grounded < self.lattice.len() {
+        if !extends_last && self.durable_len < self.lattice.len() {
             self.commit();
             self.sync_log();
         }
@@ -113,7 +119,7 @@ impl<D: Disk> Device<D> {
         }
         (owner.last_signed, owner.has_signed) = (Some(id), true);
         self.must_sync = true;
-        self.grounded += u32::from(self.grounded == self.lattice.len());
+        self.durable_len += u32::from(self.durable_len == self.lattice.len());
         owner.wallet.record(&mut self.lattice, entry);
         self.lattice.update();
         Ok(self.lattice.find(&id).expect("a new block follows a held one"))

@@ -105,7 +105,7 @@ impl<D: Disk> Device<D> {
         let lattice = &self.lattice;
         let last =
             run.last_id(lattice.network()).ok().and_then(|id| lattice.find(&id)).expect("the evidence is a held block");
-        let first = lattice.lineage(last).take_while(|at| at.0 >= self.grounded).last().unwrap_or(last);
+        let first = lattice.lineage(last).take_while(|at| at.0 >= self.durable_len).last().unwrap_or(last);
         Run::ending_at(lattice, last, lattice.record(first).seq)
     }
 

@@ -30,6 +30,7 @@ impl<D: Disk> Device<D> {
 
     /// Takes the result of a job.
     pub fn finish(&mut self, finished: Finished) {
+        self.sleep.has_news = true;
         let health = self.health();
         let Self { sessions, clock, config, lattice, budgets, outputs: out, failure, disk, .. } = self;
         let mut cx = Context { clock, config, lattice, budgets, health, out };

@@ -80,6 +80,7 @@ impl<D: Disk> Device<D> {
 
     /// Changes that. A ledger that signs has all that was ever settled, and so is caught up.
     pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
+        self.sleep.has_news = true;
         let ledger = self.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();
         let state = ledger.report.state;

@@ -1,7 +1,7 @@
 //! What one key may make a device store and work on. See `journal/spam.md`.
 //!
-//! A key can sign blocks only in its own account. So a budget is charged at the door: for the blocks that a key brings
-//! *of its own account*. What an honest device relays has passed such a door already, and is never held up again. So
+//! A key can sign blocks only in its own account. So a budget is charged at the first hop: for the blocks that a key brings
+//! *of its own account*. What an honest device relays has been charged already, and is never held up again. So
 //! honest devices always come to agree, no merge is slowed, and no block that another needs is kept from it.
 
 use std::collections::BTreeSet;
@@ -9,26 +9,24 @@ use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref, StoredProof};
 
-use crate::Meter;
+use crate::{Meter, Timer};
 
-/// A plain block costs one token. The burst covers a merchant's whole history, and the rate the busiest stall.
+/// A plain block costs one token. The burst covers a merchant's whole history.
 const BURST: u32 = 1 << 17;
-const REFILL: Duration = Duration::from_millis(250);
-/// Every round lists an account's branches, and nothing but a cheat or a restored backup makes one.
+/// Every reconciliation lists an account's branches, and nothing but a cheat or a restored backup makes one.
 const BRANCH: u64 = 256;
 /// An aggregate of one's own takes as much disk as this many blocks.
 const AGGREGATE: u64 = 64;
 /// Lost and waiting blocks stay on the heap for good. Past this many, all of an account's blocks cost so much more.
 const CLUTTER: usize = 1 << 17;
 const CLUTTERED: u64 = 64;
-const BUNDLE_GAP: Duration = Duration::from_secs(30);
 
 /// The budgets of all keys. They start afresh with the process.
 pub struct Budgets {
     blocks: Meter,
     /// Bundles that are being unpacked, or that came to nothing.
     pub(crate) bundles: Meter,
-    pub(crate) pleas: Meter,
+    pub(crate) repairs: Meter,
 }
 
 /// What a bundle brings of one account, before any of it is checked.
@@ -41,9 +39,9 @@ pub(crate) struct Load {
 impl Default for Budgets {
     fn default() -> Self {
         Self {
-            blocks: Meter::new(BURST, REFILL),
-            bundles: Meter::new(4, BUNDLE_GAP),
-            pleas: Meter::new(8, Duration::from_secs(10)),
+            blocks: Meter::new(BURST, Timer::BlockRefill.period()),
+            bundles: Meter::new(4, Timer::BundleRefill.period()),
+            repairs: Meter::new(8, Timer::RepairRefill.period()),
         }
     }
 }

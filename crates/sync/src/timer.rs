@@ -87,7 +87,18 @@ timers! {
     /// A block that has been held this long has been announced to every peer, and most likely fetched.
     Gossiped = 1_000,
 
-    // Budgets.
+    // Budgets. Each key regains one token of each kind in so long.
+
+    /// For blocks of its own account. That covers the busiest stall.
+    BlockRefill = 250,
+    /// For bundles that come to nothing.
+    BundleRefill = 30_000,
+    /// For repair requests.
+    RepairRefill = 10_000,
+    /// For new links.
+    LinkUpRefill = 1_000,
+    /// For payments of its that a wallet claims.
+    ClaimRefill = 16,
 
     // Sessions.
 

@@ -53,7 +53,6 @@ pub struct Life {
     pub keeper: Option<Keeper>,
     pub watch: Watch,
     born: Duration,
-    flushed: Duration,
     is_flush_due: bool,
 }
 
@@ -136,7 +135,6 @@ impl World {
             keeper: None,
             watch: Watch::default(),
             born: self.now,
-            flushed: self.now,
             is_flush_due: false,
         });
         self.leap(host, leap);
@@ -167,7 +165,11 @@ impl World {
         let Some(number) = self.hosts[host].life.as_ref().map(|life| life.number) else { return };
         self.after(delay, move |world| match world.hosts[host].life.as_ref().filter(|life| life.number == number) {
             None => Ok(()),
-            Some(life) if life.paused_until <= world.now => event(world),
+            Some(life) if life.paused_until <= world.now => {
+                let now = world.hosts[host].clock(world.now);
+                world.hosts[host].life().device.set_time(now);
+                event(world)
+            }
             Some(life) => {
                 let event: Box<dyn FnOnce(&mut Self) -> Checked> = Box::new(event);
                 world.on(host, life.paused_until - world.now, event);
@@ -188,7 +190,7 @@ impl World {
     pub fn flush(&mut self, host: usize) -> Checked {
         let now = self.hosts[host].clock(self.now);
         let life = self.hosts[host].life();
-        (life.flushed, life.is_flush_due) = (self.now, false);
+        life.is_flush_due = false;
         let flushed = life.device.flush(now);
         self.coverage.note_if(life.device.is_storage_full(), Seen::FullDisk);
         if self.hosts[host].disk.has_failed() {
@@ -231,9 +233,10 @@ impl World {
         }
     }
 
+    /// The device is flushed only when it has asked to be, so that a forgotten wake-up shows as a stall.
     fn tick(&mut self, host: usize) -> Checked {
-        let due = self.hosts[host].life().flushed + TICK;
-        self.on(host, if due > self.now { due - self.now } else { TICK }, move |world| world.tick(host));
-        if due > self.now { Ok(()) } else { self.flush(host) }
+        self.on(host, TICK, move |world| world.tick(host));
+        let now = self.hosts[host].clock(self.now);
+        if self.hosts[host].life().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
     }
 }

@@ -310,6 +310,23 @@ fn phones_that_agree_say_little() {
 }
 
 #[test]
+fn phones_that_have_merged_sleep_until_the_periodic_session() {
+    let mut mesh = Mesh::new(&VALLEYS.each_ref().map(Some));
+    mesh.join(0, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() >= 60);
+    let (flushes, bytes) = (mesh.flushes, mesh.bytes_to(0));
+    mesh.until(|mesh| mesh.now.as_secs() >= 600);
+    assert!(mesh.agrees() && mesh.flushes - flushes <= 8, "{} wake-ups", mesh.flushes - flushes);
+    assert_eq!(mesh.bytes_to(0), bytes);
+    mesh.until(|mesh| mesh.now.as_secs() >= 660);
+    assert!(mesh.bytes_to(0) > bytes);
+
+    mesh.cut_off(0);
+    mesh.until(|mesh| mesh.now.as_secs() >= 1300);
+    assert!(mesh.phones[0].wake_at() > Some(Duration::from_secs(80_000)), "only its bundles are left to expire");
+}
+
+#[test]
 fn two_checkpoints_with_one_number_reach_everybody() {
     let mut mesh = Mesh::new(&[Some(&*SHARED); 3]);
     for (phone, head) in [(0, 0), (1, 1), (2, 1)] {

@@ -96,6 +96,8 @@ pub struct Mesh {
     wires: Vec<Wire>,
     pub now: Duration,
     pub meddler: Meddler,
+    /// How often any phone has been woken.
+    pub flushes: usize,
     orders: u64,
     pub unsaved: BTreeMap<BlockId, Duration>,
     pub longest_wait: Duration,
@@ -137,6 +139,7 @@ impl Mesh {
             wires: Vec::new(),
             now: Duration::ZERO,
             meddler: Box::new(|_, message| vec![message]),
+            flushes: 0,
             orders: 0,
             unsaved: BTreeMap::new(),
             longest_wait: Duration::ZERO,
@@ -203,6 +206,7 @@ impl Mesh {
 
     fn step(&mut self) {
         self.now += STEP;
+        self.phones.iter_mut().for_each(|phone| phone.set_time(AWAKE + self.now));
         for (wire, peer) in self.wires.iter_mut().zip((0..).map(Peer)) {
             let delay = if wire.rate == SLOW { 2 * STEP } else { Duration::ZERO };
             for (way, to) in wire.ways.iter_mut().zip(wire.ends) {
@@ -221,6 +225,10 @@ impl Mesh {
             }
         }
         for from in 0..self.phones.len() {
+            if self.phones[from].wake_at().is_none_or(|at| at > AWAKE + self.now) {
+                continue;
+            }
+            self.flushes += 1;
             for action in self.phones[from].flush(AWAKE + self.now).unwrap() {
                 match action {
                     Action::Send(peer, message) => self.send(from, peer, message),

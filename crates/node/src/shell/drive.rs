@@ -1,4 +1,4 @@
-//! The device's thread: take a batch of events, flush once, then act.
+//! The device's thread: sleep until something is due, take a batch of events, flush once, then act.
 
 use std::io;
 use std::sync::Arc;
@@ -12,11 +12,12 @@ use kestrel_sync::Peer;
 use kestrel_sync::session::{Finished, Job};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot};
 
-use super::tray::Tray;
-use super::turns::Turns;
+use super::fair_queue::FairQueue;
+use super::inbox::Inbox;
 use crate::{Action, Device, Lane, Message};
 
-const TICK: Duration = Duration::from_millis(100);
+/// While checkpoints flow, routine messages lie in the inbox for up to this long.
+const PATIENCE: Duration = Duration::from_millis(100);
 /// A batch ends after this long, so that a busy link cannot keep a client waiting.
 const BATCH: Duration = Duration::from_millis(10);
 const QUEUE: usize = 256;
@@ -94,9 +95,9 @@ pub fn spawn(
     let (calls, incoming) = mpsc::channel(QUEUE);
     let handle = Handle { calls, saved: broadcast::Sender::new(QUEUE), stop: Arc::default() };
     let (saved, stop) = (handle.saved.clone(), handle.stop.clone());
-    let tray = Tray::start(events);
+    let inbox = Inbox::start(events);
     let driver =
-        Driver { device, links, tray, turns: Turns::new(), calls: incoming, saved, stop, started: Instant::now() };
+        Driver { device, links, inbox, queue: FairQueue::new(), calls: incoming, saved, stop, started: Instant::now() };
     let thread = std::thread::Builder::new()
         .name("device".into())
         .spawn(|| tokio::runtime::Builder::new_current_thread().enable_time().build()?.block_on(driver.run()))?;
@@ -106,12 +107,20 @@ pub fn spawn(
 struct Driver {
     device: Device<Folder>,
     links: Links,
-    tray: Tray,
-    turns: Turns,
+    inbox: Inbox,
+    queue: FairQueue,
     calls: mpsc::Receiver<Call>,
     saved: broadcast::Sender<BlockId>,
     stop: Arc<Notify>,
     started: Instant,
+}
+
+/// What ended a sleep.
+enum Woken {
+    Job(Finished),
+    Call(Call),
+    Link(Event<PublicKey>),
+    Timer,
 }
 
 impl Driver {
@@ -119,22 +128,31 @@ impl Driver {
         // The device bounds how many jobs are out.
         let (finish, mut finished) = mpsc::unbounded_channel();
         loop {
-            let mut replies = Vec::new();
-            let idle = self.turns.gap_ends_in(self.started.elapsed()).unwrap_or(TICK);
-            tokio::select! {
+            let (now, is_patient) = (self.started.elapsed(), self.device.is_fed());
+            let wake_at = [self.device.wake_at(), self.queue.wake_at(now), is_patient.then_some(now + PATIENCE)];
+            let sleep = wake_at.into_iter().flatten().min().map_or(Duration::MAX, |at| at.saturating_sub(now));
+            let woken = tokio::select! {
                 biased;
                 () = self.stop.notified() => return self.device.sync(),
-                Some(finished) = finished.recv() => self.device.finish(finished),
-                Some(call) = self.calls.recv() => replies.push(call(&mut self.device)),
-                Some(event) = self.tray.next(self.device.is_fed()) => self.hear(event),
-                () = std::future::ready(()), if self.turns.has_one(self.started.elapsed()) => {}
-                () = tokio::time::sleep(idle) => {}
+                Some(finished) = finished.recv() => Woken::Job(finished),
+                Some(call) = self.calls.recv() => Woken::Call(call),
+                Some(event) = self.inbox.next(is_patient) => Woken::Link(event),
+                () = std::future::ready(()), if self.queue.has_one(now) => Woken::Timer,
+                () = tokio::time::sleep(sleep) => Woken::Timer,
+            };
+            self.device.set_time(self.started.elapsed());
+            let mut replies = Vec::new();
+            match woken {
+                Woken::Job(finished) => self.device.finish(finished),
+                Woken::Call(call) => replies.push(call(&mut self.device)),
+                Woken::Link(event) => self.hear(event),
+                Woken::Timer => {}
             }
             let began = Instant::now();
             while began.elapsed() < BATCH {
-                self.tray.take().into_iter().for_each(|event| self.hear(event));
+                self.inbox.take().into_iter().for_each(|event| self.hear(event));
                 let call = self.calls.try_recv().ok();
-                if call.is_none() && !self.turns.has_one(self.started.elapsed()) {
+                if call.is_none() && !self.queue.has_one(self.started.elapsed()) {
                     break;
                 }
                 replies.extend(call.map(|call| call(&mut self.device)));
@@ -154,20 +172,20 @@ impl Driver {
         match event {
             Event::Up { link, peer, version, .. } => {
                 tracing::debug!(link = link.0, peer = %peer.address(), version, "a link is up");
-                self.turns.link_up(link, peer.address());
+                self.queue.link_up(link, peer.address());
                 self.device.link_up(Peer(link.0), peer);
             }
             Event::Incompatible { peer, versions } => {
                 self.device.link_refused(&peer, versions.oldest..=versions.newest)
             }
-            Event::Message { link, bytes } => self.turns.push((link, Some(bytes))),
-            Event::Down { link } => self.turns.push((link, None)),
+            Event::Message { link, bytes } => self.queue.push((link, Some(bytes))),
+            Event::Down { link } => self.queue.push((link, None)),
         }
         self.hold_links();
     }
 
     fn take_turn(&mut self) {
-        self.turns.serve(self.started.elapsed(), |(link, message)| {
+        self.queue.serve(self.started.elapsed(), |(link, message)| {
             let began = Instant::now();
             match message {
                 Some(bytes) => self.device.receive(Peer(link.0), &bytes, began - self.started),
@@ -179,7 +197,7 @@ impl Driver {
     }
 
     fn hold_links(&mut self) {
-        self.turns.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
+        self.queue.take_holds().into_iter().for_each(|(link, is_held)| self.links.hold(link, is_held));
     }
 
     fn act(&self, actions: Vec<Action>) {

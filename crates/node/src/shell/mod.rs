@@ -1,11 +1,11 @@
 //! Runs a device as a process. The device has a thread to itself; links and HTTP share another.
 
 mod drive;
+mod fair_queue;
 mod gate;
+mod inbox;
 mod nearby;
 mod restore;
-mod tray;
-mod turns;
 
 use std::io;
 use std::net::SocketAddr;

@@ -117,7 +117,7 @@ impl Repairs {
         number: u32,
         request: &RepairRequest,
     ) {
-        if self.serving.contains(&peer) || !cx.budgets.pleas.take(cx.clock.now(), key) {
+        if self.serving.contains(&peer) || !cx.budgets.repairs.take(cx.clock.now(), key) {
             return;
         }
         let Some(job) = request.prepare(cx.lattice) else { return cx.send(peer, Message::Repair(number, None)) };

@@ -1,4 +1,4 @@
-//! Whose message the device's thread takes next: that of the key that has had least of its time.
+//! Fair queueing of the device's thread: the next message is that of the key that has had least of its time.
 //!
 //! One message can cost a thousand times as much as another, so taking them in turn would not be fair. And a turn
 //! cannot be cut short, so a key whose turns are all long is also made to rest, or every payment would meet one.
@@ -26,7 +26,7 @@ const GAP: Duration = Duration::from_millis(50);
 /// A message, or else the end of its link.
 pub type Turn = (LinkId, Option<Vec<u8>>);
 
-pub struct Turns {
+pub struct FairQueue {
     owners: BTreeMap<LinkId, Address>,
     queues: BTreeMap<Address, Queue>,
     /// The keys that have something waiting, by the time that they have had.
@@ -47,7 +47,7 @@ struct Queue {
     rests_until: Duration,
 }
 
-impl Turns {
+impl FairQueue {
     pub fn new() -> Self {
         Self {
             owners: BTreeMap::new(),
@@ -83,9 +83,10 @@ impl Turns {
         self.next(now).is_some()
     }
 
-    /// How long it is until a gap ends that has a turn waiting behind it.
-    pub fn gap_ends_in(&self, now: Duration) -> Option<Duration> {
-        self.ready.iter().filter_map(|(_, key)| self.queues[key].rests_until.checked_sub(now)).min()
+    /// When to look again, if messages are waiting for their keys to have rested.
+    pub fn wake_at(&self, now: Duration) -> Option<Duration> {
+        let rests = self.ready.iter().map(|(_, key)| self.queues[key].rests_until);
+        rests.map(|until| if until > now { until } else { now + GAP }).min()
     }
 
     /// Gives the next turn to `take`, which says how long it took.
@@ -141,7 +142,7 @@ mod tests {
 
     #[test]
     fn a_stretch_of_long_turns_soon_has_gaps() {
-        let (mut turns, mut now, took) = (Turns::new(), Duration::ZERO, Duration::from_millis(40));
+        let (mut turns, mut now, took) = (FairQueue::new(), Duration::ZERO, Duration::from_millis(40));
         turns.link_up(LinkId(0), Address([0; 32]));
         (0..20).for_each(|_| turns.push((LinkId(0), Some(Vec::new()))));
         while turns.has_one(now) {
@@ -149,13 +150,13 @@ mod tests {
             now += took;
         }
         assert!(now < Duration::from_millis(400));
-        assert_eq!(turns.gap_ends_in(now), Some(GAP));
+        assert_eq!(turns.wake_at(now), Some(now + GAP));
         assert!(turns.has_one(now + GAP));
     }
 
     #[test]
     fn a_key_with_costly_messages_gets_its_share_of_time_on_however_many_links() {
-        let (mut turns, honest) = (Turns::new(), LinkId(0));
+        let (mut turns, honest) = (FairQueue::new(), LinkId(0));
         for link in 0..4 {
             turns.link_up(LinkId(link), Address([u8::from(link > 0); 32]));
             (0..100).for_each(|_| turns.push((LinkId(link), Some(vec![0; 1000]))));

@@ -1,6 +1,6 @@
 //! Events on their way to the device's thread, and whether they are worth waking it for.
 //!
-//! A wake-up costs more than most messages do. So on a busy mesh the everyday talk waits for the device's next tick.
+//! A wake-up costs more than most messages do. So on a busy mesh routine messages wait for up to a tenth of a second.
 
 use std::sync::Arc;
 
@@ -15,16 +15,16 @@ const ROOM: usize = 16;
 /// A larger message is not worth decoding twice.
 const LARGEST_PATIENT: usize = 2048;
 
-pub struct Tray {
+pub struct Inbox {
     events: Events<PublicKey>,
     bell: Arc<Notify>,
 }
 
-impl Tray {
+impl Inbox {
     /// Must be called inside the links' runtime, where the sorting then wakes no thread.
     pub fn start(mut arriving: Events<PublicKey>) -> Self {
         let ((sorted, events), bell) = (mpsc::channel(ROOM), Arc::new(Notify::new()));
-        let tray = Self { events, bell: bell.clone() };
+        let inbox = Self { events, bell: bell.clone() };
         tokio::spawn(async move {
             while let Some(event) = arriving.recv().await {
                 let is_patient = can_wait(&event);
@@ -36,7 +36,7 @@ impl Tray {
                 }
             }
         });
-        tray
+        inbox
     }
 
     /// Waits for an event. With `is_patient`, only for one that cannot wait, and then gives those before it first.
