@@ -54,10 +54,10 @@ export class Rig {
   }
 
   /** Starts a phone with a forged account's key, on a copy of one side's blocks, or with `side: null` on none. */
-  phone(account, { side = "all", peers = [], key = `net/keys/${account}.key` } = {}) {
+  phone(account, { side = "all", peers = [], key = `net/keys/${account}.key`, flags = [] } = {}) {
     const data = `phone-${account}-${this.#processes.length}`;
     if (side) cpSync(join(this.dir, "net", side), join(this.dir, data), { recursive: true });
-    return new Node(this, `node --network net/network.json --key ${key}`, data).start(peers);
+    return new Node(this, [`node --network net/network.json --key ${key}`, ...flags].join(" "), data).start(peers);
   }
 
   /** Starts the forged ledger. A phone that has it among its `peers` is a gateway. */

@@ -307,6 +307,22 @@ describe("the wallet", { concurrency: 3 }, () => {
     assert.equal((await stall.call(`accounts/${found.address}`)).forked, false);
   });
 
+  test("two phones with no version in common each say which needs an update, in each language", async (t) => {
+    const rig = new Rig(t);
+    rig.forge(GRANTS, [1, 2]);
+    const older = await rig.phone(1);
+    const newer = await rig.phone(2, { peers: [older], flags: ["--pretend-version 999"] });
+    for (const [phone, english, arabic] of [
+      [older, "on this phone is too old", "على هذا الهاتف قديم"],
+      [newer, "on a phone nearby is too old", "على هاتف قريب قديم"],
+    ]) {
+      const page = await rig.open(phone.link);
+      await sees(page, "#notices", english);
+      await tap(page, "العربية");
+      await sees(page, "#notices", arabic);
+    }
+  });
+
   test("in Arabic the page runs from the right, and takes Arabic digits", async (t) => {
     const { rig, stall, resident } = await market(t);
     await stall.pay(resident, 725);

@@ -215,11 +215,11 @@ fn clocks_that_are_days_apart_are_set() {
 
 /// Two phones must pack the same blocks to the same bytes, so a change to any model is a change of format.
 #[test]
-fn the_format_is_unchanged() {
+fn golden_bodies() {
     let mut hasher = blake3::Hasher::new();
     (0..30)
         .map(|seed| odd_economy(seed, 5000))
         .chain([villagers(16)])
         .for_each(|bodies| _ = hasher.update(&encode(&bodies)));
-    assert_eq!(&hasher.finalize().to_hex()[..16], "b68cc5046eb31fb1");
+    expect_test::expect!["b68cc5046eb31fb1"].assert_eq(&hasher.finalize().to_hex()[..16]);
 }

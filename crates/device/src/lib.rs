@@ -32,7 +32,7 @@ use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
 pub use settlement::{SettlementReport, SettlementState};
 pub use uplink::Uplink;
-pub use versions::{Incompatible, PROTOCOL};
+pub use versions::Incompatible;
 
 /// What the world is to do for a device.
 #[derive(Debug, Clone, PartialEq, Eq)]

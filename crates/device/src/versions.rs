@@ -1,4 +1,4 @@
-//! The versions of the protocol that this build speaks, and the peers that it could not link to for want of one.
+//! The peers that could not link, because they speak no version of the protocol that this device does.
 //!
 //! `docs/versions.md` says what may change within a version, and how to begin a new one.
 
@@ -12,8 +12,6 @@ use kestrel_sync::Timer;
 
 use super::Device;
 
-/// The versions that this build speaks.
-pub const PROTOCOL: RangeInclusive<u16> = 1..=1;
 /// More peers than this are not counted.
 const MOST_REMEMBERED: usize = 256;
 
@@ -30,9 +28,14 @@ pub struct Incompatible {
 }
 
 impl<D: Disk> Device<D> {
-    /// A peer proved that it holds `key`, but speaks only these versions, none of which is in [`PROTOCOL`].
+    /// The versions of the protocol that it speaks.
+    pub fn versions(&self) -> RangeInclusive<u16> {
+        self.config.oldest_version..=self.config.newest_version
+    }
+
+    /// A peer proved that it holds `key`, but speaks only these versions, and this device none of them.
     pub fn link_refused(&mut self, key: &PublicKey, theirs: RangeInclusive<u16>) {
-        let (peer, is_newer) = (key.address(), theirs.start() > PROTOCOL.end());
+        let (peer, is_newer) = (key.address(), *theirs.start() > self.config.newest_version);
         self.refused.retain(|_, (_, at)| !self.clock.expired(Timer::IncompatiblePeer, *at));
         let was_newer = self.refused.remove(&peer).map(|(was_newer, _)| was_newer);
         if self.refused.len() == MOST_REMEMBERED {
@@ -41,7 +44,7 @@ impl<D: Disk> Device<D> {
         self.refused.insert(peer, (is_newer, self.clock.now()));
         if was_newer != Some(is_newer) {
             let advice = if is_newer { "this device is too old: update it" } else { "the peer is too old: update it" };
-            tracing::warn!(%peer, ours = ?PROTOCOL, ?theirs, "no protocol version in common; {advice}");
+            tracing::warn!(%peer, ours = ?self.versions(), ?theirs, "no protocol version in common; {advice}");
         }
     }
 

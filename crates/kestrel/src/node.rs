@@ -43,6 +43,9 @@ pub struct DeviceArgs {
     /// Compact the log in segments of this many blocks. For tests, which have few
     #[arg(long, value_name = "N", hide = true, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     segment_blocks: Option<u32>,
+    /// Tell peers that it speaks only this version of the protocol. For tests, which have one build
+    #[arg(long, value_name = "N", hide = true)]
+    pretend_version: Option<u16>,
 }
 
 pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
@@ -63,7 +66,8 @@ pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
 
 impl DeviceArgs {
     pub fn config(self, dial: Vec<String>) -> Result<Options> {
-        let Self { network, key, data, listen, api, segment_blocks } = self;
+        let Self { network, key, data, listen, api, segment_blocks, pretend_version } = self;
+        let sizes = segment_blocks.map_or(Config::DEFAULT, |blocks| Config::DEFAULT.with_segments_of(blocks));
         Ok(Options {
             network: files::read_network(&network)?,
             identity: key.open()?,
@@ -72,7 +76,7 @@ impl DeviceArgs {
             api,
             dial,
             discover: false,
-            sizes: segment_blocks.map_or(Config::DEFAULT, |blocks| Config::DEFAULT.with_segments_of(blocks)),
+            sizes: pretend_version.map_or(sizes, |only| Config { oldest_version: only, newest_version: only, ..sizes }),
         })
     }
 }

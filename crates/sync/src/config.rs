@@ -10,6 +10,10 @@ use crate::Timer;
 /// Tests choose small ones, so that a few dozen blocks take the paths of millions.
 #[derive(Debug, Clone, Copy)]
 pub struct Config {
+    /// The oldest version of the protocol that the device speaks. `docs/versions.md` says when these two change.
+    pub oldest_version: u16,
+    /// The newest.
+    pub newest_version: u16,
     /// A bundle of up to this many bytes is sent as one message. The default is five seconds of a radio link.
     pub inline_bytes: usize,
     /// A larger one is transferred in pieces of this size. A cut wastes half of one, and each costs about 60 bytes.
@@ -36,6 +40,8 @@ pub struct Config {
 impl Config {
     /// What every real device uses.
     pub const DEFAULT: Self = Self {
+        oldest_version: 1,
+        newest_version: 1,
         inline_bytes: 96 << 10,
         piece_bytes: crate::transfer::PIECE,
         large_blocks: 4096,

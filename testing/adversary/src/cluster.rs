@@ -112,6 +112,15 @@ impl Cluster {
 
     /// The same, on a disk that is full once any file has this many bytes.
     pub fn start_within(&self, node: usize, dials: &[usize], room: Option<u64>) -> Process {
+        self.spawn(node, dials, room, "")
+    }
+
+    /// The same, with more flags.
+    pub fn start_with(&self, node: usize, dials: &[usize], flags: &str) -> Process {
+        self.spawn(node, dials, None, flags)
+    }
+
+    fn spawn(&self, node: usize, dials: &[usize], room: Option<u64>, flags: &str) -> Process {
         let place = |node: usize| format!("{}:{}", self.host, 9000 + node);
         let (role, name) = if node == 0 { ("ledger", "ledger".into()) } else { ("node", node.to_string()) };
         let (net, address) = (self.folder(), place(node));
@@ -122,7 +131,7 @@ impl Cluster {
         }
         let limit = room.map_or(String::new(), |room| format!("trap '' XFSZ; ulimit -f {};", room / 512));
         let mut line = format!("{limit} exec \"$0\" {role} --network network.json --key keys/{name}.key --data {name}");
-        line += &format!(" --listen {address} --api {address}");
+        line += &format!(" --listen {address} --api {address} {flags}");
         line.extend(dials.iter().map(|to| format!(" --{} {}", if *to == 0 { "ledger" } else { "peer" }, place(*to))));
         let log = fs::File::create(data.with_extension("log")).unwrap();
         let mut command = Command::new("sh");

@@ -10,7 +10,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Problem;
-use crate::{Handle, VERSIONS};
+use crate::Handle;
 
 #[derive(Serialize, ToSchema)]
 pub struct Status {
@@ -110,8 +110,8 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             log_bytes: lattice.store().size(),
             peers: device.peers().len(),
             protocol: Protocol {
-                oldest: VERSIONS.oldest,
-                newest: VERSIONS.newest,
+                oldest: *device.versions().start(),
+                newest: *device.versions().end(),
                 older_peers: device.incompatible_peers().older,
                 newer_peers: device.incompatible_peers().newer,
             },

@@ -9,6 +9,7 @@ pub struct Enrolled {
     pub network: Network,
     pub identity: Identity,
     pub returning: Returning,
+    pub versions: kestrel_link::Versions,
 }
 
 impl kestrel_link::Gate for Enrolled {
@@ -29,6 +30,6 @@ impl kestrel_link::Gate for Enrolled {
     }
 
     fn versions(&self) -> kestrel_link::Versions {
-        super::VERSIONS
+        self.versions
     }
 }

@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 
 pub use drive::{Handle, Stopped, lane};
 use kestrel_lattice::Network;
-use kestrel_link::Links;
+use kestrel_link::{Links, Versions};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
 pub use restore::fetch_voucher;
@@ -26,8 +26,11 @@ use crate::files::{self, BadFile};
 use crate::{Device, api};
 
 /// The versions of the protocol that this build speaks.
-pub const VERSIONS: kestrel_link::Versions =
-    kestrel_link::Versions { oldest: *kestrel_device::PROTOCOL.start(), newest: *kestrel_device::PROTOCOL.end() };
+pub const VERSIONS: Versions = versions(&kestrel_sync::Config::DEFAULT);
+
+const fn versions(config: &kestrel_sync::Config) -> Versions {
+    Versions { oldest: config.oldest_version, newest: config.newest_version }
+}
 
 /// How to run a node.
 #[derive(Clone)]
@@ -109,7 +112,10 @@ impl Node {
             runtime.block_on(TcpListener::bind(config.api)).map_err(|error| Error::Api(config.api, error))?;
         files::write_api_address(&config.data, listener.local_addr()?)?;
         let (returning, look_ups) = restore::Returning::new();
-        let (links, events) = Links::start(config.listen, gate::Enrolled { network, identity, returning })?;
+        let (links, events) = Links::start(
+            config.listen,
+            gate::Enrolled { network, identity, returning, versions: versions(&config.sizes) },
+        )?;
         config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
         if config.discover {
             runtime.spawn(nearby::Nearby::start(&config.network, &config.identity.address(), links.clone())?.run());

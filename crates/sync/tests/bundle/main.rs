@@ -4,6 +4,7 @@
 
 mod aggregates;
 mod cheats;
+mod golden;
 mod hostile;
 mod sizes;
 mod tangles;

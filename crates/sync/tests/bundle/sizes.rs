@@ -1,31 +1,9 @@
-//! The format, and what things cost in it.
+//! What things cost in a bundle.
 
 use kestrel_lattice::Body;
-use kestrel_lattice::fixture::mint;
 use rand::prelude::*;
 
 use crate::world::{World, after_bodies, copy, pack, unpack};
-
-#[test]
-fn the_format_does_not_change_by_accident() {
-    let world = World::new(1, 4);
-    let (mut packer, mut peer) = (world.enrolled(), world.empty());
-    world.opens[..3].iter().for_each(|open| _ = world.hear(&mut peer, open));
-    let rival = world.next(&packer, 0, mint(7));
-    world.extend(&mut packer, 0, mint(900));
-    world.pay(&mut packer, 0, 1, 250);
-    world.anchor(&mut packer, 100);
-    world.hear(&mut packer, &rival);
-    world.pay(&mut packer, 1, 3, 100);
-
-    // The bodies have a snapshot of their own.
-    let bytes = pack(&packer, &peer);
-    let rest = after_bodies(&bytes);
-    assert_eq!(
-        (&bytes[..2], rest.len(), hex::encode(&blake3::hash(rest).as_bytes()[..8])),
-        (&[1, 0][..], 589, "3b3d727930c59659".into())
-    );
-}
 
 #[test]
 fn one_payment_costs_little_more_than_its_signatures() {

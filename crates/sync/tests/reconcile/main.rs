@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cheats;
+mod golden;
 mod world;
 
 use kestrel_lattice::Ref;
