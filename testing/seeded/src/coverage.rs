@@ -87,7 +87,7 @@ kinds! {
     Remembered: "wallets that got their chain back and signed on",
     Accident: "honest forks, after forgetting and meeting nobody who knew",
     Forgetful: "wallets restarted, as they waited for a block of their own that no disk holds",
-    Stranded: "wallets that may never sign, as every disk has lost a block in the middle of their own chain",
+    Stranded: "wallets that may never sign, as every honest disk has lost a block that they provably signed",
     SourceDestroyed: "honest receives whose source no disk holds, in wallets that went on paying",
     SourceWithheld: "receives whose source was withheld to the end",
     SourceInvented: "receives whose source was invented, and never died",

@@ -26,7 +26,8 @@ struct Calm {
     overdue: BTreeSet<BlockId>,
     /// The hosts that have been restarted, because they waited for a block that no disk holds.
     restarted: BTreeSet<usize>,
-    /// Those of them whose wallet log has a block that follows the missing one. They must never sign again.
+    /// Those of them that will see proof of such a block after every start: a later one in their own wallet log, or one
+    /// that the forger shows and withholds. To sign would be to fork.
     stranded: BTreeSet<usize>,
 }
 
@@ -89,7 +90,9 @@ impl World {
             let is_waiting = !life.device.may_sign() && self.truth.blocks.keys().any(is_gone);
             if is_waiting && self.losses() >= 2 && calm.restarted.insert(host) {
                 let on_disk = self.on_disk(host);
-                if self.truth.blocks.keys().any(|id| is_gone(id) && on_disk.contains(&id.hash)) {
+                let forger = self.hosts.get(self.plan.honest()).and_then(|forger| forger.life.as_ref());
+                let is_withheld = |id| forger.is_some_and(|forger| forger.device.lattice().find(id).is_some());
+                if self.truth.blocks.keys().any(|id| is_gone(id) && (on_disk.contains(&id.hash) || is_withheld(id))) {
                     self.coverage.note(Seen::Stranded);
                     calm.stranded.insert(host);
                 }
