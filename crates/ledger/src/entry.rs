@@ -25,6 +25,8 @@ pub(crate) struct Content {
     /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
     /// that prove them. Parents come first.
     pub evidence: Vec<(Block, Option<Proof>)>,
+    /// The evidence in entries before this number has no loser that could still win.
+    pub evidence_from: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,12 +80,26 @@ impl Entry {
         1 + self.content.anchored.len() + self.content.evidence.len()
     }
 
-    /// Gives its blocks to a lattice that has those of all earlier entries.
+    /// The first entry that a ledger must have read before it signs the one after this.
+    pub(crate) fn evidence_from(&self) -> u64 {
+        self.content.evidence_from
+    }
+
+    /// Its evidence.
+    pub(crate) fn evidence(&self) -> impl Iterator<Item = &Block> {
+        self.content.evidence.iter().map(|(block, _)| block)
+    }
+
+    /// Gives its blocks to a lattice in which all earlier checkpoints count. Evidence is left out if it follows a dead
+    /// block that only an earlier entry has.
     pub(crate) fn insert_blocks<S: BlockStore>(&self, lattice: &mut Lattice<S>) {
-        let anchored = self.content.anchored.iter().map(|anchored| (&anchored.block, None));
+        let is_counted = self.checkpoint().number <= lattice.last_checkpoint().0;
+        let anchored = self.content.anchored.iter().filter(|_| !is_counted).map(|anchored| (&anchored.block, None));
         let evidence = self.content.evidence.iter().map(|(block, proof)| (block, proof.as_ref()));
         for (block, proof) in anchored.chain(evidence) {
-            lattice.insert_with_proof(&lattice.network().id(block), block, proof);
+            if block.prev_id().is_none_or(|prev| lattice.find(&prev).is_some()) {
+                lattice.insert_with_proof(&lattice.network().id(block), block, proof);
+            }
         }
     }
 

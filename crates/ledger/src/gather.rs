@@ -59,6 +59,7 @@ pub fn gather<S: BlockStore>(
         checkpoint,
         anchored: postings.iter().map(anchored).collect(),
         evidence: parents_first.into_iter().map(|at| (lattice.block(at), lattice.proof(at))).collect(),
+        evidence_from: 1,
     };
     (content, past)
 }

@@ -14,6 +14,7 @@ mod database;
 mod deadline;
 mod driver;
 mod entry;
+mod evidence;
 mod gather;
 mod handover;
 mod listening;

@@ -13,9 +13,11 @@ pub struct Request {
 
 pub(crate) enum Task {
     Commit(Box<Entry>),
-    /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `after`.
+    /// Find the tip, and fetch about `most` blocks' worth of the entries that follow number `counted`, or that follow
+    /// `read_through` and have evidence that still matters.
     Read {
-        after: u64,
+        counted: u64,
+        read_through: u64,
         most: usize,
         with_notes: bool,
     },
@@ -41,16 +43,25 @@ impl Task {
     fn run(self, database: &mut dyn Database) -> Result<Done, DatabaseError> {
         match self {
             Self::Commit(entry) => database.append(&entry).map(|()| Done::Committed(entry)),
-            Self::Read { after, most, with_notes } => {
-                let (tip, entries) = read(database, after, most)?;
+            Self::Read { counted, read_through, most, with_notes } => {
+                let (tip, entries) = read(database, counted, read_through, most)?;
                 Ok(Done::Read(tip, entries, with_notes.then(|| database.notes()).transpose()?))
             }
         }
     }
 }
 
-fn read(database: &mut dyn Database, after: u64, most: usize) -> Result<(Tip, Vec<Entry>), DatabaseError> {
+fn read(
+    database: &mut dyn Database,
+    counted: u64,
+    read_through: u64,
+    most: usize,
+) -> Result<(Tip, Vec<Entry>), DatabaseError> {
     let tip = database.tip()?;
+    let mut after = counted;
+    if read_through < counted.min(tip.number) {
+        after = after.min(read_through.max(database.entry(tip.number)?.evidence_from() - 1));
+    }
     let (mut entries, mut weight) = (Vec::new(), 0);
     for number in after + 1..=tip.number {
         let entry = database.entry(number)?;
@@ -71,19 +82,20 @@ pub fn catch_up<S: BlockStore>(
 ) -> Result<bool, DatabaseError> {
     let before = lattice.last_checkpoint().0;
     if database.network().ledger() == lattice.network().ledger() {
-        insert_entries(lattice, &read(database, before, most)?.1);
+        insert_entries(lattice, &read(database, before, before, most)?.1);
     }
     Ok(lattice.last_checkpoint().0 > before)
 }
 
-/// Gives a lattice entries that are safe in the database, stopping at any that it contradicts.
-pub(crate) fn insert_entries<S: BlockStore>(lattice: &mut Lattice<S>, entries: &[Entry]) {
-    for entry in entries {
+/// Gives a lattice entries that are safe in the database, stopping at any that it contradicts. Returns those given.
+pub(crate) fn insert_entries<'a, S: BlockStore>(lattice: &mut Lattice<S>, entries: &'a [Entry]) -> &'a [Entry] {
+    for (index, entry) in entries.iter().enumerate() {
         if entry.tip(lattice.network()).is_contradicted_by(lattice) {
-            return;
+            return &entries[..index];
         }
         entry.insert_blocks(lattice);
         lattice.insert_checkpoint(entry.checkpoint());
         lattice.update();
     }
+    entries
 }

@@ -12,6 +12,7 @@ use kestrel_node::SettlementState as State;
 use crate::database::{Note, NoteCache};
 use crate::deadline::Deadline;
 use crate::entry::Content;
+use crate::evidence::Evidence;
 use crate::gather::{gather, is_proved};
 use crate::listening::Listening;
 use crate::request::{Done, Task, insert_entries};
@@ -39,6 +40,7 @@ pub struct Settlement {
     deadline: Deadline,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
     kept: BTreeSet<Ref>,
+    evidence: Evidence,
     history: PostingHistory,
 }
 
@@ -56,7 +58,6 @@ impl Settlement {
             key,
             settings,
             state: State::Listening,
-
             due: now,
             tip: None,
             counted_at_read: 0,
@@ -68,6 +69,7 @@ impl Settlement {
             listening: Some(Listening::new(now)),
             deadline: Deadline::new(settings.deadline),
             kept: BTreeSet::new(),
+            evidence: Evidence::default(),
             history: PostingHistory::default(),
         }
     }
@@ -173,7 +175,9 @@ impl Settlement {
         match self.state {
             State::Equivocation(_) => None,
             State::Signing => self.sign(lattice, tip, is_admitting).or_else(|| Some(self.read(lattice))),
-            State::Behind if tip.number < self.counted_at_read => self.adopt(lattice, tip, is_admitting),
+            State::Behind if tip.number < self.counted_at_read && self.has_read_all(tip) => {
+                self.adopt(lattice, tip, is_admitting)
+            }
             _ => Some(self.read(lattice)),
         }
     }
@@ -189,7 +193,7 @@ impl Settlement {
         if self.is_replaced(lattice) {
             return Ok(());
         }
-        let (known, counted) = (self.tip.take(), lattice.last_checkpoint().0);
+        let (known, read_through) = (self.tip.take(), self.evidence.read_through());
         let hurry = match response.0.inspect(|(written, _)| self.notes.saved(written)).map(|(_, done)| done) {
             Ok(Done::Committed(entry)) => {
                 let tip = *self.tip.insert(entry.tip(lattice.network()));
@@ -198,6 +202,7 @@ impl Settlement {
                     lattice.insert_checkpoint(entry.checkpoint());
                     lattice.update();
                 }
+                self.evidence.add(lattice, &entry);
                 self.kept.extend(away.keeps);
                 away.has_backlog
             }
@@ -210,9 +215,12 @@ impl Settlement {
                     self.kept.clear();
                 }
                 self.tip = Some(tip);
-                insert_entries(lattice, &entries);
+                self.evidence.end_at(tip.number);
+                for entry in insert_entries(lattice, &entries) {
+                    self.evidence.add(lattice, entry);
+                }
                 let is_news = known != Some(tip) && self.state != State::Unavailable;
-                is_news || lattice.last_checkpoint().0 > counted || tip.number < self.counted_at_read
+                is_news || self.evidence.read_through() > read_through || tip.number < self.counted_at_read
             }
             Err(DatabaseError::Overtaken) => true,
             Err(error) => {
@@ -239,6 +247,10 @@ impl Settlement {
         *lattice.network().ledger() != self.key.public()
     }
 
+    fn has_read_all(&self, tip: Tip) -> bool {
+        self.evidence.read_through() >= tip.number
+    }
+
     fn stop_listening(&mut self) {
         self.listening = None;
         self.notes.remove(Note::Restored);
@@ -250,7 +262,7 @@ impl Settlement {
             State::Equivocation(number)
         } else if tip.number < self.shown_at_read {
             State::Behind
-        } else if tip.number != counted || lattice.pending_checkpoints().next().is_some() {
+        } else if tip.number != counted || !self.has_read_all(tip) || lattice.pending_checkpoints().next().is_some() {
             State::Restoring
         } else if self.listening.as_ref().is_some_and(|it| !it.is_over(&self.notes, &self.settings, tip.number, now)) {
             State::Listening
@@ -264,7 +276,8 @@ impl Settlement {
         self.shown_at_read = lattice.pending_checkpoints().next_back().map_or(0, |(n, _)| n).max(self.counted_at_read);
         self.away = Some(Away::default());
         self.request(Task::Read {
-            after: self.counted_at_read,
+            counted: self.counted_at_read,
+            read_through: self.evidence.read_through(),
             most: self.settings.most,
             with_notes: !self.has_read_notes,
         })
@@ -318,6 +331,7 @@ impl Settlement {
         if is_admitting && !is_proved(lattice, &keeps) {
             return None;
         }
+        let content = Content { evidence_from: self.evidence.first_needed(lattice), ..content };
         self.away = Some(Away { keeps, has_backlog });
         Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
