@@ -96,6 +96,8 @@ impl World {
         [purchase, payment, rival].into_iter().for_each(|head| self.show(head, self.plan.wallets, Duration::ZERO));
         let delay = self.some_delay();
         self.show(payment, stall, delay);
+        // A second ledger process must learn of the rival from the database.
+        self.show(payment, self.plan.honest() - 1, Duration::ZERO);
     }
 
     /// The cheat pays the same money to his accomplice many times, each with a lower hash than the last, and the

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::{Amount, Hash};
 use kestrel_wallet::{Order, Refusal};
 
+use crate::host::Host;
 use crate::world::World;
 use crate::{Checked, Seen};
 
@@ -78,7 +79,11 @@ impl World {
             Err(Refusal::NotReady) => self.coverage.note(Seen::NotReady),
             Err(Refusal::StorageFull) => self.coverage.note(Seen::RefusedFull),
             Err(Refusal::KeyReused) => self.coverage.note(Seen::KeyReused),
-            Err(Refusal::MaybePaid(_)) => self.coverage.note(Seen::MaybePaid),
+            Err(Refusal::MaybePaid(id)) => {
+                self.coverage.note(Seen::MaybePaid);
+                let Host { name, forgotten, .. } = &self.hosts[host];
+                ensure!(forgotten.contains(&id.hash), "{name} has lost the key of {id:?}, though no fault took it");
+            }
             Err(Refusal::Waiting) => self.coverage.note(Seen::RefusedWaiting),
             Err(_) => {}
         }

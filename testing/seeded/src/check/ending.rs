@@ -7,6 +7,7 @@ use kestrel_lattice::{BlockId, Body, Hash, LocalBody, Ref, StoredProof, Verdict}
 
 use super::cheating::proven_cheats;
 use super::{Held, Watch};
+use crate::host::Host;
 use crate::world::World;
 use crate::{Broken, Checked, Seen};
 
@@ -138,7 +139,6 @@ impl World {
                 "{name} and the ledger have different digests"
             );
             ensure!(lattice.last_checkpoint().0 == self.truth.released(), "{name} lacks a checkpoint");
-            ensure!(life.device.is_caught_up(), "{name} has not caught up");
         }
         let is_due = |id: &&BlockId| self.truth.chain(id).all(|(id, _)| survivors.contains(&id.hash));
         let absent = self.truth.saved.iter().filter(|id| ledger.watch.get(id).is_none()).find(is_due);
@@ -156,6 +156,9 @@ impl World {
             self.ledger_watch().by_id().find(|it| !it.outcome.is_final && !may_wait(it))
         {
             return Err(Broken(format!("{id:?} is still {outcome}")));
+        }
+        for Host { name, life, .. } in &self.hosts[..self.plan.honest()] {
+            ensure!(life.as_ref().is_some_and(|life| life.device.is_caught_up()), "{name} has not caught up");
         }
         for host in (0..self.plan.wallets).filter(|host| !stranded.contains(host)).map(|host| &self.hosts[host]) {
             let life = host.life.as_ref().expect("all are up");

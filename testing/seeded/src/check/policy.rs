@@ -96,7 +96,7 @@ impl World {
         // Left to chance, a ledger would seldom lose its disk between relying on a rival and anchoring it.
         let is_open = |id: &BlockId| posted.range(super::place(id)).next().is_none();
         if decision.written_off.iter().any(is_open) && !self.is_calm && self.dice.percent(70) {
-            let (host, delay) = (view.host, self.dice.millis(0..=100));
+            let (host, delay) = (view.host, Duration::from_millis(self.dice.skewed(0..=1500)));
             self.after(delay, move |world| if world.is_calm { Ok(()) } else { world.wipe(host) });
         }
         self.truth.decisions.insert(entry.tip(&network).hash, decision);
