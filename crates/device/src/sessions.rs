@@ -74,7 +74,7 @@ impl<D: Disk> Device<D> {
                 self.sessions.fall_behind(peer);
             }
             self.gossip.hold(peer, self.sessions.is_paused_by(peer));
-            self.gossip.pause(peer, self.storage_full || self.sessions.is_bringing(&self.clock, peer));
+            self.gossip.pause(peer, self.storage_full || self.sessions.is_catching_up(&self.clock, peer));
         }
         self.take_outputs();
         self.with_sessions(|sessions, cx| sessions.poll(cx));

@@ -302,6 +302,36 @@ fn a_peer_that_spoils_or_withholds_its_answers_does_not_stop_an_honest_one() {
 }
 
 #[test]
+fn what_is_settled_during_a_transfer_comes_in_the_next_session_and_not_block_by_block() {
+    let earlier = SHARED.trade(0..205, 60_000);
+    let later = earlier.trade(10..24, 2500);
+    let mut mesh = Mesh::new(&[Some(&SHARED), Some(&earlier), Some(&later)]);
+    mesh.join(0, 1, SLOW);
+    mesh.until(|mesh| mesh.phones[0].merge_progress().is_some());
+    let (Mesh { fixture, phones, .. }, known) = (&mut mesh, earlier.blocks.len() as u32);
+    let [_, giver, source] = &mut phones[..] else { unreachable!() };
+    let source = source.lattice();
+    giver.admit(|lattice| {
+        for at in (known..source.len()).map(Ref) {
+            lattice.insert(&source.id(at), &source.block(at), source.stored_proof(at).as_ref());
+            if at.0 % 100 == 0 {
+                lattice.update();
+                let (heads, (number, hash)) = (lattice.propose(200_000).heads, lattice.last_checkpoint());
+                lattice.insert_checkpoint(&Checkpoint::sign(
+                    &fixture.network,
+                    &fixture.ledger,
+                    number + 1,
+                    hash,
+                    heads,
+                ));
+            }
+        }
+    });
+    let took = mesh.until(|mesh| mesh.phones[0].lattice().digest() == mesh.phones[1].lattice().digest());
+    assert!(took < 35.0 && mesh.bytes_to(0) < 510_000, "{took} s, {} bytes", mesh.bytes_to(0));
+}
+
+#[test]
 fn phones_that_agree_say_little() {
     let mut mesh = Mesh::new(&[Some(&SHARED), Some(&SHARED)]);
     mesh.join(0, 1, SLOW);

@@ -44,6 +44,9 @@ use crate::bundle::{Admitted, Checked, Error};
 use crate::transfer::{PieceStore, Progress, Transfers};
 use crate::{Budgets, Clock, Config, Peer, Role};
 
+/// One is counted for a large bundle until it is admitted, and one more may be bad luck.
+const TOLERATED_FAILURES: u32 = 2;
+
 /// The parts of the device that sessions work on.
 pub struct Context<'a, S: BlockStore> {
     /// The time.
@@ -241,9 +244,12 @@ impl<D: PieceStore> Sessions<D> {
         self.links.entry(peer).and_modify(|link| link.trigger.pause_gossip = true);
     }
 
-    /// Whether much of what this peer has and we lack is on its way in a large bundle.
-    pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
-        self.transfers.is_bringing(clock, peer)
+    /// Whether what this peer has and we lack is coming in bulk, or is about to, so that nothing need be fetched from it
+    /// block by block. That ends once its sessions keep failing.
+    pub fn is_catching_up(&self, clock: &Clock, peer: Peer) -> bool {
+        let Some(Link { session, trigger, .. }) = self.links.get(&peer) else { return false };
+        (trigger.pause_gossip || !session.is_idle()) && trigger.failures <= TOLERATED_FAILURES
+            || self.transfers.is_bringing(clock, peer)
     }
 
     /// Whether this peer has paused ours. Until it has said otherwise, it may be far behind.
