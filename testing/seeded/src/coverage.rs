@@ -45,6 +45,7 @@ kinds! {
     LateCommit: "commits that landed after their ledger died",
     DatabaseFailed: "failures of the database",
     OldDatabase: "old or empty copies of the database",
+    Restored: "old backups restored, with only the gateways knowing better",
     Adopting: "ledgers shown a checkpoint that the database had lost",
     Overruled: "restored ledgers told not to wait for a hostile gateway",
     Raced: "commits overtaken by the other ledger",

@@ -8,7 +8,7 @@ use crate::world::World;
 use crate::{Checked, Seen};
 
 /// Each is given a host to strike.
-pub const FAULTS: [fn(&mut World, usize) -> Checked; 13] = [
+pub const FAULTS: [fn(&mut World, usize) -> Checked; 14] = [
     World::partition,
     World::flap,
     World::congest,
@@ -22,6 +22,7 @@ pub const FAULTS: [fn(&mut World, usize) -> Checked; 13] = [
     World::mislead,
     World::black_out,
     World::roll_back_database,
+    World::restore_backup,
 ];
 
 impl World {
@@ -106,7 +107,7 @@ impl World {
     }
 
     /// Cuts this host and some others off from the rest, perhaps in one direction only.
-    fn partition(&mut self, host: usize) -> Checked {
+    pub fn partition(&mut self, host: usize) -> Checked {
         let share = self.dice.sometimes(30..=60);
         let inside: Vec<bool> = (0..self.hosts.len()).map(|other| other == host || self.dice.percent(share)).collect();
         let mute = self.dice.percent(35).then(|| self.dice.percent(50));
@@ -223,7 +224,7 @@ impl World {
 
     /// Stops a host, and takes from its disk what was durable.
     fn destroy(&mut self, host: usize, kind: Seen, damage: impl FnOnce(&mut Self)) -> Checked {
-        if self.is_ledger(host) && !self.database_is_whole() {
+        if (self.is_ledger(host) || self.last_copy == Some(host)) && !self.database_is_whole() {
             return Ok(());
         }
         self.crash(host)?;

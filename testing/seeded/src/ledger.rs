@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::{DatabaseError, Request, Response, Settings, Settlement, State};
+use kestrel_ledger::{DatabaseError, Request, Response, Settings, Settlement, State, restore};
 
 use crate::check::View;
 use crate::world::World;
@@ -77,6 +77,33 @@ impl World {
         self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldDatabase);
         volume.roll_back(entries);
         Ok(())
+    }
+
+    /// Every copy of the database and every ledger's disk goes back in time, as when a backup is restored. Only the
+    /// gateways have the later checkpoints, and those that lag may well link first.
+    pub fn restore_backup(&mut self, _: usize) -> Checked {
+        let released = self.truth.released();
+        if !self.database_is_whole() || self.truth.relies_on_unanchored_rival() {
+            return Ok(());
+        }
+        let is_ahead = |host: &usize| {
+            self.hosts[*host]
+                .life
+                .as_mut()
+                .is_some_and(|life| life.device.lattice().last_checkpoint().0 == released && life.device.keep_all())
+        };
+        let Some(witness) = (0..self.plan.gateways).rev().find(is_ahead) else { return Ok(()) };
+        for host in self.plan.wallets..self.plan.honest() {
+            self.wipe(host)?;
+        }
+        let entries = released.saturating_sub(self.dice.skewed(1..=20));
+        trace!(self, "A BACKUP IS RESTORED, with {entries} of {released} checkpoints");
+        self.coverage.note_if(entries < released, Seen::Restored);
+        self.vault.volumes().into_iter().for_each(|volume| volume.roll_back(entries));
+        let gateways: Vec<_> = self.hosts[..self.plan.gateways].iter().map(|host| host.address).collect();
+        restore(self.vault.database(), None, &gateways).map_err(|error| Broken(format!("no restore: {error}")))?;
+        self.last_copy = Some(witness);
+        self.partition(witness)
     }
 
     /// A restored ledger waits for every key that has linked to it. The operator ends the wait for hostile ones only.

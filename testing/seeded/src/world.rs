@@ -32,6 +32,8 @@ pub struct World {
     /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
     pub vault: Vault,
+    /// The gateway whose checkpoints the last restore of a backup relied on.
+    pub last_copy: Option<usize>,
     pub truth: Truth,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -62,6 +64,7 @@ impl World {
             vault: Vault::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
             is_calm: false,
+            last_copy: None,
             truth: Truth::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),

@@ -194,6 +194,12 @@ impl Truth {
         self.anchors.contains_key(id)
     }
 
+    /// Whether a send was rejected for the sake of a rival that no checkpoint anchors yet. No backup can keep that.
+    pub fn relies_on_unanchored_rival(&self) -> bool {
+        let is_dead = |id: &BlockId| self.anchors.range(place(id)).any(|(anchor, _)| anchor != id);
+        self.written_off.iter().any(|loser| !self.chain(loser).any(|(id, _)| is_dead(id)))
+    }
+
     /// The last checkpoint that any device has held.
     pub fn released(&self) -> u64 {
         self.checkpoints.last_key_value().map_or(0, |(number, _)| *number)
