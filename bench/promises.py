@@ -3,7 +3,7 @@
 
     promises.py KESTREL [--jobs N] [NAME...]
 
-A name is a scenario of `kestrel sim`, or `seeded` for a sweep of the deterministic simulation. Each run checks its
+A name is a scenario of `kestrel sim`, or `deterministic-sim` for a sweep of the deterministic simulation. Each run checks its
 record against every promise of ../docs/promises.md. Exits non-zero unless all held. What a failed run printed is
 kept, and names its record.
 """
@@ -28,12 +28,12 @@ def all_names():
     """The longest first, so that none starts last."""
     files = [file for file in (ROOT / "scenarios").glob("*.toml") if file.stem not in NEED_MORE_THAN_ONE_SHARED_MACHINE]
     files.sort(key=lambda file: -tomllib.loads(file.read_text()).get("seconds", 0))
-    return ["seeded", *(file.stem for file in files)]
+    return ["deterministic-sim", *(file.stem for file in files)]
 
 
 def command(kestrel, name, seed):
-    if name == "seeded":
-        return ["cargo", "run", "-qp", "kestrel-seeded", "--", "sweep", "--from", seed, "--seeds", "800", "--threads", "4"]
+    if name == "deterministic-sim":
+        return ["cargo", "run", "-qp", "kestrel-deterministic-sim", "--", "sweep", "--from", seed, "--seeds", "800", "--threads", "4"]
     return [kestrel, "sim", name, "--seed", seed, "--json"]
 
 

@@ -32,7 +32,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
-| | [seeded-simulation](seeded-simulation.md) | Real code on virtual time, and planted bugs. |
+| | [deterministic-simulation](deterministic-simulation.md) | Real code on virtual time, and planted bugs. |
 | | [spam](spam.md) | Budgets at the door, never on relays. |
 | | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |

@@ -46,7 +46,7 @@ ledger's signatures in eight. Two hours of history went from 8.98 to **6.39** by
   70 KB. The reader enforces the eight, or a relay could strip the rest.
 - A ledger that signed half as often would save half as much, and make every payment final later.
 - The price is that a checkpoint no longer stands alone. The gossip, that evidence, the audit, and a ledger that takes
-  back lost checkpoints each had to learn that. The seeded simulation takes about 25 unsigned checkpoints a seed.
+  back lost checkpoints each had to learn that. The deterministic simulation takes about 25 unsigned checkpoints a seed.
 
 ## Time
 | CPU seconds, with seals | Extract | Encode | Decode | Resolve | Verify | Admit |

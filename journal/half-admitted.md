@@ -4,7 +4,7 @@
 A large bundle goes into the log in slices, so that no payment waits for it. An account's proof comes with its last
 block. So a crash between two slices left *remnants*: authentic blocks that nobody could pass on. The bundle's pieces
 were admitted again if they had survived, but they are never synced. In 10 of 100,000 seeds they had not, and neither had
-any other copy. The seeded check excused that ending. The excuse was a loosening, and is gone.
+any other copy. The simulation's check excused that ending. The excuse was a loosening, and is gone.
 
 ## Options
 None but the last was built.
@@ -30,8 +30,8 @@ None but the last was built.
 It costs one write and one sync of the bundle's size. A start after such a crash takes as long as unpacking does.
 
 ## How we know
-Every start in the seeded simulation now has to be able to pass on each block that it holds above its roots. In 2,500
-seeds, 212 starts finished a bundle. `planted/bundle-not-resumed.patch` shows that the check can fail.
+Every start in the deterministic simulation now has to be able to pass on each block that it holds above its roots. In 2,500
+seeds, 212 starts finished a bundle. `bundle-not-resumed`, a planted bug, shows that the check can fail.
 
 ## Wrong guess
 My first form of that check failed 1 seed of 2,500, on a block that a checkpoint named which was held but did not count

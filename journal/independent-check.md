@@ -112,7 +112,7 @@ Four changes had lost some strictness, and it was put back.
 - `bulk` and `failover` waited 300 s for the backlog, and then 300 s more to settle. The two waits now share one limit.
 - Every node with no budget was given `--keep-all`. So no storm saw whether a gateway keeps all unasked, and hardly any ran a phone
   as shipped. Now only a phone that may meet a stamp gets the flag.
-- The seeded check let any stored checkpoint excuse a block that has no proof. But most checkpoints had since lost their
+- The simulation's check let any stored checkpoint excuse a block that has no proof. But most checkpoints had since lost their
   signatures. Now it must be signed, or lead up to one that is.
 - `keys_outlive_a_pruning_whenever_they_came` had been rewritten so that nothing was pruned after the keys came. It prunes again.
 

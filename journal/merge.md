@@ -43,7 +43,7 @@ have lengthened it was stuck in the same queue.
 Admitting a bundle at once stopped the device for 1.0 to 3.3 s on `ridge`. Now it goes in 25,000 blocks at a time, and
 the longest stall while admitting `halves` was 0.3 to 0.4 s. The price is that the log can hold part of a bundle, whose
 heads have no proof yet. The bundle is made durable first, and [the next start finishes it](half-admitted.md) after a
-crash. The seeded simulation runs with slices of 2 to 25 blocks.
+crash. The deterministic simulation runs with slices of 2 to 25 blocks.
 
 ## Heap
 | Peak | `ridge` | `halves` |

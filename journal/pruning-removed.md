@@ -40,7 +40,7 @@ The lines are those of `git show --numstat 0c805c9`: removed, less added. The si
 | `store` | 981 |
 | `node` | 500 |
 | The wallet, the pages' server and the command line | 123 |
-| Tests, examples and the seeded simulation | 1,516 |
+| Tests, examples and the deterministic simulation | 1,516 |
 | **All Rust** | **6,459 of 52,188**, or an eighth |
 
 - **Messages.** 11 of the merge's 18 messages existed for pruning, or 16 kinds if those inside two of them are counted. So

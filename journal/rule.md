@@ -50,7 +50,7 @@ The number of visits does not depend on the unrelated history. The time does, th
 ledger that hears only part), delivers them shuffled, with gaps and repeats, and compares with `plain.rs` after every batch.
 
 **It was not enough at first.** It passed 3,000 cases while a real bug gave wrong balances: when a branch of two or more
-sends lost, a payee whose receives had arrived before those sends kept the money. The seeded simulation found that. The
+sends lost, a payee whose receives had arrived before those sends kept the money. The deterministic simulation found that. The
 generator's accounts started with nothing, so most sends were unfunded and few receives had anything to lose. With grants
 and a taste for unclaimed sends, it finds the same bug at its 63rd case.
 

@@ -1,4 +1,4 @@
-//! A disk in memory that can lose power, fill up and rot, for tests and the seeded simulation.
+//! A disk in memory that can lose power, fill up and rot, for tests and the deterministic simulation.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

@@ -135,6 +135,20 @@ fn a_send_waits_for_slow_money_and_is_not_rejected() {
     assert_eq!((town.result(payments[1]), town.lattice.provisional()), ((Verdict::Applied, 70, true), 0));
 }
 
+/// This is the exception to promise 7. The ledger forces a proven cheat's send without waiting for the deadline.
+#[test]
+fn a_payer_keeps_money_that_comes_after_her_send_was_forced() {
+    let mut town = Town::new(&[(FRIEND, 5000)]);
+    let (source, slow) = town.sign(FRIEND, town.send(CHEAT, 5000));
+    town.add(CHEAT, Body::Receive { source });
+    let purchase = town.pay(CHEAT, STALL, 5000);
+    assert_eq!(town.settle(true), Some(purchase));
+    town.deliver([slow]);
+    town.settle(false);
+    assert_eq!(town.result(purchase), (Verdict::Unfunded, 0, true));
+    assert_eq!([FRIEND, CHEAT, STALL].map(|account| town.balance(account)), [0, 5000, 0]);
+}
+
 #[test]
 fn overdue_sends_are_forced_one_a_checkpoint_and_causes_first() {
     let mut town = Town::new(&[(CHEAT, 30)]);

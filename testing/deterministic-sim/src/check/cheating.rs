@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
 
-use super::{Outcome, Truth};
-use crate::{Checked, Coverage, Seen};
+use super::{Oracle, Outcome};
+use crate::{Checked, Coverage, Event};
 
-impl Truth {
+impl Oracle {
     /// Checks a block's new outcome on one device against its last one there, and against the first that it had anywhere.
     pub(super) fn check_change(
         &mut self,
@@ -25,9 +25,9 @@ impl Truth {
                 ensure!(self.has_reason_to_flip(id), "{id:?} was {earlier} and is {new}, though nobody cheated it");
             }
         }
-        coverage.note_if(!old.is_waiting() && old.verdict != new.verdict, Seen::Flip);
-        coverage.note_if(!old.is_waiting() && new.is_waiting(), Seen::WaitsAgain);
-        coverage.note_if(old.verdict == new.verdict && old.moved != new.moved, Seen::RecoveryChanged);
+        coverage.note_if(!old.is_waiting() && old.verdict != new.verdict, Event::Flip);
+        coverage.note_if(!old.is_waiting() && new.is_waiting(), Event::WaitsAgain);
+        coverage.note_if(old.verdict == new.verdict && old.moved != new.moved, Event::RecoveryChanged);
         Ok(())
     }
 

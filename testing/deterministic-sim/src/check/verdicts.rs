@@ -6,29 +6,29 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Verdict, plain};
 use kestrel_ledger::Tip;
 
-use super::{Outcome, Truth, bounces};
+use super::{Oracle, Outcome, bounces};
 use crate::world::World;
-use crate::{Broken, Checked, Seen};
+use crate::{Checked, Event, Violation};
 
 impl World {
     pub(super) fn check_checkpoints(&mut self, host: usize) -> Checked {
         let name = self.hosts[host].name.clone();
-        let life = self.hosts[host].life();
-        let store = life.device.lattice().store();
-        let seen = std::mem::replace(&mut life.watch.checkpoints, store.checkpoints());
+        let process = self.hosts[host].process();
+        let store = process.device.lattice().store();
+        let seen = std::mem::replace(&mut process.observed.checkpoints, store.checkpoints());
         for index in seen..store.checkpoints() {
             let checkpoint = store.checkpoint(index);
-            self.coverage.note_if(!checkpoint.is_signed(), Seen::Unsigned);
+            self.coverage.note_if(!checkpoint.is_signed(), Event::Unsigned);
             let tip @ Tip { number, hash } =
                 Tip { number: checkpoint.number, hash: checkpoint.hash(&self.fixture.network) };
-            if let Some(known) = self.truth.checkpoints.insert(number, hash) {
+            if let Some(known) = self.oracle.checkpoints.insert(number, hash) {
                 ensure!(known == hash, "{name} holds a second checkpoint numbered {number}");
             } else {
                 trace!(self, "{name} releases checkpoint {number}: {:?}", checkpoint.heads);
-                self.coverage.note(Seen::Checkpoint);
-                let is_safe = self.vault.volumes().iter().all(|volume| volume.tips.contains(&tip));
+                self.coverage.note(Event::Checkpoint);
+                let is_safe = self.replicas.all().iter().all(|replica| replica.tips.contains(&tip));
                 ensure!(is_safe, "{name} holds checkpoint {number} before it is safe in the database");
-                self.truth.release(&checkpoint, &hash)?;
+                self.oracle.release(&checkpoint, &hash)?;
             }
         }
         Ok(())
@@ -36,40 +36,40 @@ impl World {
 
     pub(super) fn check_verdicts(&mut self, host: usize) -> Checked {
         let name = self.hosts[host].name.clone();
-        let on_host = |why: Broken| Broken(format!("on {name}, {why}"));
-        let life = self.hosts[host].life();
-        let (lattice, watch) = (life.device.lattice(), &mut life.watch);
-        let state = Some((lattice.len(), watch.checkpoints, lattice.revisions(), lattice.digest()));
-        if std::mem::replace(&mut watch.checked, state) == state {
+        let on_host = |why: Violation| Violation(format!("on {name}, {why}"));
+        let process = self.hosts[host].process();
+        let (lattice, observed) = (process.device.lattice(), &mut process.observed);
+        let state = Some((lattice.len(), observed.checkpoints, lattice.revisions(), lattice.digest()));
+        if std::mem::replace(&mut observed.checked, state) == state {
             return Ok(());
         }
 
         let (mut has_flipped, mut has_bounce, mut verdicts) = (false, false, 0_u128);
-        for (at, held) in lattice.refs(0..lattice.len()).zip(&mut watch.held) {
+        for (at, held) in lattice.refs(0..lattice.len()).zip(&mut observed.held) {
             let (id, new) = (&held.id, Outcome::of(lattice, at));
             let old = std::mem::replace(&mut held.outcome, new);
             let weight = 1 + 2 * (u128::from(new.is_final) + 2 * new.verdict as u128 + 16 * u128::from(new.moved));
             let word = u64::from_le_bytes(std::array::from_fn(|i| id.hash.0[i]));
             verdicts = verdicts.wrapping_add(weight.wrapping_mul(word.into()));
-            self.coverage.note_if(new.is_waiting() && at.0 + 1 == lattice.len(), Seen::Waiting);
+            self.coverage.note_if(new.is_waiting() && at.0 + 1 == lattice.len(), Event::Waiting);
             let is_anchored = lattice.is_anchored(at);
-            let is_due = self.truth.anchors.get(id).is_some_and(|number| *number <= lattice.last_checkpoint().0);
+            let is_due = self.oracle.anchors.get(id).is_some_and(|number| *number <= lattice.last_checkpoint().0);
             ensure!(is_anchored == is_due, "{name} is wrong about whether {id:?} is anchored");
             has_bounce |= !matches!(new.verdict, Verdict::Waiting | Verdict::Applied);
             if new == old {
                 continue;
             }
             ensure!(!old.is_final, "on {name}, {id:?} was {old} and is now {new}");
-            self.coverage.note_if(is_anchored && !new.is_final, Seen::AnchoredProvisional);
-            self.truth.check_change(id, old, new, &mut self.coverage).map_err(on_host)?;
+            self.coverage.note_if(is_anchored && !new.is_final, Event::AnchoredProvisional);
+            self.oracle.check_change(id, old, new, &mut self.coverage).map_err(on_host)?;
             has_flipped |= !old.is_waiting() && (old.verdict, old.moved) != (new.verdict, new.moved);
             if new.is_final {
-                let known = *self.truth.finals.entry(*id).or_insert(new);
+                let known = *self.oracle.finals.entry(*id).or_insert(new);
                 ensure!(known == new, "{id:?} was {known}, and is {new} on {name}");
             }
         }
         if has_bounce {
-            bounces::check(&self.truth, watch, &mut self.coverage).map_err(on_host)?;
+            bounces::check(&self.oracle, observed, &mut self.coverage).map_err(on_host)?;
         }
 
         let mut opinion = blake3::Hasher::new();
@@ -92,16 +92,16 @@ impl World {
         let in_a_row = (lattice.last_checkpoint().0 + 1..).zip(lattice.pending_checkpoints());
         let checkpoints =
             lattice.last_checkpoint().0 + in_a_row.take_while(|(due, held)| *due == held.0).count() as u64;
-        let known = *self.truth.opinions.entry((watch.sum, checkpoints)).or_insert(opinion);
+        let known = *self.oracle.opinions.entry((observed.sum, checkpoints)).or_insert(opinion);
         ensure!(known == opinion, "{name} disagrees with a device that held the same blocks");
 
         // The plain rule is slow, so it is asked most often where a mistake is likeliest.
-        if self.dice.percent(if has_flipped { 25 } else { 1 }) { self.check_rule(host) } else { Ok(()) }
+        if self.random.percent(if has_flipped { 25 } else { 1 }) { self.check_rule(host) } else { Ok(()) }
     }
 
     pub(super) fn check_rule(&mut self, host: usize) -> Checked {
-        self.coverage.note(Seen::Recomputed);
-        let (said, due) = plain::said_and_due(self.hosts[host].life().device.lattice());
+        self.coverage.note(Event::Recomputed);
+        let (said, due) = plain::said_and_due(self.hosts[host].process().device.lattice());
         let name = &self.hosts[host].name;
         ensure!(said.counted == due.counted, "{name} counts {} checkpoints, not {}", said.counted, due.counted);
         for (id, status) in &said.statuses {
@@ -114,12 +114,12 @@ impl World {
     }
 }
 
-impl Truth {
+impl Oracle {
     /// Takes in a checkpoint that some device holds for the first time.
     fn release(&mut self, checkpoint: &Checkpoint, hash: &Hash) -> Checked {
         let number = checkpoint.number;
         let decision =
-            self.decisions.get(hash).ok_or_else(|| Broken(format!("no ledger prepared checkpoint {number}")))?;
+            self.decisions.get(hash).ok_or_else(|| Violation(format!("no ledger prepared checkpoint {number}")))?;
         self.forced.extend(decision.forced);
         self.written_off.extend(&decision.written_off);
         for head in &checkpoint.heads {

@@ -7,14 +7,14 @@ use kestrel_wallet::{Order, Refusal};
 
 use crate::host::Host;
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 impl World {
     pub fn burst(&mut self) -> Checked {
         let payer = self.wallet(0);
-        let gap = self.dice.skewed(0..=1000);
-        for _ in 0..self.dice.skewed(1..=8) {
-            let delay = self.dice.millis(0..=gap);
+        let gap = self.random.skewed(0..=1000);
+        for _ in 0..self.random.skewed(1..=8) {
+            let delay = self.random.millis(0..=gap);
             self.on(payer, delay, move |world| world.batch_of_orders(payer));
         }
         Ok(())
@@ -22,10 +22,10 @@ impl World {
 
     /// A new payment, which is tried until the wallet is ready for it.
     pub fn pay_when_ready(&mut self, host: usize) -> Checked {
-        if self.hosts[host].life().device.may_sign() {
+        if self.hosts[host].process().device.may_sign() {
             let order = self.new_order(host);
             self.submit(host, order)?;
-            self.hosts[host].life().watch.has_resumed = true;
+            self.hosts[host].process().observed.has_resumed = true;
             self.flush(host)
         } else {
             self.on(host, Duration::from_millis(500), move |world| world.pay_when_ready(host));
@@ -35,7 +35,7 @@ impl World {
 
     /// Clients that had no answer before a crash ask again, once the wallet is ready.
     pub fn retry_when_ready(&mut self, host: usize) -> Checked {
-        if self.hosts[host].life().device.may_sign() {
+        if self.hosts[host].process().device.may_sign() {
             for order in std::mem::take(&mut self.hosts[host].unanswered) {
                 self.submit(host, order)?;
             }
@@ -48,17 +48,17 @@ impl World {
 
     /// Orders that reach the device between two flushes.
     fn batch_of_orders(&mut self, host: usize) -> Checked {
-        if self.is_calm {
+        if self.is_healed {
             return Ok(());
         }
         // Left to chance, a crash would seldom fall inside a payment.
-        if self.dice.percent(4) {
-            self.light_fuse(host)?;
+        if self.random.percent(4) {
+            self.crash_soon(host)?;
         }
-        for _ in 0..if self.dice.percent(20) { self.dice.within(2..=4) } else { 1 } {
-            let order = match self.dice.pick(&self.hosts[host].orders).copied() {
-                Some(old) if self.dice.percent(3) => Order { amount: self.amount(), ..old },
-                Some(old) if self.dice.percent(25) => old,
+        for _ in 0..if self.random.percent(20) { self.random.within(2..=4) } else { 1 } {
+            let order = match self.random.pick(&self.hosts[host].orders).copied() {
+                Some(old) if self.random.percent(3) => Order { amount: self.amount(), ..old },
+                Some(old) if self.random.percent(25) => old,
                 _ => self.new_order(host),
             };
             self.submit(host, order)?;
@@ -69,22 +69,22 @@ impl World {
     fn submit(&mut self, host: usize, order: Order) -> Checked {
         let clock = self.hosts[host].clock(self.now).as_secs() / 60;
         let order = Order { minute: (self.hosts[host].calendar + clock) as u32, ..order };
-        let answer = self.hosts[host].life().device.pay(&order);
+        let answer = self.hosts[host].process().device.pay(&order);
         trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);
         match answer {
             Ok(id) => {
                 self.hosts[host].unanswered.push(order);
                 self.check_answer(host, &order, id)?;
             }
-            Err(Refusal::NotReady) => self.coverage.note(Seen::NotReady),
-            Err(Refusal::StorageFull) => self.coverage.note(Seen::RefusedFull),
-            Err(Refusal::KeyReused) => self.coverage.note(Seen::KeyReused),
+            Err(Refusal::NotReady) => self.coverage.note(Event::NotReady),
+            Err(Refusal::StorageFull) => self.coverage.note(Event::RefusedFull),
+            Err(Refusal::KeyReused) => self.coverage.note(Event::KeyReused),
             Err(Refusal::MaybePaid(id)) => {
-                self.coverage.note(Seen::MaybePaid);
+                self.coverage.note(Event::MaybePaid);
                 let Host { name, forgotten, .. } = &self.hosts[host];
                 ensure!(forgotten.contains(&id.hash), "{name} has lost the key of {id:?}, though no fault took it");
             }
-            Err(Refusal::Waiting) => self.coverage.note(Seen::RefusedWaiting),
+            Err(Refusal::Waiting) => self.coverage.note(Event::RefusedWaiting),
             Err(_) => {}
         }
         Ok(())
@@ -92,22 +92,22 @@ impl World {
 
     fn new_order(&mut self, host: usize) -> Order {
         let payee = self.wallet(1);
-        let cheat = self.dice.pick(&self.cheats).filter(|_| self.dice.percent(20));
+        let cheat = self.random.pick(&self.cheats).filter(|_| self.random.percent(20));
         let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);
-        let order = Order { request: Hash(self.dice.bytes()), to, amount: self.amount(), minute: 0 };
+        let order = Order { request: Hash(self.random.bytes()), to, amount: self.amount(), minute: 0 };
         self.hosts[host].orders.push(order);
         order
     }
 
     /// Often enough near all that somebody has, so that a lost payment leaves later ones unfunded.
     pub fn amount(&mut self) -> Amount {
-        let cents = if self.dice.percent(30) { self.dice.within(300..=1200) } else { self.dice.skewed(1..=300) };
+        let cents = if self.random.percent(30) { self.random.within(300..=1200) } else { self.random.skewed(1..=300) };
         Amount::try_from(cents).expect("it is small and positive")
     }
 
     /// A wallet, by its weight as a payer (0) or as a payee (1).
     pub fn wallet(&mut self, role: usize) -> usize {
         let weights: Vec<u64> = self.hosts[..self.plan.wallets].iter().map(|host| host.weights[role]).collect();
-        self.dice.weighted(&weights).expect("every wallet has some weight")
+        self.random.weighted(&weights).expect("every wallet has some weight")
     }
 }

@@ -8,28 +8,28 @@ use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::transfer;
 
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 impl World {
     pub fn forge(&mut self) -> Checked {
         let (victim, forger) = (self.wallet(0), self.plan.honest());
         let (victim, address) = (self.hosts[victim].address, self.hosts[forger].address);
-        let Self { dice, coverage, hosts, .. } = self;
+        let Self { random, coverage, hosts, .. } = self;
         let key = hosts[forger].identity.key.clone();
-        let Some(life) = &mut hosts[forger].life else { return Ok(()) };
-        life.device.admit(|lattice| {
+        let Some(process) = &mut hosts[forger].process else { return Ok(()) };
+        process.device.admit(|lattice| {
             let Some(head) = lattice.account(&victim).and_then(|victim| lattice.winners(victim).last()) else { return };
             let (network, mut head) = (lattice.network().clone(), lattice.id(head));
-            for _ in 0..dice.skewed(1..=12) {
+            for _ in 0..random.skewed(1..=12) {
                 let block = Block::after(&head, send(address, 1));
                 head = network.id(&block);
                 lattice.insert(&head, &block, Some(&StoredProof::Signed(key.sign_block(&head))));
             }
-            if dice.percent(30) {
+            if random.percent(30) {
                 let (number, prev) = lattice.last_checkpoint();
                 lattice.insert_checkpoint(&Checkpoint::sign(&network, &key, number + 1, prev, vec![head]));
             }
-            coverage.note(Seen::Forged);
+            coverage.note(Event::Forged);
         });
         Ok(())
     }
@@ -39,28 +39,28 @@ impl World {
         let mut message = message.clone();
         let cargo = match &mut message {
             Message::Session(session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(cargo), .. })) => {
-                Some((cargo, Seen::BadBundle))
+                Some((cargo, Event::BadBundle))
             }
             Message::Session(session::Message::Transfer(transfer::Message::Piece(_, _, cargo))) => {
-                Some((cargo, Seen::BadPiece))
+                Some((cargo, Event::BadPiece))
             }
             _ => None,
         };
-        if let Some((cargo, kind)) = cargo.filter(|_| self.dice.percent(25)) {
+        if let Some((cargo, kind)) = cargo.filter(|_| self.random.percent(25)) {
             self.spoil(cargo, kind);
             *bytes = message.encode();
-        } else if self.dice.percent(if bytes.len() > 100 { 15 } else { 2 }) {
-            self.spoil(bytes, Seen::Mangled);
+        } else if self.random.percent(if bytes.len() > 100 { 15 } else { 2 }) {
+            self.spoil(bytes, Event::Mangled);
         }
     }
 
-    fn spoil(&mut self, bytes: &mut Vec<u8>, kind: Seen) {
+    fn spoil(&mut self, bytes: &mut Vec<u8>, kind: Event) {
         self.coverage.note(kind);
-        let at = self.dice.below(bytes.len());
-        match self.dice.below(5) {
+        let at = self.random.below(bytes.len());
+        match self.random.below(5) {
             0 => bytes.truncate(at),
-            1 => bytes[at] = self.dice.bytes::<1>()[0],
-            _ => bytes[at] ^= 1 << self.dice.below(8),
+            1 => bytes[at] = self.random.bytes::<1>()[0],
+            _ => bytes[at] ^= 1 << self.random.below(8),
         }
     }
 }

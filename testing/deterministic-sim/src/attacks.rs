@@ -8,7 +8,7 @@ use kestrel_node::Message;
 use kestrel_sync::gossip::{self, Name};
 
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 /// One more block than a single message may carry under one signature.
 const LONG_BRANCH: usize = 4097;
@@ -39,18 +39,18 @@ fn send(to: Address, cents: u64, minute: u32) -> Body {
 impl World {
     pub fn attack(&mut self) -> Checked {
         let cast = self.cast();
-        ATTACKS[self.dice.below(ATTACKS.len())](self, cast);
+        ATTACKS[self.random.below(ATTACKS.len())](self, cast);
         Ok(())
     }
 
     fn cast(&mut self) -> Cast {
-        let accomplice = self.plan.cheats + self.dice.below(self.plan.accomplices);
-        Cast { cheat: self.dice.below(self.plan.cheats), accomplice, stall: self.wallet(1) }
+        let accomplice = self.plan.cheats + self.random.below(self.plan.accomplices);
+        Cast { cheat: self.random.below(self.plan.cheats), accomplice, stall: self.wallet(1) }
     }
 
     /// The cheat double spends one cent to his accomplice, who buys goods for all that he has and that cent.
     fn one_cent(&mut self, cast: Cast) {
-        self.coverage.note(Seen::OneCent);
+        self.coverage.note(Event::OneCent);
         self.pay_and_take_back(cast, 1);
     }
 
@@ -66,7 +66,7 @@ impl World {
     fn pay_and_take_back(&mut self, Cast { cheat, accomplice, stall }: Cast, cents: u64) {
         let (base, to) = (self.winning_head(cheat).0, self.cheats[accomplice].address);
         // The rival may be a receive that waits for ever, and so is never final itself.
-        let source = self.dice.percent(20).then(|| self.invented_id());
+        let source = self.random.percent(20).then(|| self.invented_id());
         let rival = |minute| source.map_or(send(base.account, 1, minute), |source| Body::Receive { source });
         let loses =
             |minute: &u32| self.id_after(&base, send(to, cents, *minute)) > self.id_after(&base, rival(*minute));
@@ -83,7 +83,7 @@ impl World {
     /// If it then forgets that, the payment wins again, and the accomplice keeps both the goods and the money.
     fn bounce_at_ledger(&mut self, Cast { cheat, accomplice, stall }: Cast) {
         let (mut base, to) = (self.winning_head(cheat).0, self.cheats[accomplice].address);
-        for _ in 0..self.dice.within(0..=20) {
+        for _ in 0..self.random.within(0..=20) {
             base = self.sign(&base, send(base.account, 1, 0));
         }
         let mut rivals = [0, 1].map(|minute| send(to, 100, minute));
@@ -103,10 +103,10 @@ impl World {
     /// The cheat pays the same money to his accomplice many times, each with a lower hash than the last, and the
     /// accomplice spends each payment at one stall.
     fn mule(&mut self, Cast { cheat, accomplice, stall }: Cast) {
-        self.coverage.note(Seen::Mule);
-        let base = if self.dice.percent(70) { self.winning_head(cheat).0 } else { self.any_base(cheat) };
+        self.coverage.note(Event::Mule);
+        let base = if self.random.percent(70) { self.winning_head(cheat).0 } else { self.any_base(cheat) };
         let (to, cents, gap) = (self.cheats[accomplice].address, self.amount().cents(), self.some_delay());
-        let mut rivals: Vec<Body> = (0..self.dice.skewed(2..=24) as u32).map(|it| send(to, cents, it)).collect();
+        let mut rivals: Vec<Body> = (0..self.random.skewed(2..=24) as u32).map(|it| send(to, cents, it)).collect();
         rivals.sort_by_cached_key(|body| std::cmp::Reverse(self.id_after(&base, body.clone())));
         let gap = gap / rivals.len() as u32;
         for (body, turn) in rivals.into_iter().zip(0..) {
@@ -120,13 +120,13 @@ impl World {
 
     /// One of the two pays the other, who spends it. The source is shown late, or to the stall alone, or never.
     fn withhold_source(&mut self, Cast { cheat, accomplice, stall }: Cast) {
-        let [payer, payee] = if self.dice.percent(50) { [cheat, accomplice] } else { [accomplice, cheat] };
+        let [payer, payee] = if self.random.percent(50) { [cheat, accomplice] } else { [accomplice, cheat] };
         let (head, balance) = self.winning_head(payer);
         let source = self.sign(&head, send(self.cheats[payee].address, balance / 2, 0));
         self.claim(payee, source);
         let purchase = self.spend_all(payee, stall);
         self.show_sometime(purchase);
-        match self.dice.below(3) {
+        match self.random.below(3) {
             0 => self.show_sometime(source),
             1 => self.show(source, stall, Duration::ZERO),
             _ => {}
@@ -137,15 +137,15 @@ impl World {
     /// follow a block that was never signed.
     fn twins(&mut self, Cast { cheat, accomplice, stall }: Cast) {
         let mut base = self.any_base(cheat);
-        if self.dice.percent(30) {
-            let made_up = BlockId { hash: Hash(self.dice.bytes()), ..base };
+        if self.random.percent(30) {
+            let made_up = BlockId { hash: Hash(self.random.bytes()), ..base };
             base = self.sign(&made_up, send(base.account, 1, 0));
         }
-        let claimant = if self.dice.percent(50) { cheat } else { accomplice };
+        let claimant = if self.random.percent(50) { cheat } else { accomplice };
         let (to, cents) = (self.cheats[claimant].address, self.amount().cents());
         let twins = self.grind(&base, |minute| send(to, cents, minute)).map(|body| self.sign(&base, body));
         self.show_sometime(twins[0]);
-        if self.dice.percent(50) {
+        if self.random.percent(50) {
             self.show_sometime(twins[1]);
         } else {
             self.show(twins[1], stall, Duration::ZERO);
@@ -157,7 +157,7 @@ impl World {
     /// A birthday search, of about 80,000 hashes, for two bodies whose ids collide in 32 bits.
     fn grind(&mut self, base: &BlockId, body: impl Fn(u32) -> Body) -> [Body; 2] {
         let word = |id: BlockId, at: usize| u32::from_le_bytes(std::array::from_fn(|i| id.hash.0[at + i]));
-        let kind = self.dice.below(3);
+        let kind = self.random.below(3);
         let mut seen = BTreeMap::new();
         let pair = (0..).find_map(|minute| {
             let id = self.id_after(base, body(minute));
@@ -167,7 +167,7 @@ impl World {
             seen.insert(own, minute);
             other.map(|other| [other, minute])
         });
-        self.coverage.note(Seen::GroundCollision);
+        self.coverage.note(Event::GroundCollision);
         pair.expect("32 bits collide").map(body)
     }
 
@@ -175,7 +175,7 @@ impl World {
     /// announced to a host by the name of the rival that this host holds.
     pub fn collide_names(&mut self, to: usize, message: &Message) -> Option<Message> {
         let Message::Gossip(gossip::Message::Have(names)) = message else { return None };
-        let lattice = self.hosts[to].life.as_ref()?.device.lattice();
+        let lattice = self.hosts[to].process.as_ref()?.device.lattice();
         let rival = |name: &Name| {
             let Name::Short { account, seq, salt, .. } = *name else { return None };
             let cheat = self.cheats.iter().find(|cheat| cheat.address.0.starts_with(&account))?;
@@ -183,13 +183,13 @@ impl World {
             name.find(lattice).is_none().then(|| Name::short(&lattice.id(rival), salt))
         };
         let collided: Vec<_> = names.iter().map(|(name, hops)| (rival(name).unwrap_or(*name), *hops)).collect();
-        self.coverage.note_if(collided != *names, Seen::LuckyCollision);
+        self.coverage.note_if(collided != *names, Event::LuckyCollision);
         Some(Message::Gossip(gossip::Message::Have(collided)))
     }
 
     /// The rival of the cheat's payment claims money that the accomplice paid out of that very payment.
     fn knot(&mut self, Cast { cheat, accomplice, stall }: Cast) {
-        self.coverage.note(Seen::Knot);
+        self.coverage.note(Event::Knot);
         let (base, balance) = self.winning_head(cheat);
         let payment = self.sign(&base, send(self.cheats[accomplice].address, balance, 0));
         self.show(payment, stall, Duration::ZERO);
@@ -203,13 +203,13 @@ impl World {
 
     /// Sends to addresses that start as the stall's does, and receives from them.
     fn crowd(&mut self, Cast { cheat, stall, .. }: Cast) {
-        self.coverage.note(Seen::Crowd);
+        self.coverage.note(Event::Crowd);
         let mut head = self.winning_head(cheat).0;
-        for _ in 0..self.dice.skewed(1..=20) {
-            let (mut alike, shared) = (Address(self.dice.bytes()), self.dice.within(8..=31) as usize);
+        for _ in 0..self.random.skewed(1..=20) {
+            let (mut alike, shared) = (Address(self.random.bytes()), self.random.within(8..=31) as usize);
             alike.0[..shared].copy_from_slice(&self.hosts[stall].address.0[..shared]);
             let source = BlockId { account: alike, ..self.invented_id() };
-            let body = if self.dice.percent(80) { send(alike, 1, 0) } else { Body::Receive { source } };
+            let body = if self.random.percent(80) { send(alike, 1, 0) } else { Body::Receive { source } };
             head = self.sign(&head, body);
         }
         self.show_sometime(head);
@@ -219,13 +219,13 @@ impl World {
     /// The victim holds it as if a bundle had brought it.
     pub fn long_branch(&mut self) -> Checked {
         let Cast { cheat, accomplice, stall } = self.cast();
-        if self.hosts[stall].life.as_ref().is_none_or(|life| life.device.is_storage_full()) {
+        if self.hosts[stall].process.as_ref().is_none_or(|process| process.device.is_storage_full()) {
             return Ok(());
         }
-        self.coverage.note(Seen::LongBranch);
+        self.coverage.note(Event::LongBranch);
         let (mut head, to) = (self.cheats[cheat].blocks[0], self.cheats[accomplice].address);
         for _ in 0..LONG_BRANCH {
-            head = self.truth.register(&self.fixture.network, &Block::after(&head, send(to, 1, 0)));
+            head = self.oracle.register(&self.fixture.network, &Block::after(&head, send(to, 1, 0)));
         }
         self.insert_branch(stall, &head);
         self.claim(accomplice, head);
@@ -236,7 +236,7 @@ impl World {
     fn insert_branch(&mut self, host: usize, head: &BlockId) {
         trace!(self, "{} is given the branch of {head:?}", self.hosts[host].name);
         let (blocks, proof) = self.branch(head);
-        self.hosts[host].life().device.admit(|lattice| {
+        self.hosts[host].process().device.admit(|lattice| {
             for block in &blocks {
                 let id = lattice.network().id(block);
                 lattice.insert_with_proof(&id, block, (id == *head).then_some(&proof));
@@ -247,7 +247,7 @@ impl World {
 
     fn claim(&mut self, who: usize, source: BlockId) -> BlockId {
         let head = self.winning_head(who).0;
-        let is_claimed = self.truth.chain(&head).any(|(_, block)| block.source_id() == Some(source));
+        let is_claimed = self.oracle.chain(&head).any(|(_, block)| block.source_id() == Some(source));
         // A second receive would prove an accomplice a cheat.
         if is_claimed { head } else { self.sign(&head, Body::Receive { source }) }
     }
@@ -261,7 +261,7 @@ impl World {
 
     /// Where a cheat's chain would end, and with what balance, if all that was ever signed were known.
     fn winning_head(&self, who: usize) -> (BlockId, u64) {
-        let (outcome, cheat) = (plain::decide(self.truth.signed(), &[]), &self.cheats[who]);
+        let (outcome, cheat) = (plain::decide(self.oracle.signed(), &[]), &self.cheats[who]);
         let winners = cheat.blocks.iter().filter(|id| outcome.statuses[id].verdict != Verdict::Lost);
         (winners.max().copied().unwrap_or(cheat.last()), outcome.balances[&cheat.address].0)
     }

@@ -2,7 +2,7 @@
 //!
 //! A real link is reliable and ordered within each lane until it ends. Half of the seeds have such links: a loss or a
 //! partition holds up the lane. In the other half, links also lose, repeat and reorder whole messages, which must break
-//! no promise either. Devices do not retransmit, so a link that has done that ends with the storm at the latest.
+//! no promise either. Devices do not retransmit, so a link that has done that ends with the fault phase at the latest.
 
 use std::time::Duration;
 
@@ -10,9 +10,9 @@ use kestrel_node::{Lane, Message};
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Peer, feed, transfer};
 
-use crate::dice::Dice;
+use crate::random::Random;
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 /// Fifty times as many messages as most runs take.
 const CHATTER: u64 = 100_000;
@@ -37,9 +37,9 @@ pub struct Edge {
 }
 
 impl Edge {
-    pub fn new(ends: [usize; 2], dice: &mut Dice) -> Self {
-        let latency = Duration::from_millis(dice.skewed(1..=400));
-        let bytes_a_second = dice.skewed(5_000..=1_000_000) as u32;
+    pub fn new(ends: [usize; 2], random: &mut Random) -> Self {
+        let latency = Duration::from_millis(random.skewed(1..=400));
+        let bytes_a_second = random.skewed(5_000..=1_000_000) as u32;
         let (cuts, cut_until, congested_until, busy_until, lanes, is_damaged) = Default::default();
         Self {
             ends,
@@ -60,29 +60,30 @@ impl World {
     /// Links the two ends when it can, and now and then gives up on a link that has gone silent.
     pub fn keep_dialling(&mut self, edge: usize) {
         let Edge { ends, cuts, link, latency, .. } = self.edges[edge];
-        let is_awake = |end: &usize| self.hosts[*end].life.as_ref().is_some_and(|life| life.paused_until <= self.now);
-        let is_clear = (self.is_calm || cuts == [0; 2]) && ends.iter().all(is_awake);
-        if !is_clear && self.dice.percent(15) {
+        let is_awake =
+            |end: &usize| self.hosts[*end].process.as_ref().is_some_and(|process| process.paused_until <= self.now);
+        let is_clear = (self.is_healed || cuts == [0; 2]) && ends.iter().all(is_awake);
+        if !is_clear && self.random.percent(15) {
             self.hang_up(edge);
         } else if is_clear && link.is_none() {
             let peer = Peer(self.serial());
             let fresh = &mut self.edges[edge];
             (fresh.link, fresh.lanes, fresh.is_damaged) = (Some(peer), Default::default(), false);
             for [host, other] in [ends, [ends[1], ends[0]]] {
-                let delay = self.dice.millis(0..=latency.as_millis() as u64);
+                let delay = self.random.millis(0..=latency.as_millis() as u64);
                 self.on(host, delay, move |world| {
                     if world.edges[edge].link == Some(peer) {
                         trace!(world, "{} meets {}", world.hosts[host].name, world.hosts[other].name);
                         let key = world.hosts[other].key;
-                        world.hosts[host].life().links.insert(peer, Some(edge));
-                        world.hosts[host].life().device.link_up(peer, key);
+                        world.hosts[host].process().links.insert(peer, Some(edge));
+                        world.hosts[host].process().device.link_up(peer, key);
                         world.flush_soon(host);
                     }
                     Ok(())
                 });
             }
         }
-        let delay = self.dice.millis(100..=1500);
+        let delay = self.random.millis(100..=1500);
         self.after(delay, move |world| {
             world.keep_dialling(edge);
             Ok(())
@@ -92,7 +93,7 @@ impl World {
     pub fn hang_up(&mut self, edge: usize) {
         let Some(peer) = self.edges[edge].link.take() else { return };
         for host in self.edges[edge].ends {
-            let delay = Duration::from_millis(self.dice.skewed(0..=5000));
+            let delay = Duration::from_millis(self.random.skewed(0..=5000));
             self.part(host, peer, delay);
         }
     }
@@ -100,9 +101,9 @@ impl World {
     /// Tells a host, after a while, that a link is down.
     pub fn part(&mut self, host: usize, peer: Peer, delay: Duration) {
         self.on(host, delay, move |world| {
-            if world.hosts[host].life().links.remove(&peer).is_some() {
+            if world.hosts[host].process().links.remove(&peer).is_some() {
                 trace!(world, "{} loses link {}", world.hosts[host].name, peer.0);
-                world.hosts[host].life().device.link_down(peer);
+                world.hosts[host].process().device.link_down(peer);
                 world.flush_soon(host);
             }
             Ok(())
@@ -111,10 +112,10 @@ impl World {
 
     /// A device has taken offence.
     pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
-        let Some(Some(edge)) = self.hosts[host].life().links.remove(&peer) else { return Ok(()) };
+        let Some(Some(edge)) = self.hosts[host].process().links.remove(&peer) else { return Ok(()) };
         let [a, b] = self.edges[edge].ends;
         ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
-        self.coverage.note(Seen::HungUp);
+        self.coverage.note(Event::HungUp);
         if self.edges[edge].link == Some(peer) {
             self.hang_up(edge);
         }
@@ -124,22 +125,22 @@ impl World {
     pub fn send(&mut self, from: usize, peer: Peer, message: &Message) -> Checked {
         let mut bytes = message.encode();
         self.fingerprint.update(&self.now.as_nanos().to_le_bytes()).update(&bytes);
-        self.coverage.note(Seen::Message);
+        self.coverage.note(Event::Message);
         path_of(message).into_iter().for_each(|path| self.coverage.note(path));
-        ensure!(self.coverage.count(Seen::Message) < CHATTER, "the devices will not stop talking");
+        ensure!(self.coverage.count(Event::Message) < CHATTER, "the devices will not stop talking");
         self.check_message(from, message)?;
-        let Some(&Some(index)) = self.hosts[from].life().links.get(&peer) else { return Ok(()) };
+        let Some(&Some(index)) = self.hosts[from].process().links.get(&peer) else { return Ok(()) };
 
         let edge = &mut self.edges[index];
         let side = usize::from(edge.ends[1] == from);
         let to = edge.ends[1 - side];
-        let is_stormy = !self.is_calm;
-        let is_cut = is_stormy && edge.cuts[side] > 0;
-        let is_lost = !is_cut && is_stormy && self.dice.percent(self.plan.loss);
+        let is_faulty = !self.is_healed;
+        let is_cut = is_faulty && edge.cuts[side] > 0;
+        let is_lost = !is_cut && is_faulty && self.random.percent(self.plan.loss);
         let is_dropped = edge.link != Some(peer) || (is_cut || is_lost) && !self.plan.has_reliable_links;
         let fate = if is_dropped { " (lost)" } else { "" };
         trace!(self, "  {} > {}{fate}: {:.300}", self.hosts[from].name, self.hosts[to].name, format!("{message:?}"));
-        self.coverage.note_if(is_lost && is_dropped, Seen::Dropped);
+        self.coverage.note_if(is_lost && is_dropped, Event::Dropped);
         if is_dropped {
             edge.is_damaged |= edge.link == Some(peer);
             return Ok(());
@@ -151,19 +152,19 @@ impl World {
             leaves = leaves.max(edge.congested_until);
         }
         if is_cut {
-            leaves = leaves.max(edge.cut_until[side].min(self.plan.storm));
+            leaves = leaves.max(edge.cut_until[side].min(self.plan.fault_phase));
         }
         if is_lost {
-            self.coverage.note(Seen::Retransmitted);
-            leaves += 2 * edge.latency + Duration::from_millis(self.dice.skewed(0..=2000));
+            self.coverage.note(Event::Retransmitted);
+            leaves += 2 * edge.latency + Duration::from_millis(self.random.skewed(0..=2000));
         }
         let arrives = &mut edge.lanes[side][message.lane() as usize];
         *arrives = (leaves + edge.latency).max(*arrives);
         let delay = *arrives - self.now;
 
-        let is_unreliable = is_stormy && !self.plan.has_reliable_links;
-        let is_repeated = is_unreliable && self.dice.percent(self.plan.duplication);
-        let is_late = is_unreliable && self.dice.percent(self.plan.reordering);
+        let is_unreliable = is_faulty && !self.plan.has_reliable_links;
+        let is_repeated = is_unreliable && self.random.percent(self.plan.duplication);
+        let is_late = is_unreliable && self.random.percent(self.plan.reordering);
         edge.is_damaged |= is_repeated || is_late;
         if from >= self.plan.honest() {
             self.mangle(message, &mut bytes);
@@ -173,12 +174,12 @@ impl World {
         }
         let knows = self.knowledge_in(message, from, peer);
         if is_repeated {
-            self.coverage.note(Seen::Duplicated);
-            let later = Duration::from_millis(self.dice.skewed(0..=8000));
+            self.coverage.note(Event::Duplicated);
+            let later = Duration::from_millis(self.random.skewed(0..=8000));
             self.deliver(to, peer, bytes.clone(), knows, delay + later);
         }
-        self.coverage.note_if(is_late, Seen::Overtaken);
-        let later = Duration::from_millis(if is_late { self.dice.skewed(20..=5000) } else { 0 });
+        self.coverage.note_if(is_late, Event::Overtaken);
+        let later = Duration::from_millis(if is_late { self.random.skewed(20..=5000) } else { 0 });
         self.deliver(to, peer, bytes, knows, delay + later);
         Ok(())
     }
@@ -188,10 +189,10 @@ impl World {
         self.on(to, delay, move |world| {
             let now = world.hosts[to].clock(world.now);
             world.note_question(to, peer, &bytes);
-            let life = world.hosts[to].life();
-            if life.links.contains_key(&peer) {
-                life.watch.hear(knows);
-                life.device.receive(peer, &bytes, now);
+            let process = world.hosts[to].process();
+            if process.links.contains_key(&peer) {
+                process.observed.hear(knows);
+                process.device.receive(peer, &bytes, now);
                 world.flush_soon(to);
             }
             Ok(())
@@ -200,19 +201,19 @@ impl World {
 }
 
 /// Which of the rarer ways of travelling a message shows to have been taken.
-fn path_of(message: &Message) -> Option<Seen> {
+fn path_of(message: &Message) -> Option<Event> {
     let Message::Session(message) = message else {
-        return matches!(message, Message::Feed(feed::Message::Push(..))).then_some(Seen::Pushed);
+        return matches!(message, Message::Feed(feed::Message::Push(..))).then_some(Event::Pushed);
     };
     match message {
-        session::Message::Frame(_, Frame::Answer { has_more: true, .. }) => Some(Seen::Continued),
-        session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(_), .. }) => Some(Seen::Inline),
-        session::Message::Transfer(transfer::Message::Manifest(..)) => Some(Seen::Offer),
-        session::Message::Transfer(transfer::Message::Piece(..)) => Some(Seen::Piece),
-        session::Message::Frame(_, Frame::Abort) => Some(Seen::Abort),
-        session::Message::Forks(_) => Some(Seen::ForksFirst),
-        session::Message::WantRepair(..) => Some(Seen::RepairRequest),
-        session::Message::Repair(_, Some(_)) => Some(Seen::Repair),
+        session::Message::Frame(_, Frame::Answer { has_more: true, .. }) => Some(Event::Continued),
+        session::Message::Frame(_, Frame::Answer { bundle: Delivery::Inline(_), .. }) => Some(Event::Inline),
+        session::Message::Transfer(transfer::Message::Manifest(..)) => Some(Event::Offer),
+        session::Message::Transfer(transfer::Message::Piece(..)) => Some(Event::Piece),
+        session::Message::Frame(_, Frame::Abort) => Some(Event::Abort),
+        session::Message::Forks(_) => Some(Event::ForksFirst),
+        session::Message::WantRepair(..) => Some(Event::RepairRequest),
+        session::Message::Repair(_, Some(_)) => Some(Event::Repair),
         _ => None,
     }
 }

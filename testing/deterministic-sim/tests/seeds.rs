@@ -1,6 +1,6 @@
 //! The promises hold for every seed, the seeds reach every kind of event, and a seed replays exactly.
 
-use kestrel_seeded::{run, sweep};
+use kestrel_deterministic_sim::{run, sweep};
 
 /// `KESTREL_SEEDS` asks for another number. With fewer, the rarest events may be missed.
 const SEEDS: u64 = 1000;
@@ -11,7 +11,7 @@ fn the_promises_hold_whatever_the_seed_draws() {
     let threads = std::thread::available_parallelism().map_or(1, usize::from);
     let sweep = sweep(0..seeds, threads, 10);
     println!("{}", sweep.coverage);
-    assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-seeded -- replay SEED");
+    assert_eq!(sweep.failures, [], "to see why: cargo run -p kestrel-deterministic-sim -- replay SEED");
     assert!(seeds < SEEDS || sweep.coverage.missing().is_empty(), "never seen: {:?}", sweep.coverage.missing());
 }
 

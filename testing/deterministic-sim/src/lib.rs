@@ -1,15 +1,16 @@
-//! The real devices and the real ledger in one process, on virtual time. One seed draws the mesh, the load and every
-//! fault, and replays exactly.
+//! Deterministic simulation: the real devices and the real ledger in one process, on virtual time. One seed draws the
+//! mesh, the load and every fault, and replays exactly.
 //!
-//! A run is a *storm*, in which things fail and the promises are checked at every step, and then a *calm*, in which
-//! all must come to agree and settle. `planted/run` shows that the checks can fail.
+//! A run has two phases. In the *fault phase* things fail, and an oracle checks the safety of every step. Then all is
+//! healed, and the *liveness phase* must end with every device agreeing and every payment final. `planted/run` shows
+//! that the checks can fail.
 
 /// Ends the run unless a promise holds.
 macro_rules! ensure {
     ($holds:expr, $($why:tt)+) => {{
         let holds: bool = $holds;
         if !holds {
-            return Err($crate::Broken(format!($($why)+)));
+            return Err($crate::Violation(format!($($why)+)));
         }
     }};
 }
@@ -29,33 +30,33 @@ mod check;
 mod clients;
 mod coverage;
 mod database;
-mod dice;
 mod faults;
 mod forger;
 mod host;
 mod ledger;
 mod net;
 mod plan;
+mod random;
 mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::Mutex;
 
-pub use coverage::{Coverage, Seen};
+pub use coverage::{Coverage, Event};
 use world::World;
 
 /// A promise that did not hold.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
-pub struct Broken(String);
+pub struct Violation(String);
 
-type Checked<T = ()> = Result<T, Broken>;
+type Checked<T = ()> = Result<T, Violation>;
 
 /// What came of one seed.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Run {
     /// The first promise that broke, if one did.
-    pub broken: Option<Broken>,
+    pub violation: Option<Violation>,
     /// What happened.
     pub coverage: Coverage,
     /// Covers every message, and when it was sent.
@@ -67,10 +68,10 @@ pub fn run(seed: u64, is_traced: bool) -> Run {
     let mut world = World::new(seed, is_traced);
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-        Err(Broken(format!("a panic: {}", text.unwrap_or_default())))
+        Err(Violation(format!("a panic: {}", text.unwrap_or_default())))
     });
-    let broken = outcome.err().map(|why| Broken(format!("at {:.3} s, {why}", world.now.as_secs_f64())));
-    Run { broken, coverage: world.coverage, fingerprint: world.fingerprint.finalize().into() }
+    let violation = outcome.err().map(|why| Violation(format!("at {:.3} s, {why}", world.now.as_secs_f64())));
+    Run { violation, coverage: world.coverage, fingerprint: world.fingerprint.finalize().into() }
 }
 
 /// What came of many seeds.
@@ -79,7 +80,7 @@ pub struct Sweep {
     /// How many were run.
     pub seeds: u64,
     /// Those that broke a promise, in order.
-    pub failures: Vec<(u64, Broken)>,
+    pub failures: Vec<(u64, Violation)>,
     /// What happened in them all.
     pub coverage: Coverage,
 }
@@ -93,7 +94,7 @@ pub fn sweep(seeds: impl Iterator<Item = u64> + Send, threads: usize, most_failu
             let mut sweep = sweep.lock().expect("panics are caught");
             sweep.seeds += 1;
             sweep.coverage.add(&run.coverage);
-            sweep.failures.extend(run.broken.map(|broken| (seed, broken)));
+            sweep.failures.extend(run.violation.map(|violation| (seed, violation)));
             if sweep.failures.len() >= most_failures {
                 return;
             }

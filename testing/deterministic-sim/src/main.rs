@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// Kestrel's seeded simulation. Build it without --release, so that a panic fails one seed and not the whole run.
+/// Kestrel's deterministic simulation. Build it without --release, so that a panic fails one seed and not the whole run.
 #[derive(Parser)]
 enum Command {
     /// Runs seeds, and prints what happened in them and which failed.
@@ -28,10 +28,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let failures = match Command::parse() {
-        Command::Replay { seed } => kestrel_seeded::run(seed, true).broken.map(|why| (seed, why)).into_iter().collect(),
+        Command::Replay { seed } => {
+            kestrel_deterministic_sim::run(seed, true).violation.map(|why| (seed, why)).into_iter().collect()
+        }
         Command::Sweep { from, seeds, threads, failures } => {
             let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-            let sweep = kestrel_seeded::sweep(from..from.saturating_add(seeds), threads, failures);
+            let sweep = kestrel_deterministic_sim::sweep(from..from.saturating_add(seeds), threads, failures);
             println!("{}{} seeds, {} failed", sweep.coverage, sweep.seeds, sweep.failures.len());
             sweep.failures
         }

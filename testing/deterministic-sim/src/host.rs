@@ -9,11 +9,11 @@ use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::Peer;
 use kestrel_wallet::{Identity, Order};
 
-use crate::check::Watch;
-use crate::dice::Dice;
-use crate::ledger::Keeper;
+use crate::check::Observed;
+use crate::ledger::Driver;
+use crate::random::Random;
 use crate::world::World;
-use crate::{Broken, Checked, Seen};
+use crate::{Checked, Event, Violation};
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -26,7 +26,7 @@ pub struct Host {
     pub backups: Vec<MemoryDisk>,
     /// A bit has flipped on one of its disks.
     pub has_rotted: bool,
-    pub life: Option<Life>,
+    pub process: Option<Process>,
     /// Blocks that its disk has been seen to hold durably.
     pub durable: BTreeSet<Hash>,
     /// Blocks that it once held durably, and that were destroyed.
@@ -43,21 +43,21 @@ pub struct Host {
     rate: u32,
 }
 
-pub struct Life {
+pub struct Process {
     pub device: Device<MemoryDisk>,
     pub number: u64,
     /// The links that it believes are up, and their edges. A cheat's visit has none.
     pub links: BTreeMap<Peer, Option<usize>>,
     pub paused_until: Duration,
     leap: Duration,
-    pub keeper: Option<Keeper>,
-    pub watch: Watch,
-    born: Duration,
+    pub driver: Option<Driver>,
+    pub observed: Observed,
+    started_at: Duration,
     is_flush_due: bool,
 }
 
 impl Host {
-    pub fn new(name: String, identity: Identity, dice: &mut Dice) -> Self {
+    pub fn new(name: String, identity: Identity, random: &mut Random) -> Self {
         Self {
             name,
             key: identity.key.public(),
@@ -66,14 +66,14 @@ impl Host {
             disk: MemoryDisk::default(),
             backups: Vec::new(),
             has_rotted: false,
-            life: None,
+            process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
-            weights: [dice.skewed(1..=30), dice.skewed(1..=30)],
-            calendar: 30_000_000 + dice.within(0..=20 * 24 * 60),
-            rate: dice.within(90..=110) as u32,
+            weights: [random.skewed(1..=30), random.skewed(1..=30)],
+            calendar: 30_000_000 + random.within(0..=20 * 24 * 60),
+            rate: random.within(90..=110) as u32,
         }
     }
 
@@ -89,52 +89,53 @@ impl Host {
         self.backups.push(self.disk.copy());
     }
 
-    pub fn life(&mut self) -> &mut Life {
-        self.life.as_mut().expect("the host is running")
+    pub fn process(&mut self) -> &mut Process {
+        self.process.as_mut().expect("the host is running")
     }
 
     /// What its device believes the time to be.
     pub fn clock(&mut self, now: Duration) -> Duration {
-        (now - self.life().born) * self.rate / 100 + self.life().leap
+        (now - self.process().started_at) * self.rate / 100 + self.process().leap
     }
 }
 
 impl World {
     pub fn start(&mut self, host: usize) -> Checked {
-        if self.hosts[host].life.is_some() {
+        if self.hosts[host].process.is_some() {
             return Ok(());
         }
         let Host { disk, identity, .. } = &self.hosts[host];
-        if !self.is_calm && self.now > Duration::from_secs(1) && self.dice.percent(20) {
-            disk.set_fuse(Some(self.dice.within(0..=4) as u32));
+        if !self.is_healed && self.now > Duration::from_secs(1) && self.random.percent(20) {
+            disk.set_fuse(Some(self.random.within(0..=4) as u32));
         }
         let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
-        let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.dice.bytes());
+        let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.random.bytes());
         if disk.has_failed() {
-            self.coverage.note(Seen::CrashInRecovery);
+            self.coverage.note(Event::CrashInRecovery);
             return self.crash(host);
         }
-        let mut device = opened.map_err(|error| Broken(format!("{} cannot start: {error}", self.hosts[host].name)))?;
-        self.coverage.note_if(is_cut_short, Seen::Resumed);
-        let unproved = self.truth.unproved(device.lattice(), self.hosts[host].has_rotted);
+        let mut device =
+            opened.map_err(|error| Violation(format!("{} cannot start: {error}", self.hosts[host].name)))?;
+        self.coverage.note_if(is_cut_short, Event::Resumed);
+        let unproved = self.oracle.unproved(device.lattice(), self.hosts[host].has_rotted);
         ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
         device.set_config(self.plan.config);
-        // A wallet listens for a while after each start. In so short a storm that would leave it no time to pay.
-        let leap = if self.dice.percent(80) { self.dice.millis(10_000..=13_000) } else { Duration::ZERO };
+        // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
+        let leap = if self.random.percent(80) { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
         trace!(self, "{} starts with {} blocks", self.hosts[host].name, device.lattice().len());
-        self.coverage.note_if(self.now > Duration::from_secs(1), Seen::Recovery);
-        self.coverage.note_if(device.lattice().store().dropped() > 0, Seen::CutLog);
-        self.coverage.note_if(device.lattice().store().repaired() > 0, Seen::RepairedFile);
-        self.coverage.note_if(device.lattice().evicted() > 0, Seen::StartFromArchive);
-        self.hosts[host].life = Some(Life {
+        self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
+        self.coverage.note_if(device.lattice().store().dropped() > 0, Event::CutLog);
+        self.coverage.note_if(device.lattice().store().repaired() > 0, Event::RepairedFile);
+        self.coverage.note_if(device.lattice().evicted() > 0, Event::StartFromArchive);
+        self.hosts[host].process = Some(Process {
             device,
             number: self.serial(),
             links: BTreeMap::new(),
             paused_until: self.now,
             leap: Duration::ZERO,
-            keeper: None,
-            watch: Watch::default(),
-            born: self.now,
+            driver: None,
+            observed: Observed::default(),
+            started_at: self.now,
             is_flush_due: false,
         });
         self.leap(host, leap);
@@ -150,9 +151,9 @@ impl World {
 
     /// Moves a running host's clock forward.
     pub fn leap(&mut self, host: usize, by: Duration) {
-        self.hosts[host].life().leap += by;
+        self.hosts[host].process().leap += by;
         if self.is_ledger(host) {
-            self.truth.ledger_leaps += by;
+            self.oracle.ledger_leaps += by;
         }
     }
 
@@ -162,26 +163,28 @@ impl World {
 
     /// Something that happens in a host's process: never if that has died, and not while it is paused.
     pub fn on(&mut self, host: usize, delay: Duration, event: impl FnOnce(&mut Self) -> Checked + 'static) {
-        let Some(number) = self.hosts[host].life.as_ref().map(|life| life.number) else { return };
-        self.after(delay, move |world| match world.hosts[host].life.as_ref().filter(|life| life.number == number) {
-            None => Ok(()),
-            Some(life) if life.paused_until <= world.now => {
-                let now = world.hosts[host].clock(world.now);
-                world.hosts[host].life().device.set_time(now);
-                event(world)
-            }
-            Some(life) => {
-                let event: Box<dyn FnOnce(&mut Self) -> Checked> = Box::new(event);
-                world.on(host, life.paused_until - world.now, event);
-                Ok(())
+        let Some(number) = self.hosts[host].process.as_ref().map(|process| process.number) else { return };
+        self.after(delay, move |world| {
+            match world.hosts[host].process.as_ref().filter(|process| process.number == number) {
+                None => Ok(()),
+                Some(process) if process.paused_until <= world.now => {
+                    let now = world.hosts[host].clock(world.now);
+                    world.hosts[host].process().device.set_time(now);
+                    event(world)
+                }
+                Some(process) => {
+                    let event: Box<dyn FnOnce(&mut Self) -> Checked> = Box::new(event);
+                    world.on(host, process.paused_until - world.now, event);
+                    Ok(())
+                }
             }
         });
     }
 
     /// Lets a few more events join the batch first, as the real loop does.
     pub fn flush_soon(&mut self, host: usize) {
-        if !std::mem::replace(&mut self.hosts[host].life().is_flush_due, true) {
-            let delay = self.dice.millis(0..=10);
+        if !std::mem::replace(&mut self.hosts[host].process().is_flush_due, true) {
+            let delay = self.random.millis(0..=10);
             self.on(host, delay, move |world| world.flush(host));
         }
     }
@@ -189,35 +192,35 @@ impl World {
     /// If the disk's fuse blows, the host crashes there, and nothing leaves it.
     pub fn flush(&mut self, host: usize) -> Checked {
         let now = self.hosts[host].clock(self.now);
-        let life = self.hosts[host].life();
-        life.is_flush_due = false;
-        let flushed = life.device.flush(now);
-        self.coverage.note_if(life.device.is_storage_full(), Seen::FullDisk);
+        let process = self.hosts[host].process();
+        process.is_flush_due = false;
+        let flushed = process.device.flush(now);
+        self.coverage.note_if(process.device.is_storage_full(), Event::FullDisk);
         if self.hosts[host].disk.has_failed() {
-            self.coverage.note(Seen::CrashInFlush);
+            self.coverage.note(Event::CrashInFlush);
             return self.crash(host);
         }
-        let actions = flushed.map_err(|error| Broken(format!("{} stopped: {error}", self.hosts[host].name)))?;
-        let Host { unanswered, life, .. } = &mut self.hosts[host];
-        unanswered.truncate(unanswered.len() - life.as_ref().map_or(0, |life| life.watch.answers.len()));
+        let actions = flushed.map_err(|error| Violation(format!("{} stopped: {error}", self.hosts[host].name)))?;
+        let Host { unanswered, process, .. } = &mut self.hosts[host];
+        unanswered.truncate(unanswered.len() - process.as_ref().map_or(0, |process| process.observed.answers.len()));
         self.check_device(host)?;
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
-        self.hosts[host].life().watch.asked.clear();
+        self.hosts[host].process().observed.asked.clear();
         Ok(())
     }
 
     /// Each takes its own time, so they finish in any order, and after much else has happened.
     fn take_jobs(&mut self, host: usize) {
-        for job in self.hosts[host].life().device.take_jobs() {
-            self.coverage.note(Seen::Job);
-            let delay = Duration::from_millis(self.dice.skewed(0..=if self.is_calm { 50 } else { 1500 }));
+        for job in self.hosts[host].process().device.take_jobs() {
+            self.coverage.note(Event::Job);
+            let delay = Duration::from_millis(self.random.skewed(0..=if self.is_healed { 50 } else { 1500 }));
             self.on(host, delay, move |world| {
-                world.hosts[host].life().device.finish(job.run());
+                world.hosts[host].process().device.finish(job.run());
                 world.flush_soon(host);
                 // Left to chance, a crash would seldom fall inside a merge.
-                if !world.is_calm && host < world.plan.honest() && world.dice.percent(1) {
-                    world.light_fuse(host)
+                if !world.is_healed && host < world.plan.honest() && world.random.percent(1) {
+                    world.crash_soon(host)
                 } else {
                     Ok(())
                 }
@@ -237,6 +240,6 @@ impl World {
     fn tick(&mut self, host: usize) -> Checked {
         self.on(host, TICK, move |world| world.tick(host));
         let now = self.hosts[host].clock(self.now);
-        if self.hosts[host].life().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
+        if self.hosts[host].process().device.wake_at().is_some_and(|at| at <= now) { self.flush(host) } else { Ok(()) }
     }
 }

@@ -6,10 +6,10 @@ use kestrel_ledger::{DatabaseError, Request, Response, Settings, Settlement, Sta
 
 use crate::check::View;
 use crate::world::World;
-use crate::{Broken, Checked, Seen};
+use crate::{Checked, Event, Violation};
 
 /// What a ledger's process has besides its device.
-pub struct Keeper {
+pub struct Driver {
     settlement: Settlement,
     request: Option<(Request, View)>,
     /// A request has added to the database, and its response is on its way back.
@@ -19,28 +19,31 @@ pub struct Keeper {
 impl World {
     pub fn start_settlement(&mut self, host: usize) -> Checked {
         if self.plan.is_mirrored {
-            self.vault.database().tip().map_err(|error| Broken(format!("the database does not open: {error}")))?;
+            self.replicas
+                .database()
+                .tip()
+                .map_err(|error| Violation(format!("the database does not open: {error}")))?;
         }
         let listen = if self.plan.is_mirrored { Settings::REDUNDANT.listen } else { Settings::ALONE.listen };
         let settlement =
             Settlement::new(self.fixture.ledger.clone(), Settings { listen, ..self.plan.settings }, Duration::ZERO);
-        self.hosts[host].life().keeper = Some(Keeper { settlement, request: None, has_committed: false });
+        self.hosts[host].process().driver = Some(Driver { settlement, request: None, has_committed: false });
         self.on(host, Duration::ZERO, move |world| world.prepare(host));
         Ok(())
     }
 
     /// A database may carry out a commit whose client has died.
-    pub fn bury(&mut self, keeper: Keeper) {
-        self.coverage.note_if(keeper.has_committed, Seen::CrashBeforeRelease);
-        let Some(request) = keeper.request else { return };
-        self.coverage.note(Seen::CrashBeforeCommit);
-        if !self.plan.is_mirrored && self.dice.percent(50) {
-            let (delay, swaps) = (self.dice.millis(0..=3000), self.vault.volumes()[0].swaps);
+    pub fn abandon_request(&mut self, driver: Driver) {
+        self.coverage.note_if(driver.has_committed, Event::CrashBeforeRelease);
+        let Some(request) = driver.request else { return };
+        self.coverage.note(Event::CrashBeforeCommit);
+        if !self.plan.is_mirrored && self.random.percent(50) {
+            let (delay, swaps) = (self.random.millis(0..=3000), self.replicas.all()[0].swaps);
             self.after(delay, move |world| {
                 // Not if it has been rolled back meanwhile: that takes the database down.
-                if world.vault.volumes()[0].swaps == swaps {
+                if world.replicas.all()[0].swaps == swaps {
                     let (_, has_committed) = world.run_request(request)?;
-                    world.coverage.note_if(has_committed, Seen::LateCommit);
+                    world.coverage.note_if(has_committed, Event::LateCommit);
                 }
                 Ok(())
             });
@@ -49,8 +52,8 @@ impl World {
 
     /// Whether every copy has every checkpoint that was released. The design bears one loss at a time.
     pub fn database_is_whole(&mut self) -> bool {
-        let released = self.truth.released();
-        self.vault.volumes().iter().all(|volume| volume.tips.len() as u64 >= released)
+        let released = self.oracle.released();
+        self.replicas.all().iter().all(|replica| replica.tips.len() as u64 >= released)
     }
 
     /// Swaps one copy of the database for an old or empty one. What it loses is in the mirror, or else in the log of
@@ -60,48 +63,48 @@ impl World {
             return Ok(());
         }
         if !self.plan.is_mirrored {
-            let (released, host) = (self.truth.released(), &mut self.hosts[self.plan.wallets]);
-            let Some(life) = host.life.as_mut().filter(|_| self.plan.ledgers == 1) else { return Ok(()) };
-            let device = &mut life.device;
+            let (released, host) = (self.oracle.released(), &mut self.hosts[self.plan.wallets]);
+            let Some(process) = host.process.as_mut().filter(|_| self.plan.ledgers == 1) else { return Ok(()) };
+            let device = &mut process.device;
             let is_written = device.admit(|lattice| lattice.store_mut().commit()).and_then(|()| device.sync()).is_ok();
             if !is_written || device.lattice().last_checkpoint().0 < released {
                 return Ok(());
             }
-            life.keeper = None;
+            process.driver = None;
         }
         (self.plan.wallets..self.plan.honest()).try_for_each(|host| self.crash(host))?;
-        let mut volumes = self.vault.volumes();
-        let volume = volumes.swap_remove(self.dice.below(volumes.len()));
-        let entries = self.dice.sometimes(0..=volume.tips.len() as u64);
-        trace!(self, "A COPY OF THE DATABASE GOES BACK from {} to {entries}", volume.tips.len());
-        self.coverage.note_if(entries < volume.tips.len() as u64, Seen::OldDatabase);
-        volume.roll_back(entries);
+        let mut replicas = self.replicas.all();
+        let replica = replicas.swap_remove(self.random.below(replicas.len()));
+        let entries = self.random.sometimes(0..=replica.tips.len() as u64);
+        trace!(self, "A COPY OF THE DATABASE GOES BACK from {} to {entries}", replica.tips.len());
+        self.coverage.note_if(entries < replica.tips.len() as u64, Event::OldDatabase);
+        replica.roll_back(entries);
         Ok(())
     }
 
     /// Every copy of the database and every ledger's disk goes back in time, as when a backup is restored. Only the
     /// gateways have the later checkpoints, and those that lag may well link first.
     pub fn restore_backup(&mut self, _: usize) -> Checked {
-        let released = self.truth.released();
-        if !self.database_is_whole() || self.truth.relies_on_unanchored_rival() {
+        let released = self.oracle.released();
+        if !self.database_is_whole() || self.oracle.relies_on_unanchored_rival() {
             return Ok(());
         }
         let is_ahead = |host: &usize| {
-            self.hosts[*host]
-                .life
-                .as_mut()
-                .is_some_and(|life| life.device.lattice().last_checkpoint().0 == released && life.device.keep_all())
+            self.hosts[*host].process.as_mut().is_some_and(|process| {
+                process.device.lattice().last_checkpoint().0 == released && process.device.keep_all()
+            })
         };
         let Some(witness) = (0..self.plan.gateways).rev().find(is_ahead) else { return Ok(()) };
         for host in self.plan.wallets..self.plan.honest() {
             self.wipe(host)?;
         }
-        let entries = released.saturating_sub(self.dice.skewed(1..=20));
+        let entries = released.saturating_sub(self.random.skewed(1..=20));
         trace!(self, "A BACKUP IS RESTORED, with {entries} of {released} checkpoints");
-        self.coverage.note_if(entries < released, Seen::Restored);
-        self.vault.volumes().into_iter().for_each(|volume| volume.roll_back(entries));
+        self.coverage.note_if(entries < released, Event::Restored);
+        self.replicas.all().into_iter().for_each(|replica| replica.roll_back(entries));
         let gateways: Vec<_> = self.hosts[..self.plan.gateways].iter().map(|host| host.address).collect();
-        restore(self.vault.database(), None, &gateways).map_err(|error| Broken(format!("no restore: {error}")))?;
+        restore(self.replicas.database(), None, &gateways)
+            .map_err(|error| Violation(format!("no restore: {error}")))?;
         self.last_copy = Some(witness);
         self.partition(witness)
     }
@@ -110,62 +113,62 @@ impl World {
     pub fn overrule_liars(&mut self) {
         let honest: Vec<_> = self.hosts[..self.plan.honest()].iter().map(|host| host.address).collect();
         for host in self.plan.wallets..self.plan.honest() {
-            let settlement = &mut self.keeper(host).settlement;
+            let settlement = &mut self.driver(host).settlement;
             let awaited = settlement.awaited_gateways();
             if settlement.is_restored() && !awaited.is_empty() && !awaited.iter().any(|key| honest.contains(key)) {
                 let is_overruled = settlement.overrule().is_ok();
-                self.coverage.note_if(is_overruled, Seen::Overruled);
+                self.coverage.note_if(is_overruled, Event::Overruled);
             }
         }
     }
 
-    fn keeper(&mut self, host: usize) -> &mut Keeper {
-        self.hosts[host].life().keeper.as_mut().expect("a ledger has a keeper")
+    fn driver(&mut self, host: usize) -> &mut Driver {
+        self.hosts[host].process().driver.as_mut().expect("a ledger has a driver")
     }
 
     fn prepare(&mut self, host: usize) -> Checked {
         let now = self.hosts[host].clock(self.now);
         let view = self.view(host);
-        let life = self.hosts[host].life();
-        let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
-        keeper.settlement.hear(life.device.peer_checkpoints());
-        let request = keeper.settlement.prepare(life.device.lattice(), now, life.device.is_admitting());
-        keeper.request = request.map(|request| (request, view));
-        let (state, wait) = (keeper.settlement.state(), keeper.settlement.due().saturating_sub(now));
-        life.device.set_settlement(state);
-        if keeper.request.is_some() {
+        let process = self.hosts[host].process();
+        let driver = process.driver.as_mut().expect("a ledger has a driver");
+        driver.settlement.hear(process.device.peer_checkpoints());
+        let request = driver.settlement.prepare(process.device.lattice(), now, process.device.is_admitting());
+        driver.request = request.map(|request| (request, view));
+        let (state, wait) = (driver.settlement.state(), driver.settlement.due().saturating_sub(now));
+        process.device.set_settlement(state);
+        if driver.request.is_some() {
             self.take_step(host, move |world| world.commit(host));
         } else {
             self.on(host, wait + Duration::from_millis(1), move |world| world.prepare(host));
         }
         ensure!(!matches!(state, State::Equivocation(_)), "{} is in {state:?}", self.hosts[host].name);
         let is_adopting = state == State::Behind && !self.database_is_whole();
-        self.coverage.note_if(is_adopting, Seen::Adopting);
+        self.coverage.note_if(is_adopting, Event::Adopting);
         Ok(())
     }
 
     fn commit(&mut self, host: usize) -> Checked {
-        let request = self.keeper(host).request.take().expect("it was prepared");
+        let request = self.driver(host).request.take().expect("it was prepared");
         let (response, has_committed) = self.run_request(request)?;
-        self.keeper(host).has_committed = has_committed;
+        self.driver(host).has_committed = has_committed;
         self.take_step(host, move |world| world.release(host, response));
         Ok(())
     }
 
     fn release(&mut self, host: usize, response: Response) -> Checked {
-        let life = self.hosts[host].life();
-        let keeper = life.keeper.as_mut().expect("a ledger has a keeper");
-        let released = life.device.admit(|lattice| keeper.settlement.release(lattice, response));
-        keeper.has_committed = false;
+        let process = self.hosts[host].process();
+        let driver = process.driver.as_mut().expect("a ledger has a driver");
+        let released = process.device.admit(|lattice| driver.settlement.release(lattice, response));
+        driver.has_committed = false;
         ensure!(matches!(released, Ok(()) | Err(DatabaseError::Failed(_))), "the database answered {released:?}");
         self.on(host, Duration::ZERO, move |world| world.prepare(host));
         self.flush(host)
     }
 
     fn take_step(&mut self, host: usize, step: impl FnOnce(&mut Self) -> Checked + 'static) {
-        let delay = Duration::from_millis(self.dice.skewed(1..=if self.is_calm { 20 } else { 1500 }));
+        let delay = Duration::from_millis(self.random.skewed(1..=if self.is_healed { 20 } else { 1500 }));
         self.on(host, delay, move |world| {
-            if !world.is_calm && world.dice.percent(world.plan.database_failure / 3) {
+            if !world.is_healed && world.random.percent(world.plan.database_failure / 3) {
                 world.crash(host)
             } else {
                 step(world)
@@ -175,25 +178,25 @@ impl World {
 
     /// Also tells whether the database grew.
     fn run_request(&mut self, (request, view): (Request, View)) -> Checked<(Response, bool)> {
-        let before = self.vault.volumes()[0].tips.len();
-        for volume in self.vault.volumes() {
-            volume.appended.clear();
-            volume.failure =
-                (!self.is_calm && self.dice.percent(self.plan.database_failure)).then(|| self.dice.percent(50));
-            self.coverage.note_if(volume.failure.is_some(), Seen::DatabaseFailed);
+        let before = self.replicas.all()[0].tips.len();
+        for replica in self.replicas.all() {
+            replica.appended.clear();
+            replica.failure =
+                (!self.is_healed && self.random.percent(self.plan.database_failure)).then(|| self.random.percent(50));
+            self.coverage.note_if(replica.failure.is_some(), Event::DatabaseFailed);
         }
-        let response = request.run(self.vault.database());
-        for volume in self.vault.volumes() {
-            volume.failure = None;
-            let refusal = volume.refusal.take();
+        let response = request.run(self.replicas.database());
+        for replica in self.replicas.all() {
+            replica.failure = None;
+            let refusal = replica.refusal.take();
             ensure!(
                 matches!(refusal, None | Some(DatabaseError::Overtaken)),
                 "the database refused an entry: {refusal:?}"
             );
-            self.coverage.note_if(refusal.is_some() && self.plan.ledgers > 1, Seen::Raced);
+            self.coverage.note_if(refusal.is_some() && self.plan.ledgers > 1, Event::Raced);
         }
-        let appended = std::mem::take(&mut self.vault.volumes()[0].appended);
+        let appended = std::mem::take(&mut self.replicas.all()[0].appended);
         appended.iter().try_for_each(|entry| self.check_policy(&view, entry))?;
-        Ok((response, self.vault.volumes()[0].tips.len() > before))
+        Ok((response, self.replicas.all()[0].tips.len() > before))
     }
 }

@@ -5,11 +5,11 @@ use kestrel_node::Message;
 use kestrel_sync::Peer;
 use kestrel_wallet::Order;
 
-use super::{Held, Outcome, Watch};
+use super::{Held, Observed, Outcome};
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
-impl Watch {
+impl Observed {
     pub fn hear(&mut self, knows: Option<u32>) {
         self.told = self.told.max(knows);
     }
@@ -20,34 +20,34 @@ impl World {
     pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
         if matches!(Message::decode(bytes), Some(Message::Recall(_))) {
             let known = self.provable_height(host, peer);
-            self.hosts[host].life().watch.asked.entry(peer).or_insert(known);
+            self.hosts[host].process().observed.asked.entry(peer).or_insert(known);
         }
     }
 
     /// If this message answers such a question: what its sender knew when it was asked. A host that had not caught up
     /// then answers again once it has, with what it knows by now.
     pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
-        let known = self.hosts[from].life().watch.asked.get(&peer).copied();
+        let known = self.hosts[from].process().observed.asked.get(&peer).copied();
         matches!(message, Message::Recalled { .. }).then(|| known.unwrap_or_else(|| self.provable_height(from, peer)))
     }
 
     /// How long a chain of its peer's an honest host can prove.
     fn provable_height(&mut self, host: usize, peer: Peer) -> u32 {
-        let Some(&Some(edge)) = self.hosts[host].life().links.get(&peer) else { return 0 };
+        let Some(&Some(edge)) = self.hosts[host].process().links.get(&peer) else { return 0 };
         let [a, b] = self.edges[edge].ends;
         let owner = self.hosts[a + b - host].address;
-        let lattice = self.hosts[host].life().device.lattice();
-        let own = self.truth.blocks.keys().rev().filter(|id| id.account == owner);
-        let mut provable = own.filter(|id| self.truth.is_provable(lattice, id));
+        let lattice = self.hosts[host].process().device.lattice();
+        let own = self.oracle.blocks.keys().rev().filter(|id| id.account == owner);
+        let mut provable = own.filter(|id| self.oracle.is_provable(lattice, id));
         provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1)
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
-        let is_retry = self.truth.requests.insert(id, order.request) == Some(order.request);
-        self.coverage.note_if(is_retry, Seen::Retry);
-        let life = self.hosts[host].life();
-        life.watch.answers.push(id);
-        let lattice = life.device.lattice();
+        let is_retry = self.oracle.requests.insert(id, order.request) == Some(order.request);
+        self.coverage.note_if(is_retry, Event::Retry);
+        let process = self.hosts[host].process();
+        process.observed.answers.push(id);
+        let lattice = process.device.lattice();
         let body = lattice.find(&id).map(|at| lattice.block(at).body);
         let is_right = |body| matches!(body, Body::Send { to, amount, .. } if (to, amount) == (order.to, order.amount));
         ensure!(body.is_none_or(is_right), "{order:?} was answered with {id:?}, which is another payment");
@@ -57,36 +57,37 @@ impl World {
     /// Notes what a device that is crashing had signed since its last flush.
     pub fn note_unreleased(&mut self, host: usize) {
         let owner = self.hosts[host].address;
-        let Some(life) = &self.hosts[host].life else { return };
-        let lattice = life.device.lattice();
-        let ids = lattice.refs(life.watch.held.len() as u32..lattice.len()).map(|at| lattice.id(at));
-        self.truth.unreleased.extend(ids.filter(|id| id.account == owner && !self.truth.blocks.contains_key(id)));
+        let Some(process) = &self.hosts[host].process else { return };
+        let lattice = process.device.lattice();
+        let ids = lattice.refs(process.observed.held.len() as u32..lattice.len()).map(|at| lattice.id(at));
+        self.oracle.unreleased.extend(ids.filter(|id| id.account == owner && !self.oracle.blocks.contains_key(id)));
     }
 
     pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
-        let life = self.hosts[host].life();
-        for at in life.device.lattice().refs(life.watch.held.len() as u32..u32::MAX) {
-            let life = self.hosts[host].life();
-            let id = life.device.lattice().id(at);
-            let block = life.device.lattice().block(at);
+        let process = self.hosts[host].process();
+        for at in process.device.lattice().refs(process.observed.held.len() as u32..u32::MAX) {
+            let process = self.hosts[host].process();
+            let id = process.device.lattice().id(at);
+            let block = process.device.lattice().block(at);
             self.coverage.note_if(
-                matches!(life.device.lattice().stored_proof(at), Some(StoredProof::Aggregated(_))),
-                Seen::Aggregated,
+                matches!(process.device.lattice().stored_proof(at), Some(StoredProof::Aggregated(_))),
+                Event::Aggregated,
             );
-            life.watch.index.insert(id, life.watch.held.len());
-            life.watch.held.push(Held { id, block: block.clone(), outcome: Outcome::WAITING });
-            let is_rooted = block.prev_id().is_none_or(|prev| life.device.lattice().find(&prev).is_some());
-            self.truth.exposed.insert(id);
-            life.watch.sum = life.watch.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));
+            process.observed.index.insert(id, process.observed.held.len());
+            process.observed.held.push(Held { id, block: block.clone(), outcome: Outcome::WAITING });
+            let is_rooted = block.prev_id().is_none_or(|prev| process.device.lattice().find(&prev).is_some());
+            self.oracle.exposed.insert(id);
+            process.observed.sum =
+                process.observed.sum.wrapping_add(u128::from_le_bytes(std::array::from_fn(|i| id.hash.0[i])));
             let name = &self.hosts[host].name;
             ensure!(is_rooted, "{name} holds {id:?} without the block before it");
-            match self.truth.blocks.get(&id) {
+            match self.oracle.blocks.get(&id) {
                 Some(signed) => ensure!(*signed == block, "{name} holds {block:?} in place of {signed:?}"),
                 None if id.account == self.hosts[host].address => self.check_signed(host, at, id, &block)?,
                 None => {
                     let is_forgers = self.hosts[self.plan.honest()..].iter().any(|host| host.address == id.account);
                     ensure!(is_forgers, "{name} holds {id:?}, which its owner never let out");
-                    self.truth.register(&self.fixture.network, &block);
+                    self.oracle.register(&self.fixture.network, &block);
                 }
             }
         }
@@ -96,44 +97,45 @@ impl World {
     fn check_signed(&mut self, host: usize, at: Ref, id: BlockId, block: &Block) -> Checked {
         let name = self.hosts[host].name.clone();
         trace!(self, "{name} signs {id:?} after {:?}: {:?}", block.prev, block.body);
-        let is_fresh = !self.truth.unreleased.contains(&id);
-        self.check_grounded(host, at, !is_fresh)?;
-        let (life, forgotten) = (self.hosts[host].life.as_ref().expect("it is running"), &self.hosts[host].forgotten);
-        let (lattice, told) = (life.device.lattice(), life.watch.told);
+        let is_fresh = !self.oracle.unreleased.contains(&id);
+        self.check_past_is_durable(host, at, !is_fresh)?;
+        let (process, forgotten) =
+            (self.hosts[host].process.as_ref().expect("it is running"), &self.hosts[host].forgotten);
+        let (lattice, told) = (process.device.lattice(), process.observed.told);
         ensure!(!is_fresh || told.is_some(), "{name} signed {id:?} before comparing its chain with a peer's");
 
         let prev = block.prev_id().expect("an open is never signed by a device");
-        let own = || self.truth.blocks.keys().filter(|other| other.account == id.account);
+        let own = || self.oracle.blocks.keys().filter(|other| other.account == id.account);
         let has_forked = own().zip(own().skip(1)).any(|(a, b)| a.seq == b.seq);
-        for rival in self.truth.children(&prev) {
+        for rival in self.oracle.children(&prev) {
             let is_held = lattice.find(&rival).is_some_and(|rival| rival < at);
             ensure!(forgotten.contains(&rival.hash), "{name} signed {id:?}, though no fault took {rival:?} from it");
             ensure!(!is_fresh || !is_held, "{name} signed {id:?}, though it held {rival:?}");
             // Once there are two branches, a long chain elsewhere says nothing of this one.
             let knew_better = is_fresh && !has_forked && told > Some(id.seq);
             ensure!(!knew_better, "{name} signed {id:?}, though a peer had told it of {rival:?}");
-            self.coverage.note(Seen::Accident);
+            self.coverage.note(Event::Accident);
         }
-        self.coverage.note_if(prev.seq > 1 && forgotten.contains(&prev.hash), Seen::Remembered);
+        self.coverage.note_if(prev.seq > 1 && forgotten.contains(&prev.hash), Event::Remembered);
 
         if let Body::Send { .. } = block.body {
-            self.coverage.note(Seen::Payment);
-            let request = self.truth.requests.get(&id);
+            self.coverage.note(Event::Payment);
+            let request = self.oracle.requests.get(&id);
             ensure!(request.is_some(), "{name} holds {id:?}, which no client asked for");
             // A lost disk may take the key with it. Even then, one chain never has the same payment twice.
             let is_repeated = |twin: &BlockId| {
-                let mut chain = self.truth.chain(&prev);
+                let mut chain = self.oracle.chain(&prev);
                 chain.any(|(id, old)| id == twin && payee_and_amount(old) == payee_and_amount(block))
             };
-            let mut twins = own().filter(|other| self.truth.requests.get(other) == request);
+            let mut twins = own().filter(|other| self.oracle.requests.get(other) == request);
             let twin = twins.find(|twin| !forgotten.contains(&twin.hash) || is_repeated(twin));
             ensure!(twin.is_none(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
         }
         if let Body::Receive { source } = block.body {
-            let is_second = self.truth.chain(&prev).any(|(_, earlier)| earlier.source_id() == Some(source));
+            let is_second = self.oracle.chain(&prev).any(|(_, earlier)| earlier.source_id() == Some(source));
             ensure!(!is_second, "{name} signed {id:?}, a second receive of {source:?}");
         }
-        self.truth.register(&self.fixture.network, block);
+        self.oracle.register(&self.fixture.network, block);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 mod bounces;
 mod cheating;
 mod durable;
-mod ending;
+mod liveness;
 mod policy;
 mod postings;
 mod signing;
@@ -24,7 +24,7 @@ use crate::world::World;
 
 /// All that has ever happened, on any host.
 #[derive(Default)]
-pub struct Truth {
+pub struct Oracle {
     /// Every block that its owner has signed, and could have let out.
     blocks: BTreeMap<BlockId, Block>,
     /// Those that an honest host has held.
@@ -54,7 +54,7 @@ pub struct Truth {
     pub ledger_leaps: Duration,
     /// For each set of blocks and checkpoints that a device has held, a hash of its verdicts and balances.
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
-    /// What the logs of honest hosts held when the storm ended.
+    /// What the logs of honest hosts held when the fault phase ended.
     stored: BTreeSet<Hash>,
     /// How many times a disk has lost what was durable.
     losses: u32,
@@ -62,7 +62,7 @@ pub struct Truth {
 
 /// What the checks remember of one device since it started.
 #[derive(Default)]
-pub struct Watch {
+pub struct Observed {
     /// Its blocks in order of arrival, as last seen.
     held: Vec<Held>,
     /// Where each is in `held`.
@@ -77,10 +77,10 @@ pub struct Watch {
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
     /// Blocks whose whole past is known to be durable.
-    grounded: BTreeSet<Ref>,
+    durable_past: BTreeSet<Ref>,
     /// Payments that clients will be told of after the next flush.
     pub answers: Vec<BlockId>,
-    /// Its wallet has been ready to pay since the storm ended.
+    /// Its wallet has been ready to pay since the fault phase ended.
     pub has_resumed: bool,
 }
 
@@ -121,7 +121,7 @@ impl Held {
     }
 }
 
-impl Watch {
+impl Observed {
     fn get(&self, id: &BlockId) -> Option<&Held> {
         self.index.get(id).map(|at| &self.held[*at])
     }
@@ -137,7 +137,7 @@ fn place(id: &BlockId) -> RangeInclusive<BlockId> {
     BlockId { hash: Hash::default(), ..*id }..=BlockId { hash: Hash::MAX, ..*id }
 }
 
-impl Truth {
+impl Oracle {
     pub fn register(&mut self, network: &Network, block: &Block) -> BlockId {
         let id = network.id(block);
         self.blocks.insert(id, block.clone());
@@ -229,8 +229,8 @@ impl World {
         self.check_new_blocks(host)?;
         self.check_checkpoints(host)?;
         self.check_verdicts(host)?;
-        for id in std::mem::take(&mut self.hosts[host].life().watch.answers) {
-            if self.hosts[host].life().device.is_saved(&id) == Some(true) {
+        for id in std::mem::take(&mut self.hosts[host].process().observed.answers) {
+            if self.hosts[host].process().device.is_saved(&id) == Some(true) {
                 self.check_saved(host, &id)?;
             }
         }

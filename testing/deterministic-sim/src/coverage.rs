@@ -6,11 +6,11 @@ macro_rules! kinds {
     ($($kind:ident: $words:literal,)+) => {
         /// A kind of event that the seeds must reach.
         #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-        pub enum Seen {
+        pub enum Event {
             $(#[doc = $words] $kind,)+
         }
 
-        const ALL: &[(Seen, &str)] = &[$((Seen::$kind, $words),)+];
+        const ALL: &[(Event, &str)] = &[$((Event::$kind, $words),)+];
     };
 }
 
@@ -75,8 +75,8 @@ kinds! {
     Continued: "answers that did not fit one bundle",
     ForksFirst: "forks sent ahead of a bundle",
     Aggregated: "blocks taken under an aggregate",
-    RepairRequest: "pleas over an aggregate that failed",
-    Repair: "aggregates mended",
+    RepairRequest: "repair requests for an aggregate that failed",
+    Repair: "aggregates repaired",
     Payment: "payments signed",
     Saved: "payments saved",
     Retry: "retries answered with the same block",
@@ -120,7 +120,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Seen; 3] = [Seen::Overruled, Seen::Stranded, Seen::DoomedMoney];
+const RARE: [Event; 3] = [Event::Overruled, Event::Stranded, Event::DoomedMoney];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -134,19 +134,19 @@ impl Default for Coverage {
 
 impl Coverage {
     /// The kinds that never happened, though a thousand seeds should reach them.
-    pub fn missing(&self) -> Vec<Seen> {
+    pub fn missing(&self) -> Vec<Event> {
         ALL.iter().map(|(kind, _)| *kind).filter(|kind| self.count(*kind) == 0 && !RARE.contains(kind)).collect()
     }
 
-    pub(crate) fn count(&self, kind: Seen) -> u64 {
+    pub(crate) fn count(&self, kind: Event) -> u64 {
         self.0[kind as usize]
     }
 
-    pub(crate) fn note(&mut self, kind: Seen) {
+    pub(crate) fn note(&mut self, kind: Event) {
         self.note_if(true, kind);
     }
 
-    pub(crate) fn note_if(&mut self, happened: bool, kind: Seen) {
+    pub(crate) fn note_if(&mut self, happened: bool, kind: Event) {
         self.0[kind as usize] += u64::from(happened);
     }
 

@@ -11,7 +11,7 @@ use kestrel_sync::{Peer, Run};
 use kestrel_wallet::Identity;
 
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 /// A cheat, or an accomplice. An accomplice never signs anything that would prove him a cheat.
 pub struct Cheat {
@@ -38,15 +38,15 @@ impl Cheat {
 impl World {
     /// Signs one or more branches from one block, which may be anywhere in the cheat's past.
     pub fn cheat(&mut self) -> Checked {
-        let cheat = self.dice.below(self.plan.cheats);
+        let cheat = self.random.below(self.plan.cheats);
         let base = self.any_base(cheat);
-        for _ in 0..self.dice.skewed(1..=5) {
+        for _ in 0..self.random.skewed(1..=5) {
             let mut head = base;
-            for _ in 0..self.dice.skewed(1..=10) {
+            for _ in 0..self.random.skewed(1..=10) {
                 let body = self.any_body(cheat);
                 head = self.sign(&head, body);
             }
-            if self.dice.percent(90) {
+            if self.random.percent(90) {
                 self.show_sometime(head);
             }
         }
@@ -56,39 +56,39 @@ impl World {
     /// The cheat's latest block, or any earlier one.
     pub fn any_base(&mut self, cheat: usize) -> BlockId {
         let blocks = &self.cheats[cheat].blocks;
-        blocks[if self.dice.percent(50) { blocks.len() - 1 } else { self.dice.below(blocks.len()) }]
+        blocks[if self.random.percent(50) { blocks.len() - 1 } else { self.random.below(blocks.len()) }]
     }
 
     fn any_body(&mut self, cheat: usize) -> Body {
         let me = self.cheats[cheat].address;
         let is_mine = |block: &Block| matches!(block.body, Body::Send { to, .. } if to == me);
-        let (roll, amount) = (self.dice.below(100), self.amount());
+        let (roll, amount) = (self.random.below(100), self.amount());
         let sources: Vec<BlockId> = match roll {
             // Perhaps claimed before, and perhaps on a branch that will lose.
-            0..20 => self.truth.blocks().filter(|(_, block)| is_mine(block)).map(|(id, _)| *id).collect(),
-            20..26 => self.truth.blocks().map(|(id, _)| *id).collect(),
+            0..20 => self.oracle.blocks().filter(|(_, block)| is_mine(block)).map(|(id, _)| *id).collect(),
+            20..26 => self.oracle.blocks().map(|(id, _)| *id).collect(),
             26..29 => vec![self.invented_id()],
             29..50 if cheat == 0 && self.plan.agency_cheats => {
                 return mint(if roll < 33 { Amount::MOST - 9000 } else { 3 * amount.cents() });
             }
             _ => Vec::new(),
         };
-        if let Some(source) = self.dice.pick(&sources) {
+        if let Some(source) = self.random.pick(&sources) {
             return Body::Receive { source: *source };
         }
         let payee = self.wallet(1);
-        let friend = self.dice.pick(&self.cheats).filter(|_| self.dice.percent(15));
+        let friend = self.random.pick(&self.cheats).filter(|_| self.random.percent(15));
         let to = friend.map_or(self.hosts[payee].address, |cheat| cheat.address);
-        Body::Send { to, amount, minute: self.dice.within(0..=u32::MAX.into()) as u32 }
+        Body::Send { to, amount, minute: self.random.within(0..=u32::MAX.into()) as u32 }
     }
 
     /// The id of a block that nobody ever signed. Its place may be anchored already, or soon, or never.
     pub fn invented_id(&mut self) -> BlockId {
-        let ids: Vec<BlockId> = self.truth.blocks().map(|(id, _)| *id).collect();
-        let near = BlockId { hash: Hash(self.dice.bytes()), ..ids[self.dice.below(ids.len())] };
-        match self.dice.below(4) {
-            0 => BlockId { account: Address(self.dice.bytes()), ..near },
-            1 => BlockId { seq: u32::MAX - self.dice.skewed(0..=1 << 31) as u32, ..near },
+        let ids: Vec<BlockId> = self.oracle.blocks().map(|(id, _)| *id).collect();
+        let near = BlockId { hash: Hash(self.random.bytes()), ..ids[self.random.below(ids.len())] };
+        match self.random.below(4) {
+            0 => BlockId { account: Address(self.random.bytes()), ..near },
+            1 => BlockId { seq: u32::MAX - self.random.skewed(0..=1 << 31) as u32, ..near },
             _ => BlockId { seq: near.seq + 1, ..near },
         }
     }
@@ -100,16 +100,16 @@ impl World {
     /// The owner of `prev` signs a block after it, and keeps that to himself so far.
     pub fn sign(&mut self, prev: &BlockId, body: Body) -> BlockId {
         let cheat = self.owner(prev);
-        let rivals: Vec<BlockId> = self.truth.children(prev).collect();
+        let rivals: Vec<BlockId> = self.oracle.children(prev).collect();
         if !rivals.is_empty() {
             let height = self.cheats[cheat].blocks.iter().map(|id| id.seq).max().unwrap_or(0);
-            self.coverage.note(Seen::CheatFork);
-            self.coverage.note_if(height >= prev.seq + 5, Seen::DeepFork);
-            self.coverage.note_if(rivals.len() >= 2, Seen::WideFork);
-            self.coverage.note_if(rivals.iter().any(|id| self.truth.is_anchored(id)), Seen::ForkAfterAnchor);
+            self.coverage.note(Event::CheatFork);
+            self.coverage.note_if(height >= prev.seq + 5, Event::DeepFork);
+            self.coverage.note_if(rivals.len() >= 2, Event::WideFork);
+            self.coverage.note_if(rivals.iter().any(|id| self.oracle.is_anchored(id)), Event::ForkAfterAnchor);
         }
         let block = Block::after(prev, body);
-        let id = self.truth.register(&self.fixture.network, &block);
+        let id = self.oracle.register(&self.fixture.network, &block);
         trace!(self, "a cheat signs {id:?} after {:?}: {:?}", block.prev, block.body);
         if self.cheats[cheat].blocks.contains(prev) {
             self.cheats[cheat].blocks.push(id);
@@ -117,15 +117,15 @@ impl World {
         id
     }
 
-    /// Shows a branch to any honest host, at any time before the storm ends.
+    /// Shows a branch to any honest host, at any time before the fault phase ends.
     pub fn show_sometime(&mut self, head: BlockId) {
-        let (victim, delay) = (self.dice.below(self.plan.honest()), self.some_delay());
+        let (victim, delay) = (self.random.below(self.plan.honest()), self.some_delay());
         self.show(head, victim, delay);
     }
 
-    /// A delay that ends within the storm.
+    /// A delay that ends within the fault phase.
     pub fn some_delay(&mut self) -> Duration {
-        Duration::from_millis(self.dice.skewed(0..=self.plan.storm.saturating_sub(self.now).as_millis() as u64))
+        Duration::from_millis(self.random.skewed(0..=self.plan.fault_phase.saturating_sub(self.now).as_millis() as u64))
     }
 
     /// Shows a branch to a host after a while, if that is running then.
@@ -144,13 +144,13 @@ impl World {
         let key = &self.cheats[self.owner(head)].identity.key;
         let mut signed = key.sign_block(head);
         // Nobody checks a BLS signature until it has been added into an aggregate with honest people's.
-        match self.dice.below(8) {
+        match self.random.below(8) {
             0 => signed.bls = None,
-            1 => signed.bls = Some(BlsSignature(self.dice.bytes())),
+            1 => signed.bls = Some(BlsSignature(self.random.bytes())),
             2 | 3 => signed.bls = key.sign_block(&BlockId { seq: 0, ..*head }).bls,
             _ => {}
         }
-        let mut blocks: Vec<Block> = self.truth.chain(head).map(|(_, block)| block.clone()).collect();
+        let mut blocks: Vec<Block> = self.oracle.chain(head).map(|(_, block)| block.clone()).collect();
         blocks.reverse();
         (blocks, Proof::Signed(signed))
     }
@@ -161,14 +161,14 @@ impl World {
         let (peer, key) = (Peer(self.serial()), self.cheats[self.owner(&head)].identity.key.public());
         let (blocks, proof) = self.branch(&head);
         let Block { account, seq, prev, .. } = blocks[0];
-        self.coverage.note_if(seq > 0, Seen::MadeUpPast);
+        self.coverage.note_if(seq > 0, Event::MadeUpPast);
         let bodies = blocks.into_iter().map(|block| block.body).collect();
         let run = Run { account, seq, prev, bodies, proof: Some(proof) };
-        let life = self.hosts[victim].life();
-        life.links.insert(peer, None);
-        life.device.link_up(peer, key);
+        let process = self.hosts[victim].process();
+        process.links.insert(peer, None);
+        process.device.link_up(peer, key);
         self.deliver(victim, peer, Message::Keep(run).encode(), None, Duration::ZERO);
-        let stay = self.dice.millis(1..=3000);
+        let stay = self.random.millis(1..=3000);
         self.part(victim, peer, stay);
     }
 }

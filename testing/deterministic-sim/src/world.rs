@@ -8,44 +8,44 @@ use kestrel_lattice::{Block, BlockId, Body, StoredProof};
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
-use crate::check::Truth;
-use crate::database::Vault;
-use crate::dice::Dice;
+use crate::check::Oracle;
+use crate::database::Replicas;
 use crate::host::Host;
 use crate::net::Edge;
 use crate::plan::Plan;
+use crate::random::Random;
 use crate::{Checked, Coverage};
 
-type Event = Box<dyn FnOnce(&mut World) -> Checked>;
+type Task = Box<dyn FnOnce(&mut World) -> Checked>;
 
 /// What each account starts with.
 const GRANT: u64 = 1000;
 
 pub struct World {
-    pub dice: Dice,
+    pub random: Random,
     pub plan: Plan,
     pub fixture: Fixture,
     pub now: Duration,
-    pub is_calm: bool,
+    pub is_healed: bool,
     pub hosts: Vec<Host>,
     pub edges: Vec<Edge>,
     /// The cheats, and then their accomplices.
     pub cheats: Vec<Cheat>,
-    pub vault: Vault,
+    pub replicas: Replicas,
     /// The gateway whose checkpoints the last restore of a backup relied on.
     pub last_copy: Option<usize>,
-    pub truth: Truth,
+    pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
     pub is_traced: bool,
-    events: BTreeMap<(Duration, u64), Event>,
+    events: BTreeMap<(Duration, u64), Task>,
     serial: u64,
 }
 
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
-        let (mut dice, fixture) = (Dice::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut dice);
+        let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
+        let plan = Plan::draw(&mut random);
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
@@ -54,24 +54,24 @@ impl World {
                 _ if index < plan.honest() => ("ledger", Identity { key: fixture.ledger.clone(), enrolment: None }),
                 _ => ("forger", resident(1 + index as u64)),
             };
-            Host::new(format!("{role}{index}"), identity, &mut dice)
+            Host::new(format!("{role}{index}"), identity, &mut random)
         };
         let cheat = |index| Cheat::new(resident(if index == 0 && plan.agency_cheats { 0 } else { 100 + index }));
         Self {
             hosts: (0..plan.honest() + usize::from(plan.has_forger)).map(host).collect(),
-            edges: plan.edges.iter().map(|ends| Edge::new(*ends, &mut dice)).collect(),
+            edges: plan.edges.iter().map(|ends| Edge::new(*ends, &mut random)).collect(),
             cheats: (0..(plan.cheats + plan.accomplices) as u64).map(cheat).collect(),
-            vault: Vault::new(&fixture.network, plan.is_mirrored),
+            replicas: Replicas::new(&fixture.network, plan.is_mirrored),
             now: Duration::ZERO,
-            is_calm: false,
+            is_healed: false,
             last_copy: None,
-            truth: Truth::default(),
+            oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
             events: BTreeMap::new(),
             serial: 0,
             is_traced,
-            dice,
+            random,
             plan,
             fixture,
         }
@@ -83,7 +83,7 @@ impl World {
         self.cheats.iter().for_each(|cheat| trace!(self, "a cheat is {:?}", cheat.address));
         self.hand_out_money();
         for host in 0..self.hosts.len() {
-            let delay = self.dice.millis(0..=500);
+            let delay = self.random.millis(0..=500);
             self.after(delay, move |world| world.start(host));
         }
         (0..self.edges.len()).for_each(|edge| self.keep_dialling(edge));
@@ -93,7 +93,7 @@ impl World {
         self.scatter(self.plan.has_long_branch.into(), Self::long_branch);
         self.scatter(self.plan.faults, Self::fault);
         self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
-        self.after(self.plan.storm, Self::heal);
+        self.after(self.plan.fault_phase, Self::heal);
         while let Some(((at, _), event)) = self.events.pop_first() {
             self.now = at;
             event(self)?;
@@ -118,12 +118,12 @@ impl World {
 
     fn scatter(&mut self, count: u64, event: fn(&mut Self) -> Checked) {
         for _ in 0..count {
-            let delay = self.dice.millis(1000..=self.plan.storm.as_millis() as u64 - 1);
+            let delay = self.random.millis(1000..=self.plan.fault_phase.as_millis() as u64 - 1);
             self.after(delay, event);
         }
     }
 
-    /// The history before the storm: the agency pays everybody. At least two hosts have it.
+    /// The history before the fault phase: the agency pays everybody. At least two hosts have it.
     fn hand_out_money(&mut self) {
         let wallets = self.hosts[..self.plan.wallets].iter().map(|host| host.identity.clone());
         let agency = Identity { key: self.fixture.key(0), enrolment: Some(self.fixture.enrolment(0)) };
@@ -132,7 +132,7 @@ impl World {
 
         let mut history = Vec::new();
         let mut sign = |world: &mut Self, owner: &Identity, block: Block| -> BlockId {
-            let id = world.truth.register(&world.fixture.network, &block);
+            let id = world.oracle.register(&world.fixture.network, &block);
             history.push((id, block, (id.seq > 0).then(|| StoredProof::Signed(owner.key.sign_block(&id)))));
             id
         };
@@ -144,9 +144,9 @@ impl World {
             head = sign(self, &agency, Block::after(&head, send(opened.account, GRANT)));
             sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
         }
-        let witness = 1 + self.dice.below(self.plan.honest() - 1);
+        let witness = 1 + self.random.below(self.plan.honest() - 1);
         for (index, host) in self.hosts.iter_mut().enumerate() {
-            if index == 0 || index == witness || self.dice.percent(80) {
+            if index == 0 || index == witness || self.random.percent(80) {
                 host.provision(&self.fixture.network, &history);
             } else {
                 // It starts empty, and so has forgotten what was signed in its name.

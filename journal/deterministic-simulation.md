@@ -1,4 +1,4 @@
-# The seeded simulation
+# The deterministic simulation
 
 ## The problem
 The promises must hold while things fail. Runs with real processes are slow, cannot be replayed, and almost never put a
@@ -6,13 +6,13 @@ power cut between two particular writes. Every crate's own tests passed when thi
 55 failures.
 
 ## What it is
-`crates/seeded` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
+`testing/deterministic-sim` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
 virtual time. A seed draws 2 to 8 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
 and the faults. A storm of 6 to 30 s is checked after every flush. Then the calm has 300 s to agree and settle.
 
-    cargo run -p kestrel-seeded -- sweep --seeds 10000     # prints what happened, and the seeds that failed
-    cargo run -p kestrel-seeded -- replay 123              # the whole story of one
-    crates/seeded/planted/run                              # shows that the checks can fail
+    cargo run -p kestrel-deterministic-sim -- sweep --seeds 10000     # prints what happened, and the seeds that failed
+    cargo run -p kestrel-deterministic-sim -- replay 123              # the whole story of one
+    testing/deterministic-sim/planted/run                              # shows that the checks can fail
 
 The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a kind of event never happens.
 
@@ -89,7 +89,7 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 `node/tests/witness.rs` tests it directly.
 
 ## Planted bugs
-Each is a patch in `crates/seeded/planted`, applied to a scratch copy. The seeds are for "Journal merging".
+Each is a patch in `testing/deterministic-sim/planted`, applied to a scratch copy. The seeds are for "Journal merging".
 
 | Bug | First seed | Caught as |
 |---|---|---|

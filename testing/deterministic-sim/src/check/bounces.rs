@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
 
 use super::cheating::proven_cheats;
-use super::{Held, Truth, Watch};
-use crate::{Checked, Coverage, Seen};
+use super::{Held, Observed, Oracle};
+use crate::{Checked, Coverage, Event};
 
 #[derive(Default)]
 struct Account<'a> {
@@ -31,8 +31,8 @@ struct Account<'a> {
 }
 
 struct Counterfactual<'a> {
-    truth: &'a Truth,
-    watch: &'a Watch,
+    oracle: &'a Oracle,
+    observed: &'a Observed,
     cheats: BTreeSet<Address>,
     /// What each winning send would have given its payee.
     would_give: BTreeMap<BlockId, u64>,
@@ -42,15 +42,15 @@ struct Counterfactual<'a> {
     has_exception_for_rival: bool,
 }
 
-pub(super) fn check(truth: &Truth, watch: &Watch, coverage: &mut Coverage) -> Checked {
+pub(super) fn check(oracle: &Oracle, observed: &Observed, coverage: &mut Coverage) -> Checked {
     let mut accounts: BTreeMap<Address, Account> = BTreeMap::new();
-    for held in watch.by_id().rev().filter(|held| held.outcome.verdict != Verdict::Lost) {
+    for held in observed.by_id().rev().filter(|held| held.outcome.verdict != Verdict::Lost) {
         accounts.entry(held.id.account).or_default().to_come.push(held);
     }
     let mut world = Counterfactual {
-        truth,
-        watch,
-        cheats: proven_cheats(watch.by_id().map(|held| (&held.id, &held.block.body))),
+        oracle,
+        observed,
+        cheats: proven_cheats(observed.by_id().map(|held| (&held.id, &held.block.body))),
         would_give: BTreeMap::new(),
         claimed: BTreeSet::new(),
         failed: 0,
@@ -65,15 +65,15 @@ pub(super) fn check(truth: &Truth, watch: &Watch, coverage: &mut Coverage) -> Ch
         lost += if world.cheats.contains(owner) { 0 } else { would_have - has };
     }
     for (id, would_give) in &world.would_give {
-        let Held { block, outcome, .. } = watch.get(id).expect("a winner is held");
+        let Held { block, outcome, .. } = observed.get(id).expect("a winner is held");
         ensure!(outcome.moved <= *would_give, "{id:?} is {outcome}, and would have moved only {would_give}");
         let is_among_others = matches!(block.body, Body::Send { to, .. } if !world.cheats.contains(&to))
             && !world.cheats.contains(&id.account);
         lost += i128::from(if is_among_others && !world.claimed.contains(id) { would_give - outcome.moved } else { 0 });
     }
     ensure!(lost <= world.failed, "the others lose {lost}, and the cheats' sends failed to move only {}", world.failed);
-    coverage.note_if(lost > 0, Seen::LossBounded);
-    coverage.note_if(world.has_exception_for_rival, Seen::DoomedMoney);
+    coverage.note_if(lost > 0, Event::LossBounded);
+    coverage.note_if(world.has_exception_for_rival, Event::DoomedMoney);
     Ok(())
 }
 
@@ -98,7 +98,7 @@ impl Counterfactual<'_> {
             Body::Send { amount, .. } => {
                 let awaits_rival = account.has_doomed_money && outcome.is_final && outcome.verdict == Verdict::Unfunded;
                 self.has_exception_for_rival |= awaits_rival;
-                let taken = match awaits_rival || self.truth.forced.contains(id) {
+                let taken = match awaits_rival || self.oracle.forced.contains(id) {
                     true => outcome.moved,
                     false => account.would_have.clamp(0, amount.cents().into()) as u64,
                 };
@@ -106,7 +106,7 @@ impl Counterfactual<'_> {
                 -i128::from(taken)
             }
             Body::Receive { source } => {
-                let Some(send) = self.watch.get(&source).filter(|send| !send.outcome.is_waiting()) else {
+                let Some(send) = self.observed.get(&source).filter(|send| !send.outcome.is_waiting()) else {
                     return Some(0);
                 };
                 let amount = match send.block.body {
@@ -119,7 +119,7 @@ impl Counterfactual<'_> {
                     self.failed += i128::from(amount.cents() - send.outcome.moved);
                 }
                 self.claimed.insert(source);
-                account.has_doomed_money |= send.outcome.moved > 0 && self.truth.written_off.contains(&source);
+                account.has_doomed_money |= send.outcome.moved > 0 && self.oracle.written_off.contains(&source);
                 given.into()
             }
         })

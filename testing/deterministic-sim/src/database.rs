@@ -1,4 +1,4 @@
-//! The ledger's database: real SQLite, perhaps mirrored, behind a door that sometimes fails.
+//! The ledger's database: real SQLite, perhaps mirrored, with calls that sometimes fail.
 
 use std::path::Path;
 
@@ -6,13 +6,13 @@ use kestrel_lattice::{Network, Posting};
 use kestrel_ledger::{Database, DatabaseError, Entry, Mirrored, NoteChanges, Notes, Sqlite, Tip};
 
 /// Every ledger process uses this same database.
-pub enum Vault {
-    Alone(Box<Volume>),
-    Mirrored(Box<Mirrored<Volume>>),
+pub enum Replicas {
+    Alone(Box<Replica>),
+    Mirrored(Box<Mirrored<Replica>>),
 }
 
 /// One copy of the database.
-pub struct Volume {
+pub struct Replica {
     sqlite: Sqlite,
     /// The tip after each entry.
     pub tips: Vec<Tip>,
@@ -26,31 +26,31 @@ pub struct Volume {
     pub refusal: Option<DatabaseError>,
 }
 
-impl Vault {
+impl Replicas {
     pub fn new(network: &Network, is_mirrored: bool) -> Self {
         if is_mirrored {
-            Self::Mirrored(Box::new(Mirrored { main: Volume::new(network), mirror: Volume::new(network) }))
+            Self::Mirrored(Box::new(Mirrored { main: Replica::new(network), mirror: Replica::new(network) }))
         } else {
-            Self::Alone(Box::new(Volume::new(network)))
+            Self::Alone(Box::new(Replica::new(network)))
         }
     }
 
     pub fn database(&mut self) -> &mut dyn Database {
         match self {
-            Self::Alone(volume) => &mut **volume,
+            Self::Alone(replica) => &mut **replica,
             Self::Mirrored(mirrored) => &mut **mirrored,
         }
     }
 
-    pub fn volumes(&mut self) -> Vec<&mut Volume> {
+    pub fn all(&mut self) -> Vec<&mut Replica> {
         match self {
-            Self::Alone(volume) => vec![volume],
+            Self::Alone(replica) => vec![replica],
             Self::Mirrored(mirrored) => vec![&mut mirrored.main, &mut mirrored.mirror],
         }
     }
 }
 
-impl Volume {
+impl Replica {
     fn new(network: &Network) -> Self {
         let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("a database can be made in memory");
         Self { sqlite, tips: Vec::new(), appended: Vec::new(), failure: None, swaps: 0, refusal: None }
@@ -65,23 +65,23 @@ impl Volume {
         *self = Self { swaps: self.swaps + 1, ..old };
     }
 
-    fn door(&mut self) -> Result<(), DatabaseError> {
-        self.failure.take().map_or(Ok(()), |_| Err(DatabaseError::Failed("the storm".into())))
+    fn fail_if_due(&mut self) -> Result<(), DatabaseError> {
+        self.failure.take().map_or(Ok(()), |_| Err(DatabaseError::Failed("an injected fault".into())))
     }
 }
 
-impl Database for Volume {
+impl Database for Replica {
     fn network(&self) -> &Network {
         self.sqlite.network()
     }
 
     fn tip(&mut self) -> Result<Tip, DatabaseError> {
-        self.door()?;
+        self.fail_if_due()?;
         self.sqlite.tip()
     }
 
     fn entry(&mut self, number: u64) -> Result<Entry, DatabaseError> {
-        self.door()?;
+        self.fail_if_due()?;
         self.sqlite.entry(number)
     }
 
@@ -91,7 +91,7 @@ impl Database for Volume {
             self.tips.push(entry.tip(self.network()));
             self.appended.push(entry.clone());
         }
-        self.door()
+        self.fail_if_due()
     }
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {

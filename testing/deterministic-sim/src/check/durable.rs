@@ -9,7 +9,7 @@ use kestrel_store::{Log, MemoryDisk, WalletLog};
 use kestrel_wallet::LogEntry;
 
 use crate::world::World;
-use crate::{Checked, Seen};
+use crate::{Checked, Event};
 
 impl World {
     pub fn check_message(&mut self, host: usize, message: &Message) -> Checked {
@@ -18,7 +18,7 @@ impl World {
         {
             let holds = self.holds_chain(host, &receipt.id, false);
             ensure!(holds, "{} gave a receipt for {:?} before it was durable", self.hosts[host].name, receipt.id);
-            let is_provable = self.truth.is_provable(self.hosts[host].life().device.lattice(), &receipt.id);
+            let is_provable = self.oracle.is_provable(self.hosts[host].process().device.lattice(), &receipt.id);
             ensure!(
                 is_provable,
                 "{} gave a receipt for {:?}, and could not pass it on",
@@ -38,9 +38,9 @@ impl World {
         let is_witnessed = (0..self.hosts.len()).any(|host| host != payer && self.holds_chain(host, id, true));
         ensure!(self.holds_chain(payer, id, true), "{id:?} is called saved, and is not durable on its payer");
         ensure!(is_witnessed, "{id:?} is called saved, and is durable on no other device");
-        if self.truth.saved.insert(*id) {
-            self.coverage.note(Seen::Saved);
-            if !self.is_calm && self.dice.percent(2) {
+        if self.oracle.saved.insert(*id) {
+            self.coverage.note(Event::Saved);
+            if !self.is_healed && self.random.percent(2) {
                 self.after(Duration::ZERO, move |world| world.wipe(payer));
             }
         }
@@ -49,12 +49,12 @@ impl World {
 
     /// A wallet's new block, and all that it depends on, must be durable before any of it leaves. If it was signed
     /// before a crash, a fault may have destroyed some of that since.
-    pub(super) fn check_grounded(&mut self, host: usize, block: Ref, is_old: bool) -> Checked {
-        let life = self.hosts[host].life();
-        let (lattice, mut queue, mut past) = (life.device.lattice(), vec![block], Vec::new());
+    pub(super) fn check_past_is_durable(&mut self, host: usize, block: Ref, is_old: bool) -> Checked {
+        let process = self.hosts[host].process();
+        let (lattice, mut queue, mut past) = (process.device.lattice(), vec![block], Vec::new());
         while let Some(at) = queue.pop() {
             // The rule does not need a dead block, which may well have arrived since.
-            if life.watch.grounded.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
+            if process.observed.durable_past.insert(at) && (at == block || !lattice.is_dead(&lattice.id(at))) {
                 let record = lattice.record(at);
                 queue.extend([lattice.prev(at, &record), lattice.source(at, &record)].into_iter().flatten());
                 past.push(lattice.id(at));
@@ -84,7 +84,7 @@ impl World {
         damage(self);
         self.hosts[host].durable = self.recoverable(host);
         let lost: Vec<Hash> = before.difference(&self.hosts[host].durable).copied().collect();
-        self.truth.losses += u32::from(!lost.is_empty());
+        self.oracle.losses += u32::from(!lost.is_empty());
         self.hosts[host].forgotten.extend(lost);
     }
 
@@ -99,7 +99,7 @@ impl World {
     }
 
     fn holds_chain(&mut self, host: usize, head: &BlockId, or_held: bool) -> bool {
-        let chain: Vec<Hash> = self.truth.chain(head).map(|(id, _)| id.hash).collect();
+        let chain: Vec<Hash> = self.oracle.chain(head).map(|(id, _)| id.hash).collect();
         let holds = |hash: &Hash| or_held && self.hosts[host].forgotten.contains(hash) || self.is_durable(host, hash);
         chain.len() == head.seq as usize + 1 && chain.iter().all(holds)
     }

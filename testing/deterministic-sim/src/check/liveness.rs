@@ -1,0 +1,221 @@
+//! After the fault phase: all devices agree, every payment that any disk held is final, and every wallet can pay again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Body, Hash, LocalBody, Ref, StoredProof, Verdict};
+
+use super::cheating::proven_cheats;
+use super::{Held, Observed};
+use crate::host::Host;
+use crate::world::World;
+use crate::{Checked, Event, Violation};
+
+/// How long the liveness phase may take. Most take a few seconds.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// If all devices have agreed for this long, and nothing has changed, they are waiting for something from outside.
+const QUIET: Duration = Duration::from_secs(15);
+
+/// The state of the liveness phase.
+#[derive(Default)]
+struct Liveness {
+    /// What the disks of honest hosts held when it began.
+    survivors: BTreeSet<Hash>,
+    /// The blocks and the checkpoint that all agree on, and since when.
+    agreed: Option<((u128, u64), Duration)>,
+    /// The sends whose deadline has been made to pass.
+    overdue: BTreeSet<BlockId>,
+    /// The hosts that have been restarted, because they waited for a block that no disk holds.
+    restarted: BTreeSet<usize>,
+    /// Those of them that will see proof of such a block after every start: a later one in their own wallet log, or one
+    /// that the forger shows and withholds. To sign would be to fork.
+    stranded: BTreeSet<usize>,
+}
+
+impl World {
+    pub fn expect_agreement(&mut self) {
+        let survivors = (0..self.plan.honest()).flat_map(|host| self.on_disk(host)).collect();
+        self.oracle.stored = (0..self.plan.honest()).flat_map(|host| self.in_store(host)).collect();
+        for host in 0..self.plan.wallets {
+            self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
+        }
+        self.await_rest(Liveness { survivors, ..Liveness::default() });
+    }
+
+    fn await_rest(&mut self, mut liveness: Liveness) {
+        self.after(Duration::from_millis(500), |world| {
+            let agreement = world.is_agreed(&liveness.survivors);
+            let state = (world.observed_at_ledger().sum, world.oracle.released());
+            liveness.agreed =
+                agreement.is_ok().then(|| liveness.agreed.filter(|it| it.0 == state).unwrap_or((state, world.now)));
+            match agreement.and_then(|()| world.is_settled(&liveness.stranded)) {
+                Ok(()) => {
+                    world.end();
+                    return world.check_end();
+                }
+                Err(why) if world.now > world.plan.fault_phase + PATIENCE => {
+                    world.trace_differences();
+                    return Err(Violation(format!("long after the faults ended, {why}")));
+                }
+                Err(_) if liveness.agreed.is_some_and(|(_, since)| world.now >= since + QUIET) => {
+                    world.pass_deadline(&mut liveness.overdue);
+                    world.overrule_liars();
+                    world.restart_forgetful(&mut liveness)?;
+                }
+                Err(_) => {}
+            }
+            world.await_rest(liveness);
+            Ok(())
+        });
+    }
+
+    /// Moves the ledgers' clocks on by the deadline, once for each waiting send. A proven cheat's must not need that.
+    fn pass_deadline(&mut self, overdue: &mut BTreeSet<BlockId>) {
+        let observed = self.observed_at_ledger();
+        let cheats = proven_cheats(observed.by_id().map(|held| (&held.id, &held.block.body)));
+        let waits = |held: &&Held| held.outcome.is_waiting() && matches!(held.block.body, Body::Send { .. });
+        let waiting: BTreeSet<BlockId> = observed.by_id().filter(waits).map(|held| held.id).collect();
+        if !waiting.is_subset(overdue) && waiting.iter().all(|id| !cheats.contains(&id.account)) {
+            trace!(self, "THE DEADLINE PASSES for {waiting:?}");
+            overdue.extend(waiting);
+            (self.plan.wallets..self.plan.honest()).for_each(|host| self.leap(host, self.plan.settings.deadline));
+        }
+    }
+
+    /// A wallet that was shown a later block of its own waits for that block until its next start. It takes two faults
+    /// to destroy every copy of one.
+    fn restart_forgetful(&mut self, liveness: &mut Liveness) -> Checked {
+        for host in 0..self.plan.wallets {
+            let (owner, process) = (self.hosts[host].address, self.hosts[host].process.as_ref().expect("all are up"));
+            let is_gone = |id: &BlockId| id.account == owner && process.observed.get(id).is_none();
+            let is_waiting = !process.device.may_sign() && self.oracle.blocks.keys().any(is_gone);
+            if is_waiting && self.losses() >= 2 && liveness.restarted.insert(host) {
+                let on_disk = self.on_disk(host);
+                let forger = self.hosts.get(self.plan.honest()).and_then(|forger| forger.process.as_ref());
+                let is_withheld = |id| forger.is_some_and(|forger| forger.device.lattice().find(id).is_some());
+                if self.oracle.blocks.keys().any(|id| is_gone(id) && (on_disk.contains(&id.hash) || is_withheld(id))) {
+                    self.coverage.note(Event::Stranded);
+                    liveness.stranded.insert(host);
+                }
+                self.coverage.note(Event::Forgetful);
+                self.stop(host, false)?;
+                self.start(host)?;
+                self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
+            }
+        }
+        Ok(())
+    }
+
+    fn observed_at_ledger(&self) -> &Observed {
+        &self.hosts[self.plan.wallets].process.as_ref().expect("all are up").observed
+    }
+
+    fn trace_differences(&self) {
+        let processes =
+            || self.hosts.iter().filter_map(|host| Some((&host.name, host.process.as_ref()?.device.lattice())));
+        for id in self.oracle.blocks.keys() {
+            let held = processes().filter_map(|(name, lattice)| {
+                let at = lattice.find(id)?;
+                let proof = lattice.stored_proof(at).map(|proof| matches!(proof, StoredProof::Signed(_)));
+                let proof = proof.map_or("unproved", |is_own| if is_own { "signed" } else { "aggregated" });
+                Some(format!("{name} ({}, {proof})", lattice.status(at).verdict))
+            });
+            let held: Vec<String> = held.collect();
+            if (1..self.plan.honest()).contains(&held.len()) {
+                trace!(self, "{id:?} is held only by {}", held.join(", "));
+            }
+        }
+    }
+
+    /// Fails until every device holds all that outlived the fault phase, and the same verdicts.
+    fn is_agreed(&self, survivors: &BTreeSet<Hash>) -> Checked {
+        let processes =
+            self.hosts[..self.plan.honest()].iter().map(|host| (host, host.process.as_ref().expect("all are up")));
+        let (_, ledger) = processes.clone().next_back().expect("there is a ledger");
+        for (host, process) in processes {
+            let (name, lattice) = (&host.name, process.device.lattice());
+            ensure!(process.observed.held.len() == lattice.len() as usize, "{name} has not flushed");
+            ensure!(process.observed.sum == ledger.observed.sum, "{name} and the ledger hold different blocks");
+            ensure!(
+                lattice.digest() == ledger.device.lattice().digest(),
+                "{name} and the ledger have different digests"
+            );
+            ensure!(lattice.last_checkpoint().0 == self.oracle.released(), "{name} lacks a checkpoint");
+        }
+        let is_due = |id: &&BlockId| self.oracle.chain(id).all(|(id, _)| survivors.contains(&id.hash));
+        let absent = self.oracle.saved.iter().filter(|id| ledger.observed.get(id).is_none()).find(is_due);
+        ensure!(absent.is_none(), "nobody shows {absent:?}, which was saved and outlived the fault phase");
+        let mut stored = self.oracle.blocks.keys().filter(|id| self.oracle.stored.contains(&id.hash));
+        let absent = stored.find(|id| ledger.observed.get(id).is_none());
+        ensure!(absent.is_none(), "the ledger lacks {absent:?}, which a disk held when the fault phase ended");
+        Ok(())
+    }
+
+    /// Fails until every block is final but for receives whose source has never come, and every wallet is done.
+    fn is_settled(&self, stranded: &BTreeSet<usize>) -> Checked {
+        let may_wait = |held: &Held| held.outcome.is_waiting() && held.block.source_id().is_some();
+        if let Some(Held { id, outcome, .. }) =
+            self.observed_at_ledger().by_id().find(|it| !it.outcome.is_final && !may_wait(it))
+        {
+            return Err(Violation(format!("{id:?} is still {outcome}")));
+        }
+        for Host { name, process, .. } in &self.hosts[..self.plan.honest()] {
+            ensure!(process.as_ref().is_some_and(|process| process.device.is_caught_up()), "{name} has not caught up");
+        }
+        for host in (0..self.plan.wallets).filter(|host| !stranded.contains(host)).map(|host| &self.hosts[host]) {
+            let process = host.process.as_ref().expect("all are up");
+            let (name, device, lattice) = (&host.name, &process.device, process.device.lattice());
+            let mut own = process.observed.index.keys().filter(|id| id.account == host.address);
+            let unsaved = own.find(|id| device.is_saved(id) == Some(false));
+            ensure!(unsaved.is_none(), "{name} has not saved {unsaved:?}");
+            ensure!(process.observed.has_resumed && device.may_sign(), "{name} may not sign");
+            let account = lattice.account(&host.address);
+            let is_ours =
+                |at: &Ref| matches!(lattice.record(*at).body, LocalBody::Send { to, .. } if Some(to) == account);
+            let unclaimed = lattice.refs(0..lattice.len()).filter(is_ours).find(|at| lattice.is_claimable(*at));
+            ensure!(unclaimed.is_none(), "{name} has not claimed {:?}", unclaimed.map(|at| lattice.id(at)));
+        }
+        Ok(())
+    }
+
+    /// A forger's receipt is worth nothing, so it counts as a disk lost.
+    fn losses(&self) -> u32 {
+        self.oracle.losses + u32::from(self.plan.has_forger)
+    }
+
+    fn check_end(&mut self) -> Checked {
+        let ledger = self.plan.wallets;
+        self.check_rule(ledger)?;
+        let (losses, observed) = (self.losses(), &self.hosts[ledger].process.as_ref().expect("all are up").observed);
+        let wallet_of = |id: &BlockId| self.hosts[..ledger].iter().find(|host| host.address == id.account);
+        for id in &self.oracle.saved {
+            let is_final = self.oracle.finals.contains_key(id);
+            ensure!(is_final || losses >= 2, "{id:?} was saved, and one fault has lost it");
+            let was_forgotten = wallet_of(id).is_some_and(|host| host.forgotten.contains(&id.hash));
+            self.coverage.note_if(is_final && was_forgotten, Event::Outlived);
+        }
+        for Held { id, block, outcome } in observed.by_id() {
+            if let Some(source) = block.source_id().filter(|_| outcome.is_waiting()) {
+                let is_signed = self.oracle.blocks.contains_key(&source);
+                self.coverage.note(match wallet_of(id) {
+                    Some(_) => Event::SourceDestroyed,
+                    None if is_signed => Event::SourceWithheld,
+                    None => Event::SourceInvented,
+                });
+                // A cheat keeps no copy, so his block is gone with the first disk. An honest one takes two.
+                let is_explained = wallet_of(id).is_none() || losses + u32::from(wallet_of(&source).is_none()) >= 2;
+                ensure!(is_explained, "{id:?} waits for ever for {source:?}");
+            }
+            self.coverage.note_if(outcome.verdict == Verdict::Lost, Event::Lost);
+            self.coverage.note_if(outcome.verdict == Verdict::Unfunded, Event::Unfunded);
+            self.coverage.note_if(outcome.verdict == Verdict::BadSource, Event::BadSource);
+            self.coverage.note_if(outcome.verdict == Verdict::BadSource && outcome.moved > 0, Event::Recovered);
+            self.coverage.note_if(self.oracle.written_off.contains(id), Event::WrittenOff);
+            let mut rivals =
+                block.prev_id().into_iter().flat_map(|prev| self.oracle.children(&prev).collect::<Vec<_>>());
+            let has_lower_rival = rivals.any(|rival| rival < *id && observed.get(&rival).is_some());
+            self.coverage.note_if(self.oracle.is_anchored(id) && has_lower_rival, Event::AgainstHash);
+        }
+        self.check_postings(ledger)
+    }
+}

@@ -1,0 +1,137 @@
+//! What a seed decides before time starts: who there is, how they are linked, and how bad the faults get.
+
+use std::time::Duration;
+
+use kestrel_ledger::Settings;
+use kestrel_sync::Config;
+
+use crate::faults::FAULTS;
+use crate::random::Random;
+
+/// Hosts are numbered: wallets (gateways first), then ledgers, then the forger if there is one.
+#[derive(Debug)]
+pub struct Plan {
+    pub wallets: usize,
+    pub gateways: usize,
+    pub ledgers: usize,
+    pub has_forger: bool,
+    pub cheats: usize,
+    pub accomplices: usize,
+    /// The first cheat is the agency, so that a fork can take away everybody's money.
+    pub agency_cheats: bool,
+    pub is_mirrored: bool,
+    pub settings: Settings,
+    pub config: Config,
+    pub fault_phase: Duration,
+    pub bursts: u64,
+    pub cheatings: u64,
+    pub attacks: u64,
+    pub has_long_branch: bool,
+    pub cheats_guess_salts: bool,
+    pub faults: u64,
+    pub fault_weights: Vec<u64>,
+    /// See [`crate::net`].
+    pub has_reliable_links: bool,
+    /// These four are in percent.
+    pub loss: u64,
+    pub duplication: u64,
+    pub reordering: u64,
+    pub database_failure: u64,
+    pub edges: Vec<[usize; 2]>,
+}
+
+impl Plan {
+    pub fn draw(random: &mut Random) -> Self {
+        let wallets = 2 + random.skewed(0..=6) as usize;
+        let cheats = random.within(0..=2) as usize;
+        let mut plan = Self {
+            wallets,
+            gateways: 1 + random.below(wallets.min(3)),
+            ledgers: 1 + usize::from(random.percent(25)),
+            has_forger: random.percent(25),
+            cheats,
+            accomplices: if cheats > 0 { random.within(1..=2) as usize } else { 0 },
+            agency_cheats: cheats > 0 && random.percent(15),
+            is_mirrored: random.percent(60),
+            settings: Settings {
+                interval: random.millis(300..=4000),
+                most: random.skewed(2..=500) as usize,
+                deadline: if random.percent(50) { random.millis(500..=20_000) } else { Settings::REDUNDANT.deadline },
+                ..Settings::REDUNDANT
+            },
+            config: Config {
+                inline_bytes: if random.percent(50) {
+                    random.skewed(0..=2000) as usize
+                } else {
+                    Config::DEFAULT.inline_bytes
+                },
+                piece_bytes: random.within(64..=800) as usize,
+                large_blocks: random.skewed(0..=100) as usize,
+                gossip_blocks: random.skewed(2..=256) as u32,
+                // An aggregate takes a long time to check, so few seeds have them.
+                aggregate_heads: if random.percent(25) {
+                    random.within(2..=4) as usize
+                } else {
+                    Config::DEFAULT.aggregate_heads
+                },
+                slice_blocks: random.skewed(1..=60) as usize,
+                bundle_blocks: if random.percent(30) {
+                    random.skewed(5..=200) as usize
+                } else {
+                    Config::DEFAULT.bundle_blocks
+                },
+                ..Config::DEFAULT
+            },
+            fault_phase: random.millis(6_000..=30_000),
+            bursts: random.within(4..=20),
+            cheatings: cheats as u64 * random.skewed(0..=5),
+            attacks: cheats as u64 * random.within(0..=3),
+            has_long_branch: cheats > 0 && random.below(70) == 0,
+            cheats_guess_salts: random.percent(50),
+            faults: random.within(2..=24),
+            fault_weights: FAULTS.iter().map(|_| random.sometimes(1..=4)).collect(),
+            has_reliable_links: random.percent(50),
+            loss: random.sometimes(1..=30),
+            duplication: random.sometimes(1..=20),
+            reordering: random.sometimes(1..=40),
+            database_failure: random.sometimes(1..=20),
+            edges: Vec::new(),
+        };
+        if random.percent(50) {
+            let segment_blocks = random.within(2..=31) as u32;
+            let snapshot_blocks = segment_blocks * random.within(1..=3) as u32;
+            let recent_blocks = 10 * random.within(0..=2) as u32;
+            plan.config = Config { segment_blocks, snapshot_blocks, recent_blocks, ..plan.config };
+        }
+        if plan.has_long_branch {
+            // In slices of a few blocks, it would take the checks minutes.
+            plan.config = Config::DEFAULT;
+            plan.settings.most = Settings::REDUNDANT.most;
+        }
+        plan.link(random);
+        plan
+    }
+
+    /// How many hosts follow the protocol.
+    pub fn honest(&self) -> usize {
+        self.wallets + self.ledgers
+    }
+
+    /// A line, a star or a tree, with a few more links. A pair may get two, as when each dials the other.
+    fn link(&mut self, random: &mut Random) {
+        let shape = random.below(3);
+        for host in 1..self.wallets {
+            self.edges.push([[host - 1, 0, random.below(host)][shape], host]);
+        }
+        for _ in 0..random.sometimes(1..=self.wallets as u64) {
+            let from = random.below(self.wallets);
+            self.edges.push([from, (from + 1 + random.below(self.wallets - 1)) % self.wallets]);
+        }
+        for ledger in self.wallets..self.honest() {
+            self.edges.extend((0..self.gateways).map(|gateway| [gateway, ledger]));
+        }
+        for _ in 0..if self.has_forger { random.within(1..=2) } else { 0 } {
+            self.edges.push([random.below(self.honest()), self.honest()]);
+        }
+    }
+}
