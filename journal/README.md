@@ -40,5 +40,8 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |
 | | [uplinks](uplinks.md) | Sixty gateways and one backlog. |
 | **People** | [wallet-page](wallet-page.md) | What the stallholder is shown. |
+| | [provenance](provenance.md) | "Hand it over" asks what a payment would move without the known cheats. |
+| | [lost-keys](lost-keys.md) | A retry that may have been paid from a lost disk is refused, and says why. |
+| | [loss-caps](loss-caps.md) | One cheat costs the agency no more than he really had. |
 | | [agency](agency.md) | Grants that are never paid twice, losses, and the audit. |
 | | [simulator-page](simulator-page.md) | A live map above the independent check. |

@@ -8,7 +8,7 @@ The options that were not chosen were reasoned about and not built, unless they 
 
 **Choices.**
 - The node takes the whole file and keeps nothing between calls. The command and the page are both thin, and there is
-  no job to resume or clean up. The diary is the only record, as it is for any payment.
+  no job to resume or clean up. The wallet log is the only record, as it is for any payment.
 - A batch of 1,000 is signed in one turn, under one flush and one piece of news.
 - A grant has no BLS share. A share saves bytes when many accounts each have a head to prove, and all grants are in one.
 - The idempotency key is (programme, payee, reference). With the line number in it, sorting the file would pay everybody
@@ -25,12 +25,14 @@ The options that were not chosen were reasoned about and not built, unless they 
 I expected minutes. I also expected the witness to be the slow part, and it is: its runs of 256 blocks fell 245,000
 behind. But a merge then took over by itself, and a receipt covers all that is before it. A slow uplink was not tried.
 
-**What idempotency keys cannot do.** They are in the diary alone. If the agency's disk is lost, peers give back its
+**What idempotency keys cannot do.** They are in the wallet log alone. If the agency's disk is lost, peers give back its
 blocks but not its keys, and a second run would pay everybody again. Putting the key in the block would cost bytes in
-every send, for one account's sake. Instead the node looks for sends in its own chain that its diary does not know. A row
+every send, for one account's sake. Instead the node looks for sends in its own chain that its wallet log does not know. A row
 with the same payee and amount as one of those is *doubtful*, and is held back. Mints are treated alike.
 
 ## Who lost how much
+This section is of the first rule. [Loss caps](loss-caps.md) has what changed, and the attack that its limits allowed.
+
 **Problem.** The rule says which payments are rejected, and not who is out of pocket. The file of losses is paid with
 real money, so it is also a way to attack the agency.
 

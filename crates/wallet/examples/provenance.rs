@@ -11,8 +11,9 @@ use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Address, Block, BlockId, Body, Checkpoint, Lattice, MemoryStore, Proof, Ref};
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance};
 
-const SAMPLES: usize = 3000;
-const BUDGET: u32 = 10_000_000;
+const SAMPLES: usize = 1000;
+/// That of the wallet's page.
+const BUDGET: u32 = 200_000;
 
 struct Economy {
     fixture: Fixture,

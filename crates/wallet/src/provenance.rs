@@ -4,9 +4,11 @@
 //! one account with a cheat's does not count against it: after three days of trade that is nearly all money.
 //!
 //! The search goes backwards. It replays the payer's chain, and follows a receive to its source only when a send needs
-//! that money, oldest first. Each block is replayed once, however many payments rest on it.
+//! that money. It takes the largest first, so that a cent with an endless past, sent to everybody, misleads no search
+//! that can do without it. Each block is replayed once, however many payments rest on it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
 
@@ -49,6 +51,7 @@ pub struct Provenance<'a, S> {
     budget: u32,
     replays: BTreeMap<Acct, Replay>,
     sends: BTreeMap<Ref, Funds>,
+    all_is_clean: Option<bool>,
 }
 
 /// One account, as far as it has been replayed.
@@ -56,8 +59,8 @@ struct Replay {
     next_seq: u32,
     settled: u64,
     clean: u64,
-    /// The sources of receives that no send has needed yet.
-    spare: VecDeque<Ref>,
+    /// The receives that no send has needed yet: each one's cents, its sequence number and its source.
+    spare: BinaryHeap<(u64, Reverse<u32>, Ref)>,
     /// What to say of a send that `clean` does not cover.
     shortfall: Origin,
 }
@@ -66,7 +69,7 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
     /// A search that may take `budget` steps, each of which reads one block.
     pub fn new(lattice: &'a Lattice<S>, horizon: Horizon, budget: u32) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
-        Self { lattice, horizon, agency, budget, replays: BTreeMap::new(), sends: BTreeMap::new() }
+        Self { lattice, horizon, agency, budget, replays: BTreeMap::new(), sends: BTreeMap::new(), all_is_clean: None }
     }
 
     /// The steps that are left.
@@ -88,7 +91,28 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
                 needed.extend(self.advance(self.lattice.fields(top).account));
             }
         }
-        self.known(send).unwrap_or(Funds::none(Origin::Untraced))
+        self.known(send).unwrap_or_else(|| self.give_up(send))
+    }
+
+    /// What can still be said of a send when the budget has run out.
+    fn give_up(&mut self, send: Ref) -> Funds {
+        let (fields, moved) = (self.lattice.fields(send), self.lattice.moved(send));
+        let replay = self.replays.get(&fields.account).filter(|replay| replay.next_seq == fields.seq);
+        let settled = replay.map_or(0, |replay| replay.settled.min(moved));
+        match self.horizon == Horizon::Checkpoint && self.has_nothing_to_find() {
+            true => Funds { settled, clean: moved, origin: Origin::Clean },
+            false => Funds { settled, clean: settled, origin: Origin::Untraced },
+        }
+    }
+
+    /// Whether all provisional money is clean, wherever it comes from. This reads a block for each busy account.
+    fn has_nothing_to_find(&mut self) -> bool {
+        let lattice = self.lattice;
+        *self.all_is_clean.get_or_insert_with(|| {
+            let is_busy = |account: &Acct| lattice.height(*account) > lattice.anchored(*account);
+            let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
+            !lattice.cheats().any(|cheat| is_busy(&cheat)) && busy.all(|account| can_pass_on(lattice, account))
+        })
     }
 
     fn known(&self, send: Ref) -> Option<Funds> {
@@ -99,7 +123,7 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
             Some(Funds { settled: moved, clean: moved, origin: Origin::Clean })
         } else if lattice.is_cheat(payer) {
             Some(Funds::none(Origin::Cheat))
-        } else if !is_final && !self.can_pass_on(payer) {
+        } else if !is_final && !can_pass_on(lattice, payer) {
             Some(Funds::none(Origin::Untraced))
         } else if Some(payer) == self.agency {
             // It is trusted to mint, and its chain has a send for every resident.
@@ -109,12 +133,6 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
         }
     }
 
-    /// The proof of an account's last winner covers all before it. It is missing only while a bundle is admitted.
-    fn can_pass_on(&self, account: Acct) -> bool {
-        let head = self.lattice.winner(account, self.lattice.height(account) - 1);
-        head.is_some_and(|head| self.lattice.is_provable(head))
-    }
-
     /// Takes one step in an account. Returns a send that must be traced first, if there is one.
     fn advance(&mut self, account: Acct) -> Option<Ref> {
         let (lattice, horizon, budget) = (self.lattice, self.horizon, &mut self.budget);
@@ -122,7 +140,7 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
         let at = lattice.winner(account, replay.next_seq).expect("a send that moved money is a winner");
         let (record, moved) = (lattice.record(at), lattice.moved(at));
         if let LocalBody::Send { .. } = record.body {
-            if let Some(&source) = replay.spare.front().filter(|_| replay.clean < moved) {
+            if let Some(&(.., source)) = replay.spare.peek().filter(|_| replay.clean < moved) {
                 let Some(funds) = self.known(source) else { return Some(source) };
                 self.replays.entry(account).and_modify(|replay| replay.draw_on(funds));
                 return None;
@@ -133,13 +151,20 @@ impl<'a, S: BlockStore> Provenance<'a, S> {
                 (Horizon::Checkpoint, true) => {
                     (replay.settled, replay.clean) = (replay.settled + moved, replay.clean + moved)
                 }
-                (Horizon::Checkpoint, false) | (Horizon::Agency, true) => replay.spare.push_back(source),
+                (Horizon::Checkpoint, false) | (Horizon::Agency, true) => {
+                    replay.spare.push((moved, Reverse(record.seq), source))
+                }
                 (Horizon::Agency, false) => {}
             }
         }
         replay.next_seq += 1;
         None
     }
+}
+
+/// The proof of an account's last winner covers all before it. It is missing only while a bundle is admitted.
+fn can_pass_on(lattice: &Lattice<impl BlockStore>, account: Acct) -> bool {
+    lattice.winners(account).last().is_some_and(|head| lattice.is_provable(head))
 }
 
 impl Funds {
@@ -151,22 +176,24 @@ impl Funds {
 impl Replay {
     fn start(lattice: &Lattice<impl BlockStore>, account: Acct, horizon: Horizon, budget: &mut u32) -> Self {
         let mut replay =
-            Self { next_seq: 0, settled: 0, clean: 0, spare: VecDeque::new(), shortfall: Origin::Untraced };
+            Self { next_seq: 0, settled: 0, clean: 0, spare: BinaryHeap::new(), shortfall: Origin::Untraced };
         if horizon == Horizon::Checkpoint {
             let settled = lattice.final_balance(account);
             (replay.next_seq, replay.settled, replay.clean) = (lattice.anchored(account), settled, settled);
             // A receive can be anchored before its source is, and then its money is provisional too.
             for at in lattice.unsettled_receives(account).take(*budget as usize) {
                 *budget -= 1;
-                replay.spare.extend(lattice.source(at, &lattice.record(at)).filter(|_| lattice.moved(at) > 0));
+                let (record, moved) = (lattice.record(at), lattice.moved(at));
+                let source = lattice.source(at, &record).filter(|_| moved > 0);
+                replay.spare.extend(source.map(|source| (moved, Reverse(record.seq), source)));
             }
         }
         replay
     }
 
-    /// Takes in what the oldest spare receive turned out to be worth.
+    /// Takes in what the largest spare receive turned out to be worth.
     fn draw_on(&mut self, funds: Funds) {
-        self.spare.pop_front();
+        self.spare.pop();
         self.clean += funds.clean;
         self.shortfall = self.shortfall.max(funds.origin);
     }

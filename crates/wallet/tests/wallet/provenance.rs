@@ -16,13 +16,26 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
     town.pay(2, 4, 50);
     let [covered, mixed] = [15, 30].map(|cents| town.send(4, 5, cents));
     assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, origin: Origin::Clean });
-    assert_eq!(trace(&town, &mixed, 100).origin, Origin::Untraced);
+    assert_eq!(trace(&town, &mixed, 100).origin, Origin::Clean, "with no cheat known, there is nothing to find");
 
     town.fork(1, &first, false);
+    assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, origin: Origin::Untraced });
     assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, origin: Origin::Clean });
     assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, origin: Origin::Cheat });
     town.anchor_only([1]);
     assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
+}
+
+#[test]
+fn a_cent_with_a_long_past_spoils_only_a_payment_that_needs_it() {
+    let mut town = Town::new(&[1, 0, 50, 0, 0, 9]);
+    let elsewhere = town.send(6, 0, 9);
+    town.fork(6, &elsewhere, false);
+    (0..200).for_each(|hop| _ = town.pay(1 + hop % 2, 2 - hop % 2, 1));
+    town.pay(1, 4, 1);
+    town.pay(3, 4, 50);
+    let origins = [50, 1].map(|cents| town.send(4, 5, cents)).map(|send| trace(&town, &send, 100).origin);
+    assert_eq!(origins, [Origin::Clean, Origin::Untraced]);
 }
 
 #[test]
@@ -46,7 +59,7 @@ fn money_that_rests_on_a_block_without_its_signature_is_untraced() {
     town.lattice.insert(&town.heads[1], &unsigned, None);
     town.sign(2, Body::Receive { source: town.heads[1] });
     let paid = town.send(2, 3, 50);
-    assert_eq!(trace(&town, &paid, 100).origin, Origin::Untraced);
+    assert_eq!([0, 100].map(|budget| trace(&town, &paid, budget).origin), [Origin::Untraced; 2]);
     town.send(1, 0, 1);
     assert_eq!(trace(&town, &paid, 100).origin, Origin::Clean);
 }
