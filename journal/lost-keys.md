@@ -2,7 +2,7 @@
 
 ## The problem
 An idempotency key is in the wallet log alone. After the disk is lost or put back, peers return the chain but not the keys.
-At `aa378f8` a client that then retried was paid for a second time, with a 201. The agency's grants already guarded against
+At `aa378f8` a client that then retried paid a second time, with a 201. The agency's grants already guarded against
 this, but only on the console's own path.
 
 ## The options

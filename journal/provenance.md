@@ -17,8 +17,8 @@ built, because one ring could exhaust its bound for every payment at once. The b
 
 ## The order of the search, and its bound
 The search follows a receive only when a send needs its money. `crates/wallet/examples/provenance.rs` anchors a trace's shared
-history, plays one side's three days (3.8 million provisional blocks), and traces about 3,000 of the last tenth of its payments.
-The poorer economies are the same generator with a smaller grant. These runs had no effective bound. A step reads one block,
+history, plays one side's three days (3.8 million provisional blocks), and traces a sample of the last tenth of its payments.
+The poorer economies are the same generator with a smaller grant. These runs had about 3,000 samples and no effective bound. A step reads one block,
 and took about a microsecond on a machine whose load average was about 100.
 
 | `halves`, with a grant of | Receive taken first | Median steps | p90 | p99 | Most |
