@@ -155,7 +155,7 @@ impl<D: Disk> Device<D> {
             return None;
         };
         // While this node catches up from the payer in bulk, her whole past is on its way, and may be minutes long.
-        let funds = if self.gossip.is_paused(peer) { Vec::new() } else { missing_funds(lattice, at) };
+        let funds = if self.sessions.is_bringing(&self.clock, peer) { Vec::new() } else { missing_funds(lattice, at) };
         for source in &funds {
             if payer.sources.len() < MOST_SOURCES && payer.sources.insert(*source) {
                 self.gossip.fetch(peer, *source);

@@ -244,6 +244,11 @@ impl<D: PieceStore> Sessions<D> {
         self.links.entry(peer).and_modify(|link| link.trigger.pause_gossip = true);
     }
 
+    /// Whether much of what this peer has and we lack is on its way in a large bundle.
+    pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
+        self.transfers.is_bringing(clock, peer)
+    }
+
     /// Whether what this peer has and we lack is coming in bulk, or is about to, so that nothing need be fetched from it
     /// block by block. That ends once its sessions keep failing.
     pub fn is_catching_up(&self, clock: &Clock, peer: Peer) -> bool {
