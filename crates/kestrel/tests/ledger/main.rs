@@ -3,6 +3,7 @@
 //! Each side of the forged network has payments of its own, so starting its gateway gives the ledger something new.
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod backup;
 mod deadline;
 mod equivocation;

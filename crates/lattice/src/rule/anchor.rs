@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use super::Lattice;
 use super::effect::Outcome;
 use super::order::CausalOrder;
-use crate::{Acct, BlockId, BlockStore, Checkpoint, LocalBody, Ref};
+use crate::{Acct, BlockId, BlockStore, Checkpoint, Fields, LocalBody, Ref};
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.
 pub(super) struct Attempt {
+    /// Without the heads in `held`, which count as its first.
     pub checkpoint: Checkpoint,
+    held: Vec<Ref>,
     /// For each of its first heads: the account, and the blocks that it would newly anchor there, in order.
     branches: Vec<(Acct, Vec<Ref>)>,
     /// Why the head after those has no branch yet.
@@ -26,14 +28,16 @@ enum Obstacle {
 }
 
 impl Attempt {
-    pub fn new(checkpoint: Checkpoint) -> Self {
-        Self { checkpoint, branches: Vec::new(), obstacle: None }
+    /// Takes what [`BlockStore::checkpoint_by_refs`] gives.
+    pub fn new((checkpoint, held): (Checkpoint, Vec<Ref>)) -> Self {
+        Self { checkpoint, held, branches: Vec::new(), obstacle: None }
     }
 
     /// Ids that the checkpoint needs. All that it needs and is not held is among them, or in their accounts' past.
     pub fn needs(&self) -> impl Iterator<Item = BlockId> {
         let obstacle = if let Some(Obstacle::Missing(id)) = self.obstacle { Some(id) } else { None };
-        obstacle.into_iter().chain(self.checkpoint.heads.iter().skip(self.branches.len() + 1).copied())
+        let tried = (self.branches.len() + 1).saturating_sub(self.held.len());
+        obstacle.into_iter().chain(self.checkpoint.heads.iter().skip(tried).copied())
     }
 }
 
@@ -47,23 +51,31 @@ impl<S: BlockStore> Lattice<S> {
             None => {}
         }
         let may_skip = self.is_switching() || self.network.is_repeat(attempt.checkpoint.number);
-        for head in &attempt.checkpoint.heads[attempt.branches.len()..] {
-            let branch = match self.branch_to(head) {
-                Err(Obstacle::Contradiction) if may_skip => Ok((self.account(&head.account)?, Vec::new())),
+        for index in attempt.branches.len()..attempt.held.len() + attempt.checkpoint.heads.len() {
+            let head = attempt.held.get(index).copied().map(Ok).unwrap_or_else(|| {
+                let id = attempt.checkpoint.heads[index - attempt.held.len()];
+                self.find(&id).ok_or(Obstacle::Missing(id))
+            });
+            let branch = head.and_then(|head| match self.branch_to(head) {
+                Err(Obstacle::Contradiction) if may_skip => Ok((self.fields(head).account, Vec::new())),
                 branch => branch,
-            };
+            });
             attempt.branches.push(branch.map_err(|obstacle| attempt.obstacle = Some(obstacle)).ok()?);
         }
         attempt.branches.retain(|(_, branch)| !branch.is_empty() && !self.is_switching());
         Some(self.anchor(&attempt.branches))
     }
 
-    fn branch_to(&self, head: &BlockId) -> Result<(Acct, Vec<Ref>), Obstacle> {
-        let mut at = self.find(head).ok_or(Obstacle::Missing(*head))?;
-        let account = self.record(at).account;
+    fn branch_to(&self, mut at: Ref) -> Result<(Acct, Vec<Ref>), Obstacle> {
+        let Fields { account, seq, .. } = self.fields(at);
         let anchored = self.anchored(account);
+        if let Some(winners) = seq.checked_sub(anchored).and_then(|last| self.unanchored(account).get(..=last as usize))
+            && winners.last() == Some(&at)
+        {
+            return Ok((account, winners.to_vec()));
+        }
         let mut branch = Vec::new();
-        for _ in anchored..=head.seq {
+        for _ in anchored..=seq {
             branch.push(at);
             match self.prev(at, &self.record(at)) {
                 Some(prev) => at = prev,

@@ -215,7 +215,8 @@ impl<S: BlockStore> Lattice<S> {
         let number = self.last_checkpoint().0 + 1;
         let next = self.checkpoints.pending.range((number, Hash::default())..=(number, Hash::MAX)).next();
         let Some((&(_, hash), &index)) = next.filter(|_| self.equivocation().is_none()) else { return false };
-        let mut attempt = self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.store.checkpoint(index)));
+        let mut attempt =
+            self.checkpoints.next.take().unwrap_or_else(|| Attempt::new(self.store.checkpoint_by_refs(index)));
         if attempt.checkpoint.prev != self.checkpoints.last_hash {
             match self.network.handover().filter(|carrier| number <= carrier.number) {
                 // This node is on a side that parted even earlier than the agency knew. It fetches the whole chain again.
