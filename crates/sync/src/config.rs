@@ -28,7 +28,8 @@ pub struct Config {
     pub bundle_blocks: usize,
     /// How many heads go under one aggregate signature, or twice as many in a large bundle (`journal/signatures.md`).
     pub aggregate_heads: usize,
-    /// A segment of the log is closed, and then compacted, once it has this many blocks (`journal/archive.md`).
+    /// A segment of the log is closed, and then compacted, once it has this many blocks. The default is eight hours
+    /// of the target load: less would write too much, and more would start too slowly (`journal/archive.md`).
     pub segment_blocks: u32,
     /// The lattice is saved once in this many blocks, so a start replays no more than these.
     pub snapshot_blocks: u32,
@@ -49,9 +50,9 @@ impl Config {
         slice_blocks: 25_000,
         bundle_blocks: crate::bundle::MOST_BLOCKS,
         aggregate_heads: 64,
-        segment_blocks: 1 << 20,
-        snapshot_blocks: 1 << 20,
-        recent_blocks: 8 << 20,
+        segment_blocks: 4_000_000 / 3,
+        snapshot_blocks: 4_000_000 / 3,
+        recent_blocks: 8_000_000,
     };
 
     /// The same, but with segments of this size, a snapshot at each, and all that is settled archived.
