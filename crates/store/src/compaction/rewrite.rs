@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use kestrel_lattice::{Acct, BlockStore, Fields, Lattice, LocalBody, Record, Ref, StoredProof};
+use kestrel_sync::bundle::LONGEST_SEGMENT;
 
 use crate::archive::page::{self, Row};
 use crate::archive::{Footer, Writer};
@@ -106,6 +107,10 @@ impl<F: File> Rewrite<F> {
     fn needs_proof(&self, lattice: &Lattice<Log<F>>, at: Ref, record: &Record) -> bool {
         if lattice.is_cheat(record.account) || self.footer.is_settled {
             return lattice.is_cheat(record.account) || !lattice.is_anchored(at);
+        }
+        // A bundle may have only so many blocks of an account under one proof.
+        if lattice.height(record.account) > LONGEST_SEGMENT {
+            return true;
         }
         // Only a block of this segment supersedes it. So every head had its proof when the segment closed, and a
         // bundle can end there; and the segment stays provable if later ones are lost.
