@@ -1,6 +1,7 @@
 //! Whole devices merging, on virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod rig;
 mod uplinks;
 
