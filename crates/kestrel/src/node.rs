@@ -41,7 +41,8 @@ pub struct DeviceArgs {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7780")]
     api: SocketAddr,
     /// Compact the log in segments of this many blocks. For tests, which have few
-    #[arg(long, value_name = "N", hide = true, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
+    #[arg(long, value_name = "N", hide = true, env = "KESTREL_SEGMENT_BLOCKS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     segment_blocks: Option<u32>,
     /// Tell peers that it speaks only this version of the protocol. For tests, which have one build
     #[arg(long, value_name = "N", hide = true)]

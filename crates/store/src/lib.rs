@@ -5,10 +5,10 @@
 //! triplicate. All of them reach their files through a [`Disk`]. `docs/disk-format.md` describes the files.
 
 mod archive;
+#[cfg(feature = "folder")]
+mod bundles;
 mod checksum;
 mod compaction;
-#[cfg(feature = "folder")]
-mod depot;
 mod disk;
 #[cfg(feature = "folder")]
 mod folder;
@@ -19,9 +19,9 @@ mod recovery;
 mod snapshot;
 mod wallet_log;
 
-pub use compaction::Compactor;
 #[cfg(feature = "folder")]
-pub use depot::BundleFolder;
+pub use bundles::BundleFolder;
+pub use compaction::Compactor;
 pub use disk::{Disk, File};
 #[cfg(feature = "folder")]
 pub use folder::{Folder, MappedFile};

@@ -11,10 +11,10 @@ use crate::{Disk, File};
 
 /// Clones are handles on one disk.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Rc<RefCell<Platter>>);
+pub struct MemoryDisk(Rc<RefCell<State>>);
 
 #[derive(Clone, Default)]
-struct Platter {
+struct State {
     files: BTreeMap<String, Content>,
     room: Option<usize>,
     /// How many more changes it takes before it fails.
@@ -28,7 +28,7 @@ struct Content {
     synced: usize,
 }
 
-impl Platter {
+impl State {
     fn burn_fuse(&mut self) -> io::Result<()> {
         self.has_failed |= self.fuse == Some(0);
         if let Some(fuse) = &mut self.fuse {
@@ -52,8 +52,8 @@ impl MemoryDisk {
     /// Lets only so many more changes and syncs happen, or any number. Those after fail and change nothing,
     /// so the disk is left as a crash at that very point would leave it.
     pub fn set_fuse(&self, fuse: Option<u32>) {
-        let mut platter = self.0.borrow_mut();
-        (platter.fuse, platter.has_failed) = (fuse, false);
+        let mut state = self.0.borrow_mut();
+        (state.fuse, state.has_failed) = (fuse, false);
     }
 
     /// Whether a change has failed because of the fuse.
@@ -97,17 +97,17 @@ impl Disk for MemoryDisk {
     }
 
     fn overwrite(&mut self, name: &str, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        let platter = &mut *self.0.borrow_mut();
-        platter.burn_fuse()?;
-        let file = platter.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
+        let state = &mut *self.0.borrow_mut();
+        state.burn_fuse()?;
+        let file = state.files.get_mut(name).ok_or(io::ErrorKind::NotFound)?;
         file.bytes[offset..][..bytes.len()].copy_from_slice(bytes);
         Ok(())
     }
 
     fn remove(&mut self, name: &str) {
-        let platter = &mut *self.0.borrow_mut();
-        if platter.files.contains_key(name) && platter.burn_fuse().is_ok() {
-            platter.files.remove(name);
+        let state = &mut *self.0.borrow_mut();
+        if state.files.contains_key(name) && state.burn_fuse().is_ok() {
+            state.files.remove(name);
         }
     }
 }
@@ -115,8 +115,8 @@ impl Disk for MemoryDisk {
 /// Each bundle is a file that is never synced.
 impl PieceStore for MemoryDisk {
     fn ids(&self) -> Vec<BundleId> {
-        let platter = self.0.borrow();
-        platter.files.keys().filter_map(|file| hex::FromHex::from_hex(file).ok().map(BundleId)).collect()
+        let state = self.0.borrow();
+        state.files.keys().filter_map(|file| hex::FromHex::from_hex(file).ok().map(BundleId)).collect()
     }
 
     fn read(&self, name: BundleId, offset: usize, length: usize) -> Option<Vec<u8>> {
@@ -124,12 +124,12 @@ impl PieceStore for MemoryDisk {
     }
 
     fn write(&mut self, name: BundleId, offset: usize, bytes: &[u8]) -> bool {
-        let platter = &mut *self.0.borrow_mut();
-        if platter.room.is_some_and(|room| room < bytes.len()) {
+        let state = &mut *self.0.borrow_mut();
+        if state.room.is_some_and(|room| room < bytes.len()) {
             return false;
         }
-        platter.room = platter.room.map(|room| room - bytes.len());
-        let file = &mut platter.files.entry(hex::encode(name.0)).or_default().bytes;
+        state.room = state.room.map(|room| room - bytes.len());
+        let file = &mut state.files.entry(hex::encode(name.0)).or_default().bytes;
         file.resize(file.len().max(offset + bytes.len()), 0);
         file[offset..offset + bytes.len()].copy_from_slice(bytes);
         true
@@ -149,9 +149,9 @@ pub struct MemoryFile {
 
 impl MemoryFile {
     fn on_disk(&self, change: impl FnOnce(&mut Content)) -> io::Result<()> {
-        let mut platter = self.disk.0.borrow_mut();
-        platter.burn_fuse()?;
-        platter.files.get_mut(&self.name).map(change);
+        let mut state = self.disk.0.borrow_mut();
+        state.burn_fuse()?;
+        state.files.get_mut(&self.name).map(change);
         Ok(())
     }
 }

@@ -17,10 +17,10 @@ const PREFIX: &str = "wallet-";
 const MARK: [u8; 2] = [0xd1, 0x58];
 /// That of format 2, whose records did not start with a version.
 const UNVERSIONED_MARK: [u8; 2] = [0xd1, 0xa7];
-/// Two bits can flip between one start and the next, and a lost note would let its key pay again.
+/// Two bits can flip between one start and the next, and a lost entry would let its key pay again.
 const COPIES: usize = 3;
 
-/// A file of records. Each is framed by a mark, its length and its CRC, and has the version, two counts and a note.
+/// A file of records. Each is framed by a mark, its length and its CRC, and has the version, two counts and an entry.
 pub struct WalletLog<F> {
     file: F,
     written: u32,
@@ -32,7 +32,7 @@ struct Numbered<T> {
     format: u32,
     number: u32,
     synced: u32,
-    note: T,
+    entry: T,
 }
 
 impl<F: File> WalletLog<F> {
@@ -52,7 +52,7 @@ impl<F: File> WalletLog<F> {
         }
 
         let synced = records.values().map(|(record, _)| record.synced).max().unwrap_or(0);
-        let (mut notes, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
+        let (mut entries, mut written, mut len, mut spares) = (Vec::new(), 0, 0, Vec::new());
         for (record, copies) in records.into_values() {
             if record.number > written.max(synced) {
                 file.truncate(len)?;
@@ -60,30 +60,30 @@ impl<F: File> WalletLog<F> {
             }
             spares.extend(file.bytes()[copies[0].clone()].repeat(COPIES.saturating_sub(copies.len())));
             (written, len) = (record.number + 1, copies.iter().fold(len, |len, copy| len.max(copy.end)));
-            notes.push(record.note);
+            entries.push(record.entry);
         }
-        // A note that has lost a copy gets another, if there is room.
+        // An entry that has lost a copy gets another, if there is room.
         if !spares.is_empty() {
             _ = file.append(&spares);
         }
         // What a killed process wrote may still be only in the page cache.
         let mut log = Self { file, written, synced: 0 };
         log.sync()?;
-        Ok((log, notes))
+        Ok((log, entries))
     }
 
-    /// Adds a note. After an error it was not added, and never will be.
-    pub fn write(&mut self, note: &impl Serialize) -> io::Result<()> {
-        let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, note };
-        let note = postcard::to_stdvec(&record).map_err(io::Error::other)?;
-        let len = u16::try_from(note.len()).map_err(io::Error::other)?;
-        let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&note).to_le_bytes(), &note].concat();
+    /// Adds an entry. After an error it was not added, and never will be.
+    pub fn write(&mut self, entry: &impl Serialize) -> io::Result<()> {
+        let record = Numbered { format: FORMAT, number: self.written, synced: self.synced, entry };
+        let bytes = postcard::to_stdvec(&record).map_err(io::Error::other)?;
+        let len = u16::try_from(bytes.len()).map_err(io::Error::other)?;
+        let frame = [&MARK[..], &len.to_le_bytes(), &crc32fast::hash(&bytes).to_le_bytes(), &bytes].concat();
         self.file.append(&frame.repeat(COPIES))?;
         self.written += 1;
         Ok(())
     }
 
-    /// Makes every note durable. After an error the caller must stop.
+    /// Makes every entry durable. After an error the caller must stop.
     pub fn sync(&mut self) -> io::Result<()> {
         if std::mem::replace(&mut self.synced, self.written) < self.written { self.file.sync() } else { Ok(()) }
     }
@@ -108,6 +108,6 @@ pub fn check_format(disk: &mut impl Disk, names: &[String]) -> Result<(), Error>
 fn unframe(bytes: &[u8], mark: [u8; 2]) -> Option<(&[u8], &[u8])> {
     let (len, rest) = bytes.strip_prefix(&mark)?.split_first_chunk()?;
     let (crc, rest) = rest.split_first_chunk()?;
-    let (note, rest) = rest.split_at_checked(u16::from_le_bytes(*len).into())?;
-    (!note.is_empty() && crc32fast::hash(note) == u32::from_le_bytes(*crc)).then_some((note, rest))
+    let (record, rest) = rest.split_at_checked(u16::from_le_bytes(*len).into())?;
+    (!record.is_empty() && crc32fast::hash(record) == u32::from_le_bytes(*crc)).then_some((record, rest))
 }

@@ -61,9 +61,9 @@ fn any_flipped_bit_is_noticed() {
     let (fixture, mut disk) = (Fixture::new(1), MemoryDisk::default());
     let digests = fill(&mut disk, &fixture);
     for bit in 0..size(&disk) * 8 {
-        let mut rotten = disk.copy();
-        rotten.tamper(|_, bytes, _| bytes[bit / 8] ^= 1 << (bit % 8));
-        let lattice = open(&mut rotten, &fixture);
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| bytes[bit / 8] ^= 1 << (bit % 8));
+        let lattice = open(&mut damaged, &fixture);
         assert!(digests[..digests.len() - 1].contains(&lattice.digest()) && lattice.store().dropped() > 0);
         assert!(!lattice.store().is_caught_up() || bit / 8 >= size(&disk) - 8, "only the last mark looks like a tear");
     }
@@ -101,13 +101,13 @@ fn a_wallet_log_loses_nothing_to_a_flipped_bit_or_a_torn_note() {
     let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
     [1u64, 300, 70_000].iter().for_each(|note| log.write(note).unwrap());
     for bit in 0..size(&disk) * 8 {
-        let mut rotten = disk.copy();
-        rotten.tamper(|_, bytes, _| {
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| {
             bytes[bit / 8] ^= 1 << (bit % 8);
             bytes.extend_from_within(..bit % 9);
         });
-        WalletLog::open::<u64>(&mut rotten, &owner).unwrap().0.write(&5u64).unwrap();
-        assert_eq!(WalletLog::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300, 70_000, 5]);
+        WalletLog::open::<u64>(&mut damaged, &owner).unwrap().0.write(&5u64).unwrap();
+        assert_eq!(WalletLog::open::<u64>(&mut damaged, &owner).unwrap().1, [1, 300, 70_000, 5]);
     }
 }
 
@@ -138,15 +138,15 @@ fn a_wallet_log_ends_at_a_hole_unless_it_had_been_synced() {
 }
 
 #[test]
-fn a_wallet_log_loses_nothing_to_any_two_spoiled_bytes() {
+fn a_wallet_log_loses_nothing_to_any_two_damaged_bytes() {
     let (owner, mut disk) = (Fixture::new(1).address(1), MemoryDisk::default());
     let (mut log, _) = WalletLog::open::<u64>(&mut disk, &owner).unwrap();
     [1u64, 300].iter().for_each(|note| log.write(note).unwrap());
     log.sync().unwrap();
     for (first, second) in (0..size(&disk)).flat_map(|first| (0..first).map(move |second| (first, second))) {
-        let mut rotten = disk.copy();
-        rotten.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
-        assert_eq!(WalletLog::open::<u64>(&mut rotten, &owner).unwrap().1, [1, 300]);
+        let mut damaged = disk.copy();
+        damaged.tamper(|_, bytes, _| [first, second].iter().for_each(|at| bytes[*at] ^= 1));
+        assert_eq!(WalletLog::open::<u64>(&mut damaged, &owner).unwrap().1, [1, 300]);
     }
 }
 

@@ -25,7 +25,8 @@ fn anchor_some(mesh: &mut Mesh, round: u32) {
 #[test]
 fn an_archive_serves_an_empty_peer_an_old_one_and_one_that_has_forked_a_range_of_checkpoints_at_a_time() {
     let (whole, forked) = (SHARED.trade(0..50, 4000), SHARED.trade(45..60, 200));
-    for (peer, bundle_blocks) in [(None, 1500), (Some(&*SHARED), Config::DEFAULT.bundle_blocks), (Some(&forked), 1500)] {
+    for (peer, bundle_blocks) in [(None, 1500), (Some(&*SHARED), Config::DEFAULT.bundle_blocks), (Some(&forked), 1500)]
+    {
         let mut mesh = Mesh::new(&[Some(&whole), peer]);
         let config = Config { large_blocks: 400, slice_blocks: 500, bundle_blocks, ..Config::DEFAULT };
         mesh.phones.iter_mut().for_each(|phone| phone.set_config(config.with_segments_of(1000)));

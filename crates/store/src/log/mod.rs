@@ -42,7 +42,7 @@ pub struct Log<F> {
 }
 
 impl<F: File> Log<F> {
-    /// Opens or starts the log of `network`, and repairs or cuts off whatever a crash or the disk has spoiled.
+    /// Opens or starts the log of `network`, and repairs or cuts off whatever a crash or the disk has damaged.
     /// A folder of another format or network is refused, and left as it was.
     pub fn open(disk: &mut impl Disk<File = F>, network: &Network) -> Result<Self, Error> {
         let mut found = recovery::find(disk, true)?;
