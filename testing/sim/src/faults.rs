@@ -111,6 +111,8 @@ pub(crate) fn describe(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> String {
         Action::Wipe => "wiped",
         Action::Restore => "wiped, and restored from its phrase",
         Action::Corrupt => "killed, and a bit flipped on its disk",
+        Action::RestoreBackup => "to be restored from a backup of this moment",
+        Action::RollBackBoth => "to have both disks rolled back to this moment",
         Action::KillPrimary => "its primary database server is killed",
         Action::FreezePrimary => "its primary database server is frozen",
         Action::PayGrants => "pays grants, and is interrupted five times",
@@ -143,6 +145,7 @@ pub(crate) async fn happen(mesh: &Mesh, fault: &Fault, nodes: &[usize]) -> Resul
         }
         Action::Corrupt => block_in_place(|| mesh.flip_a_bit(node))?,
         Action::KillPrimary | Action::FreezePrimary => return mesh.fail_primary(fault).await,
+        Action::RestoreBackup | Action::RollBackBoth => return mesh.take_ledger_back(fault).await,
         Action::PayGrants => return mesh.pay_grants(node).await,
         Action::RollBack => {
             let old = block_in_place(|| mesh.back_up(node, disk))?;

@@ -3,7 +3,6 @@
 use std::fmt::Write;
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use anyhow::{Result, ensure};
 use rand::SeedableRng;
@@ -43,7 +42,9 @@ impl Mesh {
 
         let (file, backup) = (self.folder.join("grants.csv"), block_in_place(|| self.back_up(agency, Disk::Main))?);
         let money = 3 * rows.iter().map(|(_, cents)| cents).sum::<u64>();
-        block_in_place(|| machine::output(self.client("mint", agency).args([&money.to_string(), "--name", "appeal"])))?;
+        block_in_place(|| {
+            machine::output(self.command_on("mint", agency).args([&money.to_string(), "--name", "appeal"]))
+        })?;
         let mut was_killed_midway = false;
         for (turn, fault) in (1..).zip(faults) {
             // The file grows, so that each fault finds unpaid rows, and its order changes.
@@ -62,7 +63,7 @@ impl Mesh {
     async fn run_grants(&self, agency: usize, file: &Path, fault: Option<Interruption>, backup: &Path) -> Result<bool> {
         let ready = || async { self.status(agency).await.told.filter(|told| told.is_signing()) };
         let enough = until(PATIENCE_SECONDS, "the agency to sign", ready).await?.blocks + ROWS_BEFORE_A_FAULT;
-        let (log, mut command) = (self.open_log("grants")?, self.client("grants", agency));
+        let (log, mut command) = (self.open_log("grants")?, self.command_on("grants", agency));
         command.arg(file).args(["--programme", "May", "--pay", "--skip-faults"]);
         let mut child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
         let is_early = || async { self.status(agency).await.told.is_none_or(|told| told.blocks < enough) };
@@ -81,11 +82,5 @@ impl Mesh {
         let status = until(PATIENCE_SECONDS, "`kestrel grants` to end", ended).await?;
         self.record(agency, Event::Note { what: format!("`kestrel grants` ended with {status}, after {fault:?}") });
         self.restart(agency).map(|()| is_midway)
-    }
-
-    fn client(&self, subcommand: &str, node: usize) -> Command {
-        let mut command = self.launcher.command(subcommand);
-        command.arg("--data").arg(self.disk(node, Disk::Main));
-        command
     }
 }

@@ -69,6 +69,8 @@ pub struct Plan {
     pub mirror: bool,
     /// The script that runs the ledgers' database, if that is PostgreSQL.
     pub postgres: Option<PathBuf>,
+    /// More flags for every process.
+    pub flags: Vec<String>,
     /// What the valleys signed apart.
     pub backlog: Option<Backlog>,
     joined: BTreeSet<[usize; 2]>,
@@ -119,6 +121,7 @@ impl Plan {
             mirror: topology.mirror && topology.postgres.is_none(),
             postgres: topology.postgres.clone(),
             backlog: None,
+            flags: topology.flags.clone(),
             joined: BTreeSet::new(),
         };
         let mut villages = vec![Vec::new(); valleys * each];

@@ -77,6 +77,8 @@ pub struct Topology {
     pub bridges: usize,
     /// Whether the ledger keeps a second copy of its log.
     pub mirror: bool,
+    /// More flags for every node and ledger.
+    pub flags: Vec<String>,
     /// A script that runs replicated PostgreSQL. Two ledger processes then share that database.
     pub postgres: Option<PathBuf>,
     /// On many machines, each of these targets has one to itself.
@@ -245,6 +247,10 @@ pub enum Action {
     Restore,
     /// SIGKILL, then a restart with one bit flipped in one file.
     Corrupt,
+    /// `kestrel backup`, and run on; then SIGKILL, lose both of the ledger's disks, and `kestrel restore`.
+    RestoreBackup,
+    /// The same, but both folders are copied and put back by hand, so that nothing tells the ledger.
+    RollBackBoth,
     /// End the database's primary server, then start it again.
     KillPrimary,
     /// Stop it without closing its connections, then wake it.
@@ -307,6 +313,7 @@ impl Default for Topology {
             newcomers: 0,
             agency: false,
             line: false,
+            flags: Vec::new(),
             postgres: None,
             gateways: 2,
             cheats: 0,

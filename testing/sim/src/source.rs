@@ -16,8 +16,8 @@ macro_rules! built_in {
 pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "story" "steady" "flood" "walker" "chaos" "chaos-far"
     "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy"
-    "gateway-storm" "higher-hash" "ledger-disks" "drain" "grants" "failover" "failover-bulk"
-    "merge" "merge-wipe" "returning-valley" "far" "far-bulk"
+    "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
+    "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
 );
 
@@ -128,6 +128,9 @@ fn check(fault: &Fault, plan: &Plan, scenario: &Scenario) -> Result<()> {
             ensure!(nodes.iter().all(|&node| plan.twin(node).is_some()), "the target must be a cheat");
         }
         Action::KillPrimary | Action::FreezePrimary => ensure!(plan.postgres.is_some(), "there is no `postgres`"),
+        Action::RestoreBackup | Action::RollBackBoth => {
+            ensure!(nodes == [Plan::LEDGER] && plan.mirror, "the target must be a ledger with a mirror");
+        }
         Action::PayGrants => {
             ensure!(nodes.iter().all(|&node| plan.nodes[node].role == Role::Agency), "the target must be the agency");
         }

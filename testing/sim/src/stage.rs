@@ -1,12 +1,14 @@
 //! Faults that take several steps: double spends, and disks that are destroyed at the worst moment.
 
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context, Result, ensure};
 use tokio::task::block_in_place;
 
 use crate::client::{sleep, until};
 use crate::history::{Paid, Verdict};
+use crate::machine;
 use crate::mesh::{Disk, Mesh};
 use crate::plan::{Node, Plan};
 use crate::scenario::{Action, Fault};
@@ -156,6 +158,26 @@ impl Mesh {
         let answered =
             || async { Some(self.pay_once(phone, &first).await.status).filter(|status| ![0, 503].contains(status)) };
         until(STEP_SECONDS, "an answer to the retry", answered).await.map(drop)
+    }
+
+    /// Takes every copy of the ledger's database back in time, so that only its gateways know what it has signed.
+    pub(crate) async fn take_ledger_back(&self, fault: &Fault) -> Result<()> {
+        let (ledger, backup) = (Plan::LEDGER, self.folder.join(format!("backup-{}", fault.at)));
+        let run = |verb| machine::output(self.command_on(verb, ledger).arg(&backup)).map(drop);
+        let copies = block_in_place(|| match fault.action {
+            Action::RestoreBackup => run("backup").map(|()| [None, None]),
+            _ => Ok([Some(self.back_up(ledger, Disk::Main)?), Some(self.back_up(ledger, Disk::Mirror)?)]),
+        })?;
+        sleep(fault.lasts).await;
+        self.was_taken_back.store(true, SeqCst);
+        block_in_place(|| {
+            self.replace_disk(ledger, Disk::Main, copies[0].as_deref())?;
+            self.replace_disk(ledger, Disk::Mirror, copies[1].as_deref())?;
+            if fault.action == Action::RestoreBackup {
+                run("restore")?;
+            }
+            self.restart(ledger)
+        })
     }
 
     /// Kills or freezes the database's primary server, and brings it back as a standby.

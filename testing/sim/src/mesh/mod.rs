@@ -10,9 +10,9 @@ mod processes;
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -54,7 +54,9 @@ pub struct Mesh {
     pub(crate) images: Mutex<Vec<DiskImage>>,
     copies: AtomicUsize,
     relays: Relays,
-    pub(crate) launcher: Launcher,
+    launcher: Launcher,
+    /// Whether the ledger has been given an old database on purpose, which it then rightly logs.
+    pub(crate) was_taken_back: AtomicBool,
     pub(crate) database: Option<Database>,
 }
 
@@ -136,6 +138,7 @@ impl Mesh {
             forge_folder: forged,
             first_cut: None,
             database: None,
+            was_taken_back: AtomicBool::new(false),
             network: Mutex::new(Network::whole(sockets.len())),
             images: Mutex::default(),
             copies: AtomicUsize::new(0),
@@ -180,6 +183,13 @@ impl Mesh {
             return locked(&self.devices[node].token).clone();
         }
         Some(fs::read_to_string(self.disk(node, Disk::Main).join("api-token")).ok()?.trim().to_owned())
+    }
+
+    /// A `kestrel` command on the node's data folder.
+    pub(crate) fn command_on(&self, subcommand: &str, node: usize) -> Command {
+        let mut command = self.launcher.command(subcommand);
+        command.arg("--data").arg(self.disk(node, Disk::Main));
+        command
     }
 
     fn network_file(&self) -> PathBuf {

@@ -14,8 +14,9 @@ use crate::history::Event;
 use crate::locked;
 use crate::plan::{Plan, Role};
 
+const ALARMS: [&str; 2] = ["ALARM", "panicked"];
 /// A ledger makes good what its database has lost, so only its log shows that.
-const ALARMING_WORDS: [&str; 3] = ["ALARM", "panicked", "the database lacks"];
+const LOST_CHECKPOINTS: &str = "the database lacks";
 const STOP_WITHIN: Duration = Duration::from_secs(60);
 
 impl Mesh {
@@ -30,7 +31,7 @@ impl Mesh {
         let (mut command, socket) =
             (self.launcher.command(if is_ledger(node) { "ledger" } else { "node" }), self.api(node).to_string());
         command.arg("--network").arg(self.network_file()).arg("--key").arg(self.key_file(node));
-        command.args(self.database_flag(node));
+        command.args(self.database_flag(node)).args(&self.plan.flags);
         command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));
@@ -114,9 +115,11 @@ impl Mesh {
                 self.record(node, Event::Trouble { what: format!("SIGTERM did not stop it cleanly ({status})") });
             }
         }
+        let alarms =
+            Vec::from_iter(ALARMS.into_iter().chain((!self.was_taken_back.load(SeqCst)).then_some(LOST_CHECKPOINTS)));
         for node in self.here() {
             let log = String::from_utf8_lossy(&fs::read(self.log(self.name(node))).unwrap_or_default()).into_owned();
-            if let Some(line) = log.lines().find(|line| ALARMING_WORDS.iter().any(|words| line.contains(words))) {
+            if let Some(line) = log.lines().find(|line| alarms.iter().any(|words| line.contains(words))) {
                 self.record(node, Event::Trouble { what: format!("logged: {line}") });
             }
         }
