@@ -22,6 +22,8 @@ pub(crate) struct Inbox {
     due: BTreeSet<(Acct, Ref)>,
     /// The lattice's revisions and its last checkpoint. Nothing else makes an old send worth claiming.
     as_of: (u64, u64),
+    /// [`Lattice::resets`]. After a new ledger key, even an anchored claim may have lost.
+    resets: u32,
 }
 
 impl Inbox {
@@ -47,6 +49,9 @@ impl Inbox {
     }
 
     fn refresh(&mut self, lattice: &Lattice<impl BlockStore>, owner: Acct) {
+        if self.resets != lattice.resets() {
+            *self = Self { resets: lattice.resets(), ..Self::default() };
+        }
         let now = (lattice.revisions(), lattice.last_checkpoint().0);
         if std::mem::replace(&mut self.as_of, now) != now {
             self.open.retain(|(_, send)| match lattice.claim(*send) {

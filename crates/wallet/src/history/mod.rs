@@ -130,6 +130,8 @@ pub struct History {
     money: Money,
     /// What was lost in the payments that are not among those.
     lost_in_closed: u64,
+    /// [`Lattice::resets`]. After a new ledger key, even a final payment may have changed.
+    resets: u32,
     version: u64,
 }
 
@@ -151,6 +153,7 @@ impl History {
             unsettled,
             money,
             lost_in_closed: 0,
+            resets: 0,
             version: 0,
         }
     }
@@ -193,6 +196,9 @@ impl History {
 
     /// Brings the payments that can change up to date. Blocks below `durable` are on this device's disk.
     pub fn review(&mut self, lattice: &Lattice<impl BlockStore>, durable: u32, wallet: &Wallet) {
+        if std::mem::replace(&mut self.resets, lattice.resets()) != lattice.resets() {
+            (self.unsettled, self.lost_in_closed) = ((0..self.entries.len() as u32).collect(), 0);
+        }
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let entry = &mut self.entries[*number as usize];

@@ -1,6 +1,6 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, Body};
+use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor};
 use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{LogEntry, Receipt, Wallet};
@@ -143,4 +143,31 @@ fn a_history_that_is_begun_late_has_the_same_payments() {
         history.entries().iter().map(|entry| (entry.at, entry.turn, entry.state)).collect::<Vec<_>>()
     });
     assert_eq!((payments[0].len(), &payments[0]), (13, &payments[1]));
+}
+
+#[test]
+fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again() {
+    let mut town = Town::new(&[60, 0, 5]);
+    let (mut history, mut stall) = (History::new(town.account(2)), wallet(&town, 2));
+    let (after, prev) = town.lattice.last_checkpoint();
+    town.send(3, 2, 5);
+    claim_all(&mut town, &mut stall);
+    let (claim, paid) = (town.heads[2], town.send(1, 2, 60));
+    claim_all(&mut town, &mut stall);
+    town.anchor();
+    claim_all(&mut town, &mut stall);
+    assert_eq!(look(&town, &mut history, &stall, u32::MAX).state.stage(), Stage::Final);
+
+    // The other side of the equivocation has a rival of the payment, and one of her first claim.
+    town.fork(1, &paid, true);
+    town.fork(2, &claim, true);
+    let (network, key) = (&town.fixture.network, town.fixture.key(99));
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(network, &town.keys[0], 1, successor)));
+    let mut carrier = Checkpoint { handover, ..Checkpoint::sign(network, &key, after + 1, prev, Vec::new()) };
+    carrier.signature = key.sign(Domain::Checkpoint, &carrier.hash(network));
+    town.lattice.insert_checkpoint(&carrier);
+    town.lattice.update();
+    assert_eq!(look(&town, &mut history, &stall, u32::MAX).state.stage(), Stage::Rejected);
+    assert_eq!((claim_all(&mut town, &mut stall), town.lattice.balance(town.account(2))), (1, 5));
 }

@@ -90,7 +90,7 @@ function row(payment) {
     h("a.row", { href: to("payment", { id }) },
       faceOf(payment.with),
       h("div.grow", {},
-        h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered")),
+        h("div.row.line", {}, h("bdi.who", {}, nameOf(payment.with)), h("span.sums", {}, sum(amount), name === "rejected" && moved > 0 && sum(moved, ".recovered"))),
         h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
