@@ -27,6 +27,12 @@ impl<D: Disk> Device<D> {
         self.compaction.compactor.has_work(&self.lattice, &self.config)
     }
 
+    /// Syncs, and prepares for a quick start. Call it last of all, at a clean stop.
+    pub fn close(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.compaction.compactor.save(&mut self.disk, &mut self.lattice, &self.config)
+    }
+
     /// Does one slice, if it is time for one. The log must have just been committed.
     pub(super) fn compact(&mut self) -> io::Result<()> {
         if self.is_admitting() {

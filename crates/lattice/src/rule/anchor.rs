@@ -4,6 +4,7 @@
 //! final from then on. A receive adds to that balance when both it and its source are anchored.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 
 use super::Lattice;
 use super::effect::Outcome;
@@ -50,12 +51,18 @@ impl<S: BlockStore> Lattice<S> {
             Some(Obstacle::Contradiction) => return None,
             None => {}
         }
+        self.prefetch(attempt.held.iter().skip(attempt.branches.len()).take_while(|at| at.0 < self.len()).take(256));
         let may_skip = self.is_switching() || self.network.is_repeat(attempt.checkpoint.number);
         for index in attempt.branches.len()..attempt.held.len() + attempt.checkpoint.heads.len() {
-            let head = attempt.held.get(index).copied().map(Ok).unwrap_or_else(|| {
-                let id = attempt.checkpoint.heads[index - attempt.held.len()];
-                self.find(&id).ok_or(Obstacle::Missing(id))
-            });
+            let head = match attempt.held.get(index) {
+                Some(at) if at.0 < self.len() => Ok(*at),
+                // A replay can meet a checkpoint before heads that arrived after it.
+                Some(at) => Err(Obstacle::Missing(self.id(*at))),
+                None => {
+                    let id = attempt.checkpoint.heads[index - attempt.held.len()];
+                    self.find(&id).ok_or(Obstacle::Missing(id))
+                }
+            };
             let branch = head.and_then(|head| match self.branch_to(head) {
                 Err(Obstacle::Contradiction) if may_skip => Ok((self.fields(head).account, Vec::new())),
                 branch => branch,
@@ -64,6 +71,18 @@ impl<S: BlockStore> Lattice<S> {
         }
         attempt.branches.retain(|(_, branch)| !branch.is_empty() && !self.is_switching());
         Some(self.anchor(&attempt.branches))
+    }
+
+    /// Waits for these blocks' accounts to come from memory all at once. Anchoring would wait for each in turn.
+    fn prefetch<'a>(&self, heads: impl Iterator<Item = &'a Ref>) {
+        let accounts: Vec<Acct> = heads.map(|head| self.fields(*head).account).collect();
+        black_box(
+            accounts
+                .iter()
+                .map(|it| self.of(*it))
+                .fold(0, |sum, it| sum ^ it.settled_balance ^ u64::from(it.anchored ^ it.chain.len())),
+        );
+        black_box(accounts.iter().filter_map(|account| self.unanchored(*account).first()).max());
     }
 
     fn branch_to(&self, mut at: Ref) -> Result<(Acct, Vec<Ref>), Obstacle> {

@@ -182,6 +182,9 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Ends the wait for any missing id at these places, which have been anchored to other blocks.
     pub(super) fn bury_missing(&mut self, account: Acct, places: Range<u32>) {
+        if self.claims.of_missing.is_empty() {
+            return;
+        }
         let account = self.address(account);
         let first_at = |seq| (BlockId { account, seq, hash: Hash::default() }, Acct(0));
         let dead = self.claims.of_missing.extract_if(first_at(places.start)..first_at(places.end), |_, _| true);

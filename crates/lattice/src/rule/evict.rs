@@ -12,6 +12,8 @@ use crate::{BlockStore, LocalBody, Ref};
 const LONGEST_SEARCH: u32 = 256;
 /// A replay meets blocks long before their checkpoints, so it evicts only when so many later ones are final too.
 const REPLAY_MARGIN: u32 = 1 << 18;
+/// A replay leaves up to this many to be evicted after the start, which is then quicker.
+const REPLAY_BACKLOG: u32 = 1 << 22;
 
 impl<S: BlockStore> Lattice<S> {
     /// Whether the store has archived blocks that [`Lattice::evict`] has yet to look at.
@@ -30,7 +32,8 @@ impl<S: BlockStore> Lattice<S> {
     }
 
     pub(super) fn evict_during_replay(&mut self) {
-        (self.evicted()..self.evictable(REPLAY_MARGIN)).for_each(|at| self.evict_next(Ref(at)));
+        (self.evicted()..self.evictable(REPLAY_MARGIN).saturating_sub(REPLAY_BACKLOG))
+            .for_each(|at| self.evict_next(Ref(at)));
     }
 
     fn evictable(&self, margin: u32) -> u32 {

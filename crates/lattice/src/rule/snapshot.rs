@@ -150,7 +150,8 @@ pub(super) fn put_ascending(out: &mut Vec<u8>, numbers: impl ExactSizeIterator<I
 
 pub(super) fn take_ascending<T>(bytes: &mut &[u8], wrap: impl Fn(u32) -> T) -> Option<Vec<T>> {
     let len = take::<u32>(bytes)? as usize;
-    let (mut numbers, mut last) = (Vec::with_capacity(len.min(bytes.len())), 0u32);
+    // With no room to spare, every chain would be copied when its next block is replayed.
+    let (mut numbers, mut last) = (Vec::with_capacity(len.min(bytes.len()) * 9 / 8 + 4), 0u32);
     for _ in 0..len {
         last = last.wrapping_add(take(bytes)?);
         numbers.push(wrap(last));

@@ -26,20 +26,26 @@ pub fn check(folder: &Path) {
     let start = |cache: &str| {
         let began = Instant::now();
         let mut device = crate::open(&node, &fixture);
+        // This finds the owner's unclaimed payments. It is too early for compaction.
         device.flush(Duration::ZERO).unwrap();
         let (took, replayed) = (began.elapsed(), device.lattice().visits());
         println!("start, {cache}: {took:.2?}, with {replayed} steps of the rule and {} MB of heap", take(&MOST_HEAP));
         device
     };
     gauges::drop_cache(&node);
-    drop(start("files not cached"));
-    let mut device = start("files cached");
+    drop(start("after a crash, files not cached"));
+    let (mut device, began) = (start("after a crash, files cached"), Instant::now());
+    device.close().unwrap();
+    println!("a clean stop: {:.2?}", began.elapsed());
+    drop(device);
+    gauges::drop_cache(&node);
+    drop(start("after a clean stop, files not cached"));
+    let mut device = start("after a clean stop, files cached");
     let expected: Expected = postcard::from_bytes(&std::fs::read(folder.join("expected")).unwrap()).unwrap();
     check_accounts(device.lattice(), &expected);
     look_up(device.lattice(), &expected);
     dump(device.lattice());
     serve(device.lattice(), &fixture, expected.accounts.len() as u32, &folder.join("peer"));
-    // This is never committed, so the check can be run again.
     device.admit(|lattice| cheat_on_old_blocks(lattice, &expected));
 }
 

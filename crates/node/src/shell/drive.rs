@@ -133,7 +133,7 @@ impl Driver {
             let sleep = wake_at.into_iter().flatten().min().map_or(Duration::MAX, |at| at.saturating_sub(now));
             let woken = tokio::select! {
                 biased;
-                () = self.stop.notified() => return self.device.sync(),
+                () = self.stop.notified() => return self.device.close(),
                 Some(finished) = finished.recv() => Woken::Job(finished),
                 Some(call) = self.calls.recv() => Woken::Call(call),
                 Some(event) = self.inbox.next(is_patient) => Woken::Link(event),

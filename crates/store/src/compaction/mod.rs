@@ -94,6 +94,24 @@ impl<F: File> Compactor<F> {
         Ok(())
     }
 
+    /// Writes a snapshot at once, unless the last is recent. That makes the start after a clean stop quick.
+    pub fn save(
+        &mut self,
+        disk: &mut impl Disk<File = F>,
+        lattice: &mut Lattice<Log<F>>,
+        config: &Config,
+    ) -> io::Result<()> {
+        let config = Config { snapshot_blocks: config.snapshot_blocks.div_ceil(4), ..*config };
+        let is_due = |this: &Self, lattice: &_| matches!(this.due(lattice, &config), Some(Due::Snapshot));
+        if is_due(self, lattice) && !matches!(self.job, Some(Job::Snapshot(_))) {
+            self.job = None;
+        }
+        while matches!(self.job, Some(Job::Snapshot(_))) || is_due(self, lattice) {
+            self.step(disk, lattice, &config)?;
+        }
+        Ok(())
+    }
+
     fn due(&self, lattice: &Lattice<Log<F>>, config: &Config) -> Option<Due> {
         let (log, blocks) = (lattice.store(), lattice.len());
         if blocks < self.retry_at || !log.is_committed() {

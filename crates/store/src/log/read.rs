@@ -1,7 +1,7 @@
 //! The log as a [`BlockStore`]. Each read finds its segment, and hides whether that has been compacted.
 
 use kestrel_lattice::{
-    Acct, Address, Aggregate, Block, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, StoredProof,
+    Acct, Address, Aggregate, Block, BlockId, BlockStore, Checkpoint, Fields, Hash, LocalBody, Record, Ref, StoredProof,
 };
 
 use super::entry::{self, RECORD, Tag, UNIT};
@@ -173,7 +173,10 @@ impl<F: File> BlockStore for Log<F> {
 
     fn checkpoint(&self, index: u32) -> Checkpoint {
         let stored = self.stored_checkpoint(index);
-        let mut heads: Vec<_> = stored.held().map(|at| self.id(at)).collect();
+        // Addresses lie far apart. In a loop of their own, they come from memory together.
+        let records: Vec<Record> = stored.held().map(|at| self.record(at)).collect();
+        let id = |it: &Record| BlockId { account: self.address(it.account), seq: it.seq, hash: it.hash };
+        let mut heads: Vec<BlockId> = records.iter().map(id).collect();
         heads.sort_unstable();
         if heads.is_empty() { stored.checkpoint } else { Checkpoint { heads, ..stored.checkpoint } }
     }

@@ -70,7 +70,13 @@ pub fn history(fixture: &Fixture, seed: u64, steps: u32) -> Vec<Item> {
             insert(&mut ledger, &items[items.len() - 1]);
         }
     }
-    // Now and then a receive comes before its send.
+    // Now and then a checkpoint comes before the blocks that it anchors.
+    for at in (60..items.len()).step_by(3) {
+        if let Item::Checkpoint(_) = items[at] {
+            items[at - 45..=at].rotate_right(1);
+        }
+    }
+    // And a receive before its send.
     for at in (ACCOUNTS as usize + 1..items.len()).step_by(3) {
         if let [Item::Block(send, _), Item::Block(receive, _)] = &items[at - 1..=at]
             && receive.source_id() == Some(fixture.network.id(send))
