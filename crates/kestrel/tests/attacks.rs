@@ -3,7 +3,7 @@
 
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
-use kestrel_lattice::{Address, BlockId, Body, Hash};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Hash};
 use kestrel_node::Message;
 use kestrel_sync::Run;
 use kestrel_sync::gossip::{self, Name};
@@ -245,4 +245,26 @@ fn books_with_dead_and_invented_sources_pass_the_audit_and_restore_the_ledger() 
     is_applied_for_good(&[&ledger], &paid);
     let gateway = cluster.start(1, &[0]);
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
+}
+
+/// A cheat can show a node a true checkpoint, and keep back a block that it names.
+#[test]
+fn a_checkpoint_that_cannot_be_counted_shows_in_the_status_the_metrics_and_the_log() {
+    let cluster = cluster();
+    let (phone, neighbour) = (cluster.start(1, &[]), cluster.start(2, &[1]));
+    let (cheat, ledger) = (Cheat::new(&cluster, CHEAT), cluster.member(0));
+    let (head, withheld) = cheat.sign(&cheat.head, vec![send(cheat.head.account, 1, 0)]);
+    let checkpoint = Checkpoint::sign(&ledger.network, &ledger.identity.key, 1, Hash::default(), vec![head]);
+    cheat.tell(&phone, &Message::Gossip(gossip::Message::Checkpoints(vec![checkpoint])));
+    eventually("it is reported", || phone.status()["uncounted_checkpoint"] == 1);
+    assert_eq!(phone.status()["caught_up"], false);
+    assert!(
+        phone.metrics().contains("kestrel_uncounted_checkpoint 1\n")
+            && phone.metrics().contains("kestrel_caught_up 0\n")
+    );
+    assert!(phone.log().contains("cannot be counted"));
+
+    cheat.give(&neighbour, [withheld]);
+    eventually("both count it", || [&phone, &neighbour].iter().all(|node| node.status()["checkpoint"] == 1));
+    assert!(phone.status()["uncounted_checkpoint"].is_null() && phone.status()["caught_up"] == true);
 }

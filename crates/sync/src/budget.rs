@@ -18,8 +18,8 @@ const BRANCH: u64 = 256;
 /// An aggregate of one's own takes as much disk as this many blocks.
 const AGGREGATE: u64 = 64;
 /// Lost and waiting blocks stay on the heap for good. Past this many, all of an account's blocks cost so much more.
-const CLUTTER: usize = 1 << 17;
-const CLUTTERED: u64 = 64;
+const MOST_UNSETTLED: usize = 1 << 17;
+const CROWDED_PRICE: u64 = 64;
 
 /// The budgets of all keys. They start afresh with the process.
 pub struct Budgets {
@@ -97,5 +97,8 @@ fn is_agency<S: BlockStore>(lattice: &Lattice<S>, key: &Address) -> bool {
 }
 
 fn price<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> u64 {
-    if lattice.others(account).nth(CLUTTER).is_some() { CLUTTERED } else { 1 }
+    let waiting = lattice.waiting().filter(|at| lattice.fields(*at).account == account && lattice.is_winner(*at));
+    // The count takes a pass over all waiting blocks, so it is made only when they are many.
+    let waiting = waiting.take(if lattice.waiting().len() > MOST_UNSETTLED / 2 { usize::MAX } else { 0 });
+    if lattice.others(account).chain(waiting).nth(MOST_UNSETTLED).is_some() { CROWDED_PRICE } else { 1 }
 }

@@ -211,8 +211,8 @@ fn pack(lattice: &Lattice<impl BlockStore>, after: u64, was_gossiped: impl Fn(Re
     let mut blocks: Vec<Ref> = lattice.anchored_since(after)?.collect();
     blocks.sort_unstable();
     let gossiped = blocks.iter().filter(|at| was_gossiped(**at) && lattice.signed(**at).is_some());
-    let heads: BTreeMap<_, _> = gossiped.map(|at| (lattice.record(*at).account, *at)).collect();
-    blocks.retain(|at| heads.get(&lattice.record(*at).account).is_none_or(|head| at > head));
+    let heads: BTreeMap<_, _> = gossiped.map(|at| (lattice.fields(*at).account, *at)).collect();
+    blocks.retain(|at| heads.get(&lattice.fields(*at).account).is_none_or(|head| at > head));
     Some(
         Draft::extract(
             lattice,

@@ -60,7 +60,7 @@ impl Run {
 
     /// The blocks from sequence number `from` to `last`, or the last [`Run::PAGE`] of them, with the proof of `last`.
     pub fn ending_at(lattice: &Lattice<impl BlockStore>, last: Ref, from: u32) -> Self {
-        let length = (lattice.record(last).seq.saturating_sub(from) + 1).min(Self::PAGE);
+        let length = (lattice.fields(last).seq.saturating_sub(from) + 1).min(Self::PAGE);
         let blocks: Vec<Block> = lattice.lineage(last).take(length as usize).map(|at| lattice.block(at)).collect();
         let Block { account, seq, prev, .. } = blocks[blocks.len() - 1];
         let bodies = blocks.into_iter().rev().map(|block| block.body).collect();

@@ -100,6 +100,7 @@ timers! {
     /// For payments of its that a wallet claims.
     ClaimRefill = 16,
 
+
     // Sessions.
 
     /// A peer is sent our status at most this often, unless its backpressure flags have changed.

@@ -80,10 +80,11 @@ impl Cluster {
         Self { binary, folder, host, addresses }
     }
 
-    /// What an account needs to make links.
+    /// What a node needs to make links.
     pub fn member(&self, account: usize) -> Member {
+        let name = if account == 0 { "ledger".into() } else { account.to_string() };
         let net = self.folder();
-        let identity = KeyFile::read(&net.join(format!("keys/{account}.key"))).unwrap().open("").unwrap();
+        let identity = KeyFile::read(&net.join(format!("keys/{name}.key"))).unwrap().open("").unwrap();
         Member { network: files::read_network(&net.join("network.json")).unwrap(), identity }
     }
 
@@ -160,6 +161,11 @@ impl Process {
         self.get("status").1
     }
 
+    /// The text of `/metrics`.
+    pub fn metrics(&self) -> String {
+        self.call_for_text("GET /metrics HTTP/1.1", "").1
+    }
+
     /// Pays one cent.
     pub fn pay(&self, key: impl std::fmt::Display, to: Address) -> (u16, Value) {
         let order = json!({ "to": to.to_string(), "amount": 1 }).to_string();
@@ -179,6 +185,11 @@ impl Process {
     }
 
     fn call(&self, head: &str, body: &str) -> (u16, Value) {
+        let (status, text) = self.call_for_text(head, body);
+        (status, serde_json::from_str(&text).unwrap())
+    }
+
+    fn call_for_text(&self, head: &str, body: &str) -> (u16, String) {
         let (_, token) = files::read_api(&self.data).unwrap();
         let mut stream = TcpStream::connect(&self.address).unwrap_or_else(|_| panic!("it has died:\n{}", self.log()));
         let ours = format!("Authorization: Bearer {token}\r\nConnection: close\r\nContent-Length: {}", body.len());
@@ -186,8 +197,8 @@ impl Process {
         let mut answer = String::new();
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         stream.read_to_string(&mut answer).unwrap();
-        let (_, json) = answer.split_once("\r\n\r\n").unwrap_or_else(|| panic!("it has died:\n{}", self.log()));
-        (answer[9..12].parse().unwrap(), serde_json::from_str(json).unwrap())
+        let (_, text) = answer.split_once("\r\n\r\n").unwrap_or_else(|| panic!("it has died:\n{}", self.log()));
+        (answer[9..12].parse().unwrap(), text.into())
     }
 }
 

@@ -31,18 +31,19 @@ impl<S: BlockStore> Admission<'_, S> {
         let (mut earlier, mut names, mut runs) = (Earlier::default(), Vec::new(), Vec::new());
         for (name, answer) in answers {
             let (clock, is_guess) = (self.clock, matches!(answer, Answer::Compact(_)));
+            let is_put_off = answer == Answer::Again;
             self.link().requests.answered(clock, &name);
             let run = match answer {
                 Answer::Compact(compact) => compact.expand(self.lattice, &name.slot().0, name.slot().1, &mut earlier),
                 Answer::Full(run) => Some(run),
-                Answer::Nothing => None,
+                Answer::Nothing | Answer::Again => None,
             };
             match (run, name) {
                 (Some(run), _) => {
                     names.push((name, is_guess));
                     runs.push(run);
                 }
-                (None, _) if is_guess => self.link().need(name, None),
+                (None, _) if is_guess || is_put_off => self.link().need(name, None),
                 (None, Name::Whole(id)) if self.link().orphans.awaits(&id) => {
                     self.link().orphans.drop_account(&id.account)
                 }
@@ -90,7 +91,10 @@ impl<S: BlockStore> Admission<'_, S> {
 
     fn take(&mut self, run: VerifiedRun, wanted: Option<Name>) {
         let orphan = Orphan { run, wanted };
-        if !self.is_within_budget(&orphan) {
+        // The orphan that vouched for it may have been dropped since this message was checked.
+        let (last, is_proved) = (orphan.run.last(), orphan.run.run().proof.is_some());
+        let is_provable = is_proved || last.seq == 0 || self.is_trusted(&last) || self.lattice.find(&last).is_some();
+        if !is_provable || !self.is_within_budget(&orphan) {
             return;
         }
         let Some(parent) = orphan.run.missing_parent(self.lattice) else { return self.insert(orphan) };

@@ -181,14 +181,14 @@ impl Width {
 
 /// Checkpoints bring what they anchor, but not the rivals that have lost.
 fn is_news(lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
-    !lattice.is_anchored(at) || lattice.is_forked(lattice.record(at).account)
+    !lattice.is_anchored(at) || lattice.is_forked(lattice.fields(at).account)
 }
 
 /// Names every block of a forked account in full, and of any other only the last, which brings the rest with it.
 fn names(lattice: &Lattice<impl BlockStore>, salt_key: &[u8; 32], queue: BTreeMap<Ref, u8>) -> Vec<(Name, u8)> {
     let (mut names, mut heads) = (Vec::new(), BTreeMap::<Acct, _>::new());
     for (at, hops) in queue.into_iter().filter(|(at, _)| is_news(lattice, *at)) {
-        let (account, id) = (lattice.record(at).account, lattice.id(at));
+        let (account, id) = (lattice.fields(at).account, lattice.id(at));
         if lattice.is_forked(account) {
             names.push((Name::Whole(id), hops));
         } else {

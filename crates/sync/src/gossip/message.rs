@@ -66,6 +66,8 @@ pub enum Answer {
     Full(Run),
     /// The block is not held, or nothing but a checkpoint proves it.
     Nothing,
+    /// The answers before this one have been all the work that one request may cause. Ask again.
+    Again,
 }
 
 /// What no honest peer sends.

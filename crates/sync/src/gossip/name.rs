@@ -64,7 +64,7 @@ impl Name {
             Self::Whole(id) => lattice.account(&id.account),
         };
         account.map_or(0, |account| {
-            let others = lattice.others(account).next_back().map_or(0, |at| lattice.record(at).seq + 1);
+            let others = lattice.others(account).next_back().map_or(0, |at| lattice.fields(at).seq + 1);
             others.max(lattice.height(account))
         })
     }

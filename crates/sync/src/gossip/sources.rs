@@ -96,7 +96,7 @@ impl Sources {
         while self.scanned < lattice.len() && clock.expired(Timer::MissingSource, self.marked_at) {
             let ripe = lattice.waiting().filter(|at| (self.scanned..self.mark).contains(&at.0));
             let ripe = ripe.filter(|at| missing_source(lattice, *at).is_some());
-            self.waiting.extend(ripe.map(|at| (lattice.record(at).account, at)));
+            self.waiting.extend(ripe.map(|at| (lattice.fields(at).account, at)));
             (self.scanned, self.mark, self.marked_at) = (self.mark, lattice.len(), clock.now());
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Aggregate, Block, BlockId, BlsSignature, Body, Hash};
-use kestrel_sync::gossip::{Answer, Message, Name};
+use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
 use kestrel_sync::{Peer, Run};
 
 use crate::Node;
@@ -74,6 +74,25 @@ fn a_block_comes_however_far_off_its_only_signature_is_and_whichever_branch_the_
         assert!(pair.fetches(ids[index]), "block {index}, beside {rivals} rivals");
         assert!(pair.bytes < 45 * LONG, "{} bytes", pair.bytes);
     }
+}
+
+#[test]
+fn one_request_causes_one_long_search_and_the_rest_are_asked_for_again() {
+    let mut pair = Pair::new();
+    let branch = |cents| {
+        pair.giver.extend(pair.giver.open(CHEAT), vec![send(pair.giver.open(0).account, cents); LONG], Some(CHEAT))[0]
+    };
+    let ids = [1, 2, 3].map(branch);
+    let wants = ids.map(|id| Want { name: Name::Whole(id), from: 1, form: Form::Full });
+    pair.giver.hear(TAKER, &Message::Want(wants.into()));
+    let answers = pair.giver.poll(0.0, None).into_iter().flat_map(|(_, said)| match said {
+        Message::Runs(answers) => answers,
+        _ => Vec::new(),
+    });
+    assert_eq!(answers.filter(|(_, answer)| *answer == Answer::Again).count(), 2);
+
+    ids.iter().for_each(|id| pair.taker.gossip.fetch(GIVER, *id));
+    assert!(pair.run(20, |taker| ids.iter().all(|id| taker.find(id).is_some())));
 }
 
 #[test]
