@@ -1,6 +1,8 @@
 //! Enrolled keys try to stop finality on real processes. `journal/attacks.md` says what each attack once did.
 #![allow(clippy::unwrap_used)]
 
+use std::collections::BTreeMap;
+
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Hash};
@@ -68,20 +70,22 @@ fn plant_dead_twins(cheat: &Cheat, node: &Process) -> String {
     paid.to_string()
 }
 
-/// Gives a node two long branches, each with one signature at its end. One is dead, and the cheat claims its last block.
-/// The first block of the other pays the mule, who claims it and spends it. Returns that payment.
-fn plant_long_branches(cluster: &Cluster, node: &Process) -> String {
+/// Gives a node two long branches, each with one signature at its end, by those messages that the cheat `passes`.
+/// One is dead, and the cheat claims its last block. The first block of the other pays the mule, who has already
+/// claimed that and an invented send, and has spent it. Returns that payment.
+fn plant_long_branches(cluster: &Cluster, node: &Process, passes: fn(&Message) -> bool) -> String {
     let (mut cheat, mule) = (Cheat::new(cluster, CHEAT), Cheat::new(cluster, MULE));
     let (me, wage) = (cheat.head.account, send(mule.head.account, GRANT, 0));
-    let (tip, dead) = cheat.sign(&cheat.open(), vec![send(me, 1, 0); LONG]);
-    let rest = [vec![Body::Receive { source: tip }], vec![send(me, 1, 0); LONG]].concat();
-    let (_, live) = cheat.sign(&cheat.head, [vec![wage.clone()], rest].concat());
+    let claim = Body::Receive { source: cheat.id(&cheat.head, &wage) };
+    let (paid, run) =
+        mule.sign(&mule.head, vec![invented(&mule), claim, send(cluster.addresses[2], 2 * GRANT, minute())]);
+    mule.give(node, [run]);
+    let (source, dead) = cheat.sign(&cheat.open(), vec![send(me, 1, 0); 2 * LONG]);
+    let (_, live) =
+        cheat.sign(&cheat.head, [vec![wage, Body::Receive { source }], vec![send(me, 1, 0); LONG]].concat());
     let due = blocks(node) + (dead.bodies.len() + live.bodies.len()) as u64;
     [dead, live].iter().for_each(|run| cheat.hold(run));
-    cheat.synchronise(node, || blocks(node) >= due);
-    let claim = Body::Receive { source: cheat.id(&cheat.head, &wage) };
-    let (paid, run) = mule.sign(&mule.head, vec![claim, send(cluster.addresses[2], 2 * GRANT, minute())]);
-    mule.give(node, [run]);
+    cheat.synchronise(node, passes, || blocks(node) >= due);
     paid.to_string()
 }
 
@@ -98,11 +102,36 @@ fn halt_blocks_told_only_to_the_ledger_stop_no_other_node() {
     finality_goes_on(&cluster, &fresh, &[&ledger, &gateway, &fresh]);
 }
 
+/// The last four bytes of the dead blocks' hashes add up to zero, and nothing else tells the two sides apart.
+#[test]
+fn checksum_dead_blocks_whose_hashes_cancel_still_reach_every_node() {
+    let cluster = cluster();
+    let [ledger, gateway, phone] = mainland(&cluster);
+    let (far_gateway, far) = (cluster.start(3, &[0]), cluster.start(4, &[3]));
+    settle(&[&far_gateway, &far]);
+    drop(far_gateway);
+
+    let (cheat, mut seen) = (Cheat::new(&cluster, CHEAT), BTreeMap::new());
+    let rival = |n| send(cheat.head.account, 1, n);
+    let cancels = |n| {
+        let tail = u32::from_le_bytes(*cheat.id(&cheat.open(), &rival(n)).hash.0.last_chunk()?);
+        seen.insert(tail, n);
+        Some([*seen.get(&tail.wrapping_neg())?, n])
+    };
+    cheat.give(&gateway, (0..).find_map(cancels).unwrap().map(|n| cheat.sign(&cheat.open(), vec![rival(n)]).1));
+    agree(&[&ledger, &gateway, &phone]);
+
+    let far_gateway = cluster.start(3, &[0]);
+    agree(&[&ledger, &far_gateway, &far]);
+    assert_eq!(far.get(&format!("accounts/{}", cheat.head.account)).1["forked"], true);
+    finality_goes_on(&cluster, &far, &[&ledger, &gateway, &phone, &far_gateway, &far]);
+}
+
 #[test]
 fn away_nodes_that_missed_a_long_branch_catch_up() {
     let cluster = cluster();
     let [ledger, gateway, phone] = mainland(&cluster);
-    let paid = plant_long_branches(&cluster, &phone);
+    let paid = plant_long_branches(&cluster, &phone, |_| true);
     is_applied_for_good(&[&ledger, &gateway, &phone], &paid);
     agree(&[&ledger, &gateway, &phone]);
 
@@ -121,7 +150,8 @@ fn remote_a_long_branch_at_one_phone_does_not_stop_another_valley() {
     let [ledger, gateway, phone] = mainland(&cluster);
     let (far_gateway, far) = (cluster.start(3, &[0]), cluster.start(4, &[3]));
     settle(&[&far_gateway, &far]);
-    let paid = plant_long_branches(&cluster, &phone);
+    // The phone is told of nothing, and has to ask for both branches by the ids that waiting receives name.
+    let paid = plant_long_branches(&cluster, &phone, |message| matches!(message, Message::Gossip(_)));
     is_applied_for_good(&[&far_gateway, &far], &paid);
     finality_goes_on(&cluster, &far, &[&ledger, &gateway, &phone, &far_gateway, &far]);
 }
@@ -133,8 +163,8 @@ fn walk_a_valley_that_holds_the_colliding_rival_of_an_anchored_block_catches_up(
     let (hill, top) = (cluster.start(3, &[]), cluster.start(4, &[3]));
     let cheat = Cheat::new(&cluster, CHEAT);
     let [(_, low), (source, high)] = cheat.colliding(&cheat.head, |n| send(cheat.head.account, GRANT, n));
-    let (paid, spent) =
-        cheat.sign(&source, vec![Body::Receive { source }, send(cluster.addresses[BYSTANDER], GRANT, 0)]);
+    let (paid, spent) = cheat
+        .sign(&source, vec![invented(&cheat), Body::Receive { source }, send(cluster.addresses[BYSTANDER], GRANT, 0)]);
     cheat.give(&hill, [low]);
     agree(&[&hill, &top]);
     cheat.give(&phone, [high, spent]);

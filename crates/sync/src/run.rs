@@ -57,6 +57,8 @@ pub struct VerifiedRun {
 impl Run {
     /// The most blocks that an honest node puts in a run: at most 70 KB, which is seconds of a slow link.
     pub const PAGE: u32 = 1024;
+    /// No node takes more new blocks than this under one proof, by any way. So whatever one holds, another can take.
+    pub const LONGEST_STRETCH: u32 = 1 << 19;
 
     /// The blocks from sequence number `from` to `last`, or the last [`Run::PAGE`] of them, with the proof of `last`.
     pub fn ending_at(lattice: &Lattice<impl BlockStore>, last: Ref, from: u32) -> Self {
@@ -167,6 +169,12 @@ impl VerifiedRun {
     /// The block before it, if that is not held. A node never holds a block without the one before it.
     pub fn missing_parent(&self, lattice: &Lattice<impl BlockStore>) -> Option<BlockId> {
         self.run.prev_id().filter(|prev| lattice.find(prev).is_none())
+    }
+
+    /// How many of its blocks are not held.
+    pub fn new_blocks(&self, lattice: &Lattice<impl BlockStore>) -> u32 {
+        let held = self.run.blocks(lattice.network()).take_while(|(id, _)| lattice.find(id).is_some());
+        (self.run.bodies.len() - held.count()) as u32
     }
 
     /// Inserts the blocks, and returns where the last is held. There must be no [`VerifiedRun::missing_parent`].

@@ -124,8 +124,8 @@ impl Cheat {
         });
     }
 
-    /// Runs its own device on a link to a node, as an honest phone would, until `is_done`.
-    pub fn synchronise(&mut self, node: &Process, mut is_done: impl FnMut() -> bool) {
+    /// Runs its own device on a link to a node until `is_done`, and sends those of its messages that it `passes`.
+    pub fn synchronise(&mut self, node: &Process, passes: fn(&Message) -> bool, mut is_done: impl FnMut() -> bool) {
         let (device, began) = (&mut self.device, Instant::now());
         on_link(&self.member, node, async |links, link, key, events| {
             let peer = Peer(rand::random());
@@ -135,8 +135,11 @@ impl Cheat {
                     device.receive(peer, &bytes, began.elapsed());
                 }
                 for action in device.flush(began.elapsed()).unwrap() {
-                    let Action::Send(_, message) = action else { continue };
-                    transmit(links, link, &message);
+                    if let Action::Send(_, message) = action
+                        && passes(&message)
+                    {
+                        transmit(links, link, &message);
+                    }
                 }
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

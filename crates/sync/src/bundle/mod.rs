@@ -44,7 +44,7 @@ pub use verify::{Checked, Verified};
 pub const MOST_BLOCKS: usize = MOST_HEAP / (heap::ENTRY + heap::HASHING);
 /// The most blocks in one segment. A relay cannot split blocks that have one proof, so those must fit any bundle alone,
 /// even if it has to write each name in them in full.
-pub const LONGEST_SEGMENT: u32 = 1 << 19;
+pub const LONGEST_SEGMENT: u32 = crate::Run::LONGEST_STRETCH;
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 pub(crate) const MOST_SIGNED: usize = 256;
 

@@ -90,11 +90,13 @@ impl<S: BlockStore> Admission<'_, S> {
     }
 
     fn take(&mut self, run: VerifiedRun, wanted: Option<Name>) {
-        let orphan = Orphan { run, wanted };
-        // The orphan that vouched for it may have been dropped since this message was checked.
-        let (last, is_proved) = (orphan.run.last(), orphan.run.run().proof.is_some());
-        let is_provable = is_proved || last.seq == 0 || self.is_trusted(&last) || self.lattice.find(&last).is_some();
-        if !is_provable || !self.is_within_budget(&orphan) {
+        let Some(following) = self.distance_to_proof(&run) else { return };
+        let is_too_long = following + run.new_blocks(self.lattice) > Run::LONGEST_STRETCH;
+        let orphan = Orphan { run, wanted, following };
+        if is_too_long {
+            return self.link().orphans.drop_account(&orphan.run.last().account);
+        }
+        if !self.is_within_budget(&orphan) {
             return;
         }
         let Some(parent) = orphan.run.missing_parent(self.lattice) else { return self.insert(orphan) };
@@ -116,7 +118,7 @@ impl<S: BlockStore> Admission<'_, S> {
     /// Inserts a run whose parent is held, and then all the orphans that follow it.
     fn insert(&mut self, first: Orphan) {
         let mut ready = vec![first];
-        while let Some(Orphan { run, wanted }) = ready.pop() {
+        while let Some(Orphan { run, wanted, .. }) = ready.pop() {
             let (known, last) = (self.lattice.len(), run.last());
             let at = run.insert(self.lattice);
             if at.0 >= known && (last.seq == 0 || run.run().proof.is_some()) {
@@ -129,6 +131,16 @@ impl<S: BlockStore> Admission<'_, S> {
                 _ => {}
             }
         }
+    }
+
+    /// How many blocks lie between a run and what vouches for it. That may have been dropped since it was checked.
+    fn distance_to_proof(&self, run: &VerifiedRun) -> Option<u32> {
+        let last = run.last();
+        let needs_nothing = run.run().proof.is_some() || last.seq == 0 || self.fetcher.anchored.contains(&last);
+        if needs_nothing || self.lattice.find(&last).is_some() {
+            return Some(0);
+        }
+        self.fetcher.links[&self.peer].orphans.stretch_after(&last)
     }
 
     /// A budget holds back only what a key brings of its own account, and never what a checkpoint needs.

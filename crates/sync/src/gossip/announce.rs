@@ -14,6 +14,8 @@ use crate::{Clock, Peer, Role, Timer};
 
 /// A block that has made no more hops than this is near, and is never deferred.
 const NEAR: u8 = 2;
+/// While checkpoints flow, an announcement names at most this many far blocks: somewhat more than an ordinary day brings.
+const MOST_FAR: usize = 20;
 /// Whether the mesh is wide is judged afresh after so many new blocks.
 const SAMPLE: u32 = 128;
 /// In a wide mesh, fewer than one new block in so many is near. That is from about a hundred phones up.
@@ -104,6 +106,7 @@ impl Announcer {
         upstream: Option<Peer>,
         out: &mut Vec<(Peer, Message)>,
     ) {
+        let most_far = if upstream.is_some() { MOST_FAR } else { usize::MAX };
         let upstream = upstream.filter(|_| self.width.is_wide);
         for news in std::mem::take(&mut self.fresh) {
             self.route(clock, lattice, upstream, &news);
@@ -120,8 +123,8 @@ impl Announcer {
                 continue;
             }
             if has_company || link.told_at.is_none_or(|at| clock.expired(timer, at)) {
-                let names = names(lattice, &self.salt_key, std::mem::take(&mut link.queue));
-                (link.told_at, link.is_urgent) = (Some(clock.now()), false);
+                let names = link.take(lattice, &self.salt_key, most_far);
+                (link.told_at, link.is_urgent) = (Some(clock.now()), !link.queue.is_empty());
                 out.extend((!names.is_empty()).then_some((peer, Message::Have(names))));
             }
         }
@@ -168,6 +171,30 @@ impl Link {
             self.is_urgent |= is_urgent;
         }
     }
+
+    /// Names every block of a forked account in full, and of any other only the last, which brings the rest with it.
+    /// Far blocks past `most_far` stay queued, the furthest first, and most are anchored before their turn comes.
+    fn take(&mut self, lattice: &Lattice<impl BlockStore>, salt_key: &[u8; 32], most_far: usize) -> Vec<(Name, u8)> {
+        let (mut names, mut heads) = (Vec::new(), BTreeMap::<Acct, _>::new());
+        for (at, hops) in std::mem::take(&mut self.queue).into_iter().filter(|(at, _)| is_news(lattice, *at)) {
+            let account = lattice.fields(at).account;
+            if lattice.is_forked(account) {
+                names.push((Name::Whole(lattice.id(at)), hops));
+            } else {
+                heads.insert(account, (hops, at));
+            }
+        }
+        let mut heads: Vec<_> = heads.into_values().collect();
+        heads.sort_unstable();
+        let near = heads.partition_point(|(hops, _)| *hops <= NEAR);
+        let later = heads.split_off(near.saturating_add(most_far).min(heads.len()));
+        self.queue.extend(later.into_iter().map(|(hops, at)| (at, hops)));
+        for (hops, at) in heads {
+            let id = lattice.id(at);
+            names.push((Name::short(&id, blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0]), hops));
+        }
+        names
+    }
 }
 
 impl Width {
@@ -182,20 +209,4 @@ impl Width {
 /// Checkpoints bring what they anchor, but not the rivals that have lost.
 fn is_news(lattice: &Lattice<impl BlockStore>, at: Ref) -> bool {
     !lattice.is_anchored(at) || lattice.is_forked(lattice.fields(at).account)
-}
-
-/// Names every block of a forked account in full, and of any other only the last, which brings the rest with it.
-fn names(lattice: &Lattice<impl BlockStore>, salt_key: &[u8; 32], queue: BTreeMap<Ref, u8>) -> Vec<(Name, u8)> {
-    let (mut names, mut heads) = (Vec::new(), BTreeMap::<Acct, _>::new());
-    for (at, hops) in queue.into_iter().filter(|(at, _)| is_news(lattice, *at)) {
-        let (account, id) = (lattice.fields(at).account, lattice.id(at));
-        if lattice.is_forked(account) {
-            names.push((Name::Whole(id), hops));
-        } else {
-            let salt = blake3::keyed_hash(salt_key, &id.hash.0).as_bytes()[0];
-            heads.insert(account, (Name::short(&id, salt), hops));
-        }
-    }
-    names.extend(heads.into_values());
-    names
 }

@@ -78,6 +78,12 @@ impl Fetcher {
         self.links.get(&peer).is_some_and(|link| link.is_fetching(&Name::Whole(id)))
     }
 
+    /// Stops asking a peer for the heads of checkpoints.
+    pub fn drop_anchored(&mut self, peer: Peer) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.needed.retain(|name, _| !matches!(name, Name::Whole(id) if self.anchored.contains(id)));
+    }
+
     /// Forgets a peer's announcements if more than `most` are unfetched, and says whether it did.
     pub fn drop_backlog(&mut self, peer: Peer, most: usize) -> bool {
         let link = self.links.get_mut(&peer).filter(|link| link.offered.len() + link.requests.len() > most);

@@ -122,7 +122,11 @@ impl Gossip {
     /// Says whether this node is catching up from a peer in some other way. If so, it is not asked for checkpoints or
     /// for missing sources, which are most likely on their way.
     pub fn pause(&mut self, peer: Peer, is_paused: bool) {
-        _ = if is_paused { self.paused.insert(peer) } else { self.paused.remove(&peer) };
+        if !is_paused {
+            self.paused.remove(&peer);
+        } else if self.paused.insert(peer) {
+            self.fetcher.drop_anchored(peer);
+        }
     }
 
     /// What [`Gossip::pause`] last said.

@@ -1,6 +1,6 @@
 //! Authentic runs from one peer whose parent is not held yet.
 //!
-//! A stretch of any length under one proof arrives as pages, newest first. Each page is authentic because the one
+//! A long stretch under one proof arrives as pages, newest first. Each page is authentic because the one
 //! after it names its last block. They all go into the lattice in one step, so no block is held without its proof.
 
 use std::collections::BTreeMap;
@@ -9,19 +9,21 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId};
 
 use super::Name;
-use crate::VerifiedRun;
+use crate::{Run, VerifiedRun};
 
 /// The most orphans of one link. Their blocks are limited for all links together, by [`MOST_WEIGHT`].
 const MOST_ORPHANS: usize = 8192;
 /// What an orphan weighs beside its blocks.
 const OVERHEAD: usize = 32;
-/// Enough for the longest stretch that a node can have taken by any other way, which is one whole bundle.
-pub(super) const MOST_WEIGHT: usize = 6_000_000;
+/// Room for three of the longest stretches at once, which is about 130 MB.
+pub(super) const MOST_WEIGHT: usize = 3 * (Run::LONGEST_STRETCH as usize + MOST_ORPHANS * OVERHEAD / 8);
 
 pub(super) struct Orphan {
     pub run: VerifiedRun,
     /// The block that was wanted, if the run came as an answer.
     pub wanted: Option<Name>,
+    /// How many blocks follow it up to the proof or the checkpoint that vouches for it.
+    pub following: u32,
 }
 
 #[derive(Default)]
@@ -64,6 +66,11 @@ impl Orphans {
         self.runs.contains_key(parent)
     }
 
+    /// The fewest blocks from this one's children up to a proof, if an orphan follows it.
+    pub fn stretch_after(&self, parent: &BlockId) -> Option<u32> {
+        self.runs.get(parent)?.values().map(|it| it.following + it.run.run().bodies.len() as u32).min()
+    }
+
     /// Whether this block is the last of an orphan.
     pub fn ends_at(&self, last: &BlockId) -> bool {
         self.runs.values().any(|children| children.contains_key(last))
@@ -96,8 +103,3 @@ impl Orphans {
 fn weight(orphan: &Orphan) -> usize {
     OVERHEAD + orphan.run.run().bodies.len()
 }
-
-const _: () = {
-    let pages = crate::Config::DEFAULT.bundle_blocks.div_ceil(crate::Run::PAGE as usize);
-    assert!(pages <= MOST_ORPHANS && pages * (crate::Run::PAGE as usize + OVERHEAD) <= MOST_WEIGHT);
-};

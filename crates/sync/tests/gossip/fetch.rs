@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Aggregate, Block, BlockId, BlsSignature, Body, Hash};
+use kestrel_sync::bundle::LONGEST_SEGMENT;
 use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
 use kestrel_sync::{Peer, Run};
 
@@ -73,6 +74,16 @@ fn a_block_comes_however_far_off_its_only_signature_is_and_whichever_branch_the_
         pair.taker.extend(open, vec![two; rivals], Some(CHEAT));
         assert!(pair.fetches(ids[index]), "block {index}, beside {rivals} rivals");
         assert!(pair.bytes < 45 * LONG, "{} bytes", pair.bytes);
+    }
+}
+
+#[test]
+fn the_longest_stretch_that_a_bundle_may_bring_can_be_fetched_and_no_longer_one() {
+    for (length, is_fetched) in [(LONGEST_SEGMENT, true), (LONGEST_SEGMENT + 1, false)] {
+        let mut pair = Pair::new();
+        let first = pair.giver.extend(pair.giver.open(CHEAT), vec![pair.pay(1); length as usize], Some(CHEAT))[0];
+        pair.taker.gossip.fetch(GIVER, first);
+        assert_eq!(pair.run(60, |taker| taker.find(&first).is_some()), is_fetched);
     }
 }
 
