@@ -73,7 +73,9 @@ timers! {
     /// Runs whose parent is missing are dropped once their link has brought no more of them for this long.
     Orphans = 60_000,
     /// A waiting receive's source is asked for after one to two of these.
-    MissingSource = 6_000,
+    MissingSource = 4_000,
+    /// While checkpoints flow it is left longer, since it will most likely come with one.
+    FedMissingSource = 20_000,
     /// Each key may be asked once in this long for a source that it turns out not to have: 14 bytes a second.
     SourceMiss = 10_000,
     /// While a peer is ahead and no checkpoint counts, one peer is asked for whole ones this often.

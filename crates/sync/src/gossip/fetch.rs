@@ -90,10 +90,10 @@ impl Fetcher {
         link.map(|link| link.offered.clear()).is_some()
     }
 
-    /// How many hops a block has made, and which peers are known to hold it.
-    pub fn provenance(&self, id: &BlockId) -> (u8, Vec<Peer>) {
-        let Some(claim) = self.claims.get(&Name::Whole(*id).slot()) else { return (0, Vec::new()) };
-        (claim.hops, claim.offers.iter().filter(|(_, name)| name.matches(id)).map(|(peer, _)| *peer).collect())
+    /// How many hops an announced block has made, and which peers are known to hold it.
+    pub fn provenance(&self, id: &BlockId) -> Option<(u8, Vec<Peer>)> {
+        let Claim { hops, offers, .. } = self.claims.get(&Name::Whole(*id).slot())?;
+        Some((*hops, offers.iter().filter(|(_, name)| name.matches(id)).map(|(peer, _)| *peer).collect()))
     }
 
     /// Gives up on what has timed out, and sends the requests that there is room for.

@@ -213,7 +213,7 @@ impl Gossip {
         let is_paused = |peer| self.paused.contains(&peer);
         self.checkpoints.poll(clock, lattice, &mut self.fetcher, is_paused, &mut self.out);
         self.announcer.poll(clock, lattice, upstream, &mut self.out);
-        self.sources.poll(clock, lattice, &mut self.fetcher, is_paused);
+        self.sources.poll(clock, lattice, &mut self.fetcher, upstream.is_some(), is_paused);
         self.fetcher.poll(clock, lattice, &mut self.out);
         std::mem::take(&mut self.out)
     }
@@ -230,7 +230,10 @@ impl Gossip {
         let mut admission = Admission { clock, lattice, fetcher, peer, allowance, inserted: Vec::new() };
         let outcome = take(&mut admission);
         for at in admission.inserted {
-            let (hops, mut holders) = self.fetcher.provenance(&lattice.id(at));
+            // A block that was not announced is the peer's own, or else is old news that somebody has missed.
+            let id = lattice.id(at);
+            let unannounced = if id.account == self.fetcher.links[&peer].address { 0 } else { u8::MAX };
+            let (hops, mut holders) = self.fetcher.provenance(&id).unwrap_or((unannounced, Vec::new()));
             holders.push(peer);
             self.announcer.add(News { at, hops, holders });
         }

@@ -59,9 +59,10 @@ impl Sources {
         clock: &Clock,
         lattice: &Lattice<impl BlockStore>,
         fetcher: &mut Fetcher,
+        is_fed: bool,
         is_bringing: impl Fn(Peer) -> bool,
     ) {
-        self.scan(clock, lattice);
+        self.scan(clock, lattice, if is_fed { Timer::FedMissingSource } else { Timer::MissingSource });
         for (&peer, link) in &mut self.links {
             let key = fetcher.links[&peer].address;
             let ended = link.open.extract_if(.., |source| !fetcher.is_fetching(peer, *source));
@@ -87,13 +88,13 @@ impl Sources {
     }
 
     /// Most sources come by themselves within seconds, so a receive is noted only when it has waited a while.
-    fn scan(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>) {
+    fn scan(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, wait: Timer) {
         if lattice.waiting().next().is_none() {
             self.waiting.clear();
             self.links.values_mut().for_each(|link| link.asked.clear());
             (self.scanned, self.mark, self.marked_at) = (lattice.len(), lattice.len(), clock.now());
         }
-        while self.scanned < lattice.len() && clock.expired(Timer::MissingSource, self.marked_at) {
+        while self.scanned < lattice.len() && clock.expired(wait, self.marked_at) {
             let ripe = lattice.waiting().filter(|at| (self.scanned..self.mark).contains(&at.0));
             let ripe = ripe.filter(|at| missing_source(lattice, *at).is_some());
             self.waiting.extend(ripe.map(|at| (lattice.fields(at).account, at)));
