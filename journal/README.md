@@ -28,11 +28,13 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | **Links** | [pacing](pacing.md) | The rate follows when datagrams arrive, not their loss. |
 | | [link-start](link-start.md) | Proofs inside the handshake; noticing that a link has gone. |
 | | [live-path](live-path.md) | Checkpoints carry their blocks, so gossip need only reach a gateway. |
+| | [fetching](fetching.md) | One request for blocks, by whole id when it matters. Short names are only shortcuts. |
 | | [discovery](discovery.md) | mDNS, with one link for a pair. |
 | **Checking** | [independent-check](independent-check.md) | Judge only what clients were told. |
 | | [one-fault-driver](one-fault-driver.md) | `kestrel sim` aims faults too, and the Python storms are gone. Where each check went. |
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
 | | [deterministic-simulation](deterministic-simulation.md) | Real code on virtual time, and planted bugs. |
+| | [attacks](attacks.md) | What an audit's cheats did to finality, and the tests that they became. |
 | | [spam](spam.md) | Budgets at the door, never on relays. |
 | | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |

@@ -79,7 +79,7 @@ timers! {
     /// Each key may be asked once in this long for a source that it turns out not to have: 14 bytes a second.
     SourceMiss = 10_000,
     /// While a peer is ahead and no checkpoint counts, one peer is asked for whole ones this often.
-    CheckpointStall = 5_000,
+    CheckpointStall = 10_000,
     /// It has this long to answer.
     CheckpointRequest = 60_000,
     /// A checkpoint that has been held this long without counting is reported.
@@ -101,7 +101,6 @@ timers! {
     LinkUpRefill = 1_000,
     /// For payments of its that a wallet claims.
     ClaimRefill = 16,
-
 
     // Sessions.
 

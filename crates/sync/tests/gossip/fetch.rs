@@ -156,7 +156,7 @@ fn a_checkpoint_that_cannot_be_counted_is_reported_until_it_is() {
     let reported = [0.0, 9.0, 10.0].map(|now| (pair.taker.poll(now, None), pair.taker.gossip.uncounted_checkpoint()).1);
     assert_eq!(reported, [None, None, Some(1)]);
     pair.tenths = 100;
-    assert!(pair.run(10, |taker| taker.gossip.uncounted_checkpoint().is_none()));
+    assert!(pair.run(15, |taker| taker.gossip.uncounted_checkpoint().is_none()));
     assert_eq!(pair.taker.lattice.last_checkpoint().0, 1);
 }
 
