@@ -57,5 +57,8 @@ test for a choked link, the count of turns for far blocks, and the retries of wi
   copies were 1.78 and 1.61 without it, and 1.66 and 1.52 with it, on two seeds. It is back.
 - **That every neighbour could be asked to witness at once.** Empty phones then fetched whole chains while they were catching
   up, and `wiped_phones_in_a_paying_mesh` missed its time. A neighbour that lacks much is again the last resort.
+- **That needed blocks could all be asked for at once.** Hundreds of sources in one busy account were each answered with the
+  same first page, ahead of the session's frames, and `kestrel sim far-bulk` left a new phone behind for minutes. A link
+  now has one such request open for an account, and long answers take the slowest lane.
 - **That a source missing for 6 s is lost.** At a peak it is often still on its way with its checkpoint. The wait is now 20 to
   40 s while checkpoints flow, and a stalled checkpoint is given 10 s and not 5.

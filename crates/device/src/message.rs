@@ -1,7 +1,7 @@
 //! All that one device can say to another. `docs/protocol.md` has the table.
 
 use kestrel_lattice::{BlockId, Checkpoint, PublicKey};
-use kestrel_sync::gossip::{self, Name};
+use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Run, feed, session, transfer};
 use kestrel_wallet::Receipt;
 use serde::{Deserialize, Serialize};
@@ -116,9 +116,7 @@ impl Message {
             // They go before their bundle's pieces, and what is said about that bundle goes past them.
             Self::Session(session::Message::Forks(_)) => Lane::Bulk,
             // A witness or a checkpoint may be waiting for a block that was asked for by its whole id.
-            Self::Gossip(gossip::Message::Runs(runs))
-                if runs.iter().any(|(name, _)| matches!(name, Name::Whole(_))) =>
-            {
+            Self::Gossip(gossip::Message::Runs(answers)) if answers.iter().any(is_needed) && is_short(answers) => {
                 Lane::News
             }
             // On a full link these pile up, and the session that would put an end to that must not wait behind them.
@@ -126,4 +124,13 @@ impl Message {
             Self::Gossip(_) | Self::Session(_) => Lane::News,
         }
     }
+}
+
+fn is_needed((name, _): &(Name, Answer)) -> bool {
+    matches!(name, Name::Whole(_))
+}
+
+/// A long run would hold up a session that may be about to bring the same blocks far more cheaply.
+fn is_short(answers: &[(Name, Answer)]) -> bool {
+    answers.iter().all(|(_, answer)| !matches!(answer, Answer::Full(run) if run.bodies.len() > 16))
 }

@@ -1,12 +1,14 @@
 //! Deciding which block to ask which peer for. Every request for a block is made here, whatever its reason.
 //!
 //! A block that several peers have announced is asked of one at a time. A block that is *needed* is asked of the peer
-//! that the caller names, ahead of all announcements.
+//! that the caller names, ahead of all announcements. Each answer brings the blocks before it too, so a link has only
+//! one request by whole id open for an account.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice};
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice};
 
 use super::name::Slot;
 use super::orphans::Orphans;
@@ -26,6 +28,8 @@ pub(super) struct Link {
     pub orphans: Orphans,
     /// Each with the sequence number to start from, if an earlier answer has shown that.
     needed: BTreeMap<Name, Option<u32>>,
+    /// For each account, the needed block that was last asked for by its whole id.
+    asking: BTreeMap<Address, BlockId>,
     /// What the peer has announced, with its hops, and has not been asked for yet.
     offered: VecDeque<(Name, u8)>,
     pub requests: Requests<Name>,
@@ -47,6 +51,28 @@ impl Link {
         }
     }
 
+    /// Takes the next needed block that may be asked for now.
+    fn next_needed(&mut self, anchored: &BTreeSet<BlockId>) -> Option<(Name, Option<u32>)> {
+        let mut first = *self.needed.keys().next()?;
+        while let Name::Whole(BlockId { account, .. }) = first {
+            let end = Name::Whole(BlockId { account, seq: u32::MAX, hash: Hash::MAX });
+            if self.asking.contains_key(&account) {
+                first = *self.needed.range((Excluded(end), Unbounded)).next()?.0;
+                continue;
+            }
+            // A stretch that is under way goes on. Then come the heads of checkpoints in their order, and then the
+            // highest block, which most likely brings the others.
+            let urgency = |name: &&Name| match name {
+                Name::Whole(id) if self.orphans.awaits(id) => (2, 0),
+                Name::Whole(id) if anchored.contains(id) => (1, u32::MAX - id.seq),
+                _ => (0, name.slot().1),
+            };
+            first = *self.needed.range(first..=end).map(|(name, _)| name).max_by_key(urgency)?;
+            break;
+        }
+        self.needed.remove_entry(&first)
+    }
+
     /// Whether the block is queued, asked for, or on its way page by page.
     pub fn is_fetching(&self, name: &Name) -> bool {
         self.requests.contains(name) || self.needed.contains_key(name) || self.orphans.has_account_of(name)
@@ -55,9 +81,11 @@ impl Link {
 
 impl Fetcher {
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        let (orphans, needed, offered) = Default::default();
-        self.links
-            .insert(peer, Link { address, orphans, needed, offered, requests: Requests::new(Timer::BlockRequest) });
+        let (orphans, needed, asking, offered) = Default::default();
+        self.links.insert(
+            peer,
+            Link { address, orphans, needed, asking, offered, requests: Requests::new(Timer::BlockRequest) },
+        );
     }
 
     /// Notes that a peer has announced a block that is not held.
@@ -69,8 +97,11 @@ impl Fetcher {
 
     /// Asks a peer for a block by its whole id, unless it is being asked already.
     pub fn fetch(&mut self, peer: Peer, id: BlockId) {
-        if let Some(link) = self.links.get_mut(&peer).filter(|link| !link.is_fetching(&Name::Whole(id))) {
-            link.need(Name::Whole(id), None);
+        let name = Name::Whole(id);
+        if let Some(link) =
+            self.links.get_mut(&peer).filter(|link| !link.requests.contains(&name) && !link.needed.contains_key(&name))
+        {
+            link.need(name, None);
         }
     }
 
@@ -101,6 +132,7 @@ impl Fetcher {
         for link in self.links.values_mut() {
             // An answer that comes later is still taken, or a very slow link would carry nothing.
             link.requests.expired(clock);
+            link.asking.retain(|_, id| link.requests.contains(&Name::Whole(*id)));
             if link.orphans.weight() > 0 && clock.expired(Timer::Orphans, link.orphans.added_at) {
                 link.orphans = Orphans::default();
             }
@@ -109,8 +141,12 @@ impl Fetcher {
         for (&peer, link) in &mut self.links {
             let mut wants = Vec::new();
             while link.requests.len() < WINDOW {
-                let want = if let Some((name, from)) = link.needed.pop_first() {
-                    needed(lattice, link, &self.anchored, name, from)
+                let want = if let Some((name, from)) = link.next_needed(&self.anchored) {
+                    let want = needed(lattice, link, &self.anchored, name, from);
+                    if let (Name::Whole(id), Some(_)) = (name, want) {
+                        link.asking.insert(id.account, id);
+                    }
+                    want
                 } else if let Some((name, hops)) = link.offered.pop_front() {
                     claim(clock, lattice, &mut self.claims, peer, name, hops)
                 } else {

@@ -78,6 +78,24 @@ fn a_block_comes_however_far_off_its_only_signature_is_and_whichever_branch_the_
 }
 
 #[test]
+fn many_needed_blocks_of_one_account_cross_the_link_once() {
+    for signer in [Some(CHEAT), None] {
+        let mut pair = Pair::new();
+        let ids = pair.giver.extend(pair.giver.open(CHEAT), vec![pair.pay(1); 3000], signer);
+        for id in ids.iter().skip(59).step_by(60) {
+            if signer.is_some() {
+                pair.taker.gossip.fetch(GIVER, *id);
+            } else {
+                pair.giver.anchor(vec![*id]);
+            }
+        }
+        assert!(pair.run(30, |taker| taker.find(&ids[2999]).is_some()));
+        pair.run(5, |_| false);
+        assert!(pair.bytes < 50 * ids.len(), "{} bytes", pair.bytes);
+    }
+}
+
+#[test]
 fn the_longest_stretch_that_a_bundle_may_bring_can_be_fetched_and_no_longer_one() {
     for (length, is_fetched) in [(LONGEST_SEGMENT, true), (LONGEST_SEGMENT + 1, false)] {
         let mut pair = Pair::new();
