@@ -36,8 +36,8 @@ pub(super) struct Witness {
 /// What one neighbour has asked us to keep, and has no receipt for yet.
 #[derive(Default)]
 pub(super) struct Payer {
-    /// Oldest first.
-    requests: VecDeque<BlockId>,
+    /// Oldest first, each with the time at which it came.
+    requests: VecDeque<(BlockId, Duration)>,
     /// When the last came, or was asked for again.
     heard_at: Duration,
     /// The sources that it has been asked for.
@@ -122,7 +122,7 @@ impl<D: Disk> Device<D> {
         };
         let payer = &mut self.neighbours.get_mut(&peer).expect("only a neighbour is heard").payer;
         payer.requests.truncate(MOST_REQUESTS - 1);
-        payer.requests.push_back(id.map_err(gossip::Offence::Run)?);
+        payer.requests.push_back((id.map_err(gossip::Offence::Run)?, self.clock.now()));
         payer.heard_at = self.clock.now();
         Ok(())
     }
@@ -143,28 +143,36 @@ impl<D: Disk> Device<D> {
         let (has_budget, lattice) = (self.sender(peer).allowance > 0, &self.lattice);
         let payer = &mut self.neighbours.get_mut(&peer)?.payer;
         // A block that came in a slice of a large bundle has no proof until a later slice.
-        let held = |(index, id)| Some((index, lattice.find(id).filter(|at| lattice.is_provable(*at))?));
+        let held = |(index, (id, _)): (usize, &(BlockId, Duration))| {
+            Some((index, lattice.find(id).filter(|at| lattice.is_provable(*at))?))
+        };
         let Some((index, at)) = payer.requests.iter().enumerate().rev().find_map(held) else {
             // The run may have come when there was no room or budget for it.
             if self.clock.expired(Timer::WitnessRefetch, payer.heard_at) {
                 payer.heard_at = self.clock.now();
                 self.clock.expired(Timer::WitnessRefetch, payer.heard_at);
-                let missing = payer.requests.back().filter(|id| has_budget && lattice.find(id).is_none());
+                let missing =
+                    payer.requests.back().map(|(id, _)| id).filter(|id| has_budget && lattice.find(id).is_none());
                 self.gossip.fetch(peer, *missing?);
             }
             return None;
         };
-        // While this node catches up from the payer in bulk, her whole past is on its way, and may be minutes long.
-        let funds = if self.sessions.is_bringing(&self.clock, peer) { Vec::new() } else { missing_funds(lattice, at) };
-        for source in &funds {
-            if payer.sources.len() < MOST_SOURCES && payer.sources.insert(*source) {
-                self.gossip.fetch(peer, *source);
-            }
-        }
-        if funds.iter().any(|source| self.gossip.is_fetching(peer, *source)) {
+        let funds = missing_funds(lattice, at);
+        let is_coming = if self.gossip.is_paused(peer) {
+            // A session with the payer brings her whole past. That is worth a short wait, unless it is a large bundle.
+            !funds.is_empty()
+                && !self.sessions.is_bringing(&self.clock, peer)
+                && !self.clock.expired(Timer::WitnessSession, payer.requests[0].1)
+        } else {
+            let unasked =
+                funds.iter().filter(|source| payer.sources.len() < MOST_SOURCES && payer.sources.insert(**source));
+            unasked.for_each(|source| self.gossip.fetch(peer, *source));
+            funds.iter().any(|source| self.gossip.is_fetching(peer, *source))
+        };
+        if is_coming {
             return None;
         }
-        let id = payer.requests.drain(..=index).next_back();
+        let id = payer.requests.drain(..=index).next_back().map(|(id, _)| id);
         if payer.requests.is_empty() {
             payer.sources.clear();
         }

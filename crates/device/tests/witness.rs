@@ -30,6 +30,19 @@ fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
     }
 }
 
+/// Flushes a device, delivers those of its messages that `passes`, and returns them all.
+fn pass(
+    from: &mut Device<MemoryDisk>,
+    to: &mut Device<MemoryDisk>,
+    now: Duration,
+    passes: fn(&Message) -> bool,
+) -> Vec<Message> {
+    let sent = |action| if let Action::Send(_, message) = action { Some(message) } else { None };
+    let said: Vec<Message> = from.flush(now).unwrap().into_iter().filter_map(sent).collect();
+    said.iter().filter(|message| passes(message)).for_each(|message| to.receive(Peer(0), &message.encode(), now));
+    said
+}
+
 #[test]
 fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_gives_a_receipt() {
     let fixture = Fixture::new(1);
@@ -39,6 +52,12 @@ fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_give
         device.link_up(Peer(0), fixture.key(5 - who).public());
         device
     });
+    // The link's first session is over before the payer has anything to give.
+    for now in (0..100).map(|step| Duration::from_millis(100 * step)) {
+        pass(&mut payer, &mut witness, now, |_| true);
+        pass(&mut witness, &mut payer, now, |_| true);
+    }
+    let now = Duration::from_secs(10);
     let payment = payer.admit(|lattice| {
         let mut sign = |who: u64, bodies: Vec<Body>| {
             let mut head = lattice.insert(&fixture.network.id(&fixture.open(who)), &fixture.open(who), None);
@@ -54,21 +73,13 @@ fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_give
         sign(2, vec![Body::Receive { source: wage }, send(fixture.address(3), 9)])
     });
     let request = Run::ending_at(payer.lattice(), payer.lattice().find(&payment).unwrap(), payment.seq);
-    witness.receive(Peer(0), &Message::Keep(request).encode(), Duration::ZERO);
+    witness.receive(Peer(0), &Message::Keep(request).encode(), now);
 
     // Only gossip gets through, and no time passes.
     let has_receipt = (0..20).any(|_| {
-        let said = witness.flush(Duration::ZERO).unwrap();
-        for action in &said {
-            let Action::Send(peer, message @ Message::Gossip(_)) = action else { continue };
-            payer.receive(*peer, &message.encode(), Duration::ZERO);
-        }
-        let is_done = said.iter().any(|action| matches!(action, Action::Send(_, Message::Receipt(_))));
-        for action in payer.flush(Duration::ZERO).unwrap().into_iter().filter(|_| !is_done) {
-            let Action::Send(peer, message @ Message::Gossip(_)) = action else { continue };
-            witness.receive(peer, &message.encode(), Duration::ZERO);
-        }
-        is_done
+        let is_gossip = |message: &Message| matches!(message, Message::Gossip(_));
+        pass(&mut payer, &mut witness, now, is_gossip);
+        pass(&mut witness, &mut payer, now, is_gossip).iter().any(|message| matches!(message, Message::Receipt(_)))
     });
     let lattice = witness.lattice();
     assert!(has_receipt && lattice.status(lattice.find(&payment).unwrap()).verdict == Verdict::Applied);

@@ -51,6 +51,8 @@ timers! {
     LastResortWitness = 400,
     /// A witness that still lacks a block asks its payer for it this often, once it has the room and the budget.
     WitnessRefetch = 2_000,
+    /// A witness waits this long for a session with the payer to bring the sends that her money comes from.
+    WitnessSession = 3_000,
     /// After a start a wallet waits this long for links. The peer that knows best may take five seconds to dial it.
     RecallLinks = 6_000,
     /// It waits this long if its disk is known to have lost something.
