@@ -35,4 +35,4 @@ audit's reason.
 
 **A wrong guess:** that colliding rivals and a long branch would be enough. Without the invented claim, `walk`, `away` and
 `remote` passed on the old binary, because reconciliation found the blocks. It can hide a broken fetch in the same way now.
-So in `remote` the cheat answers only gossip, and `crates/sync/tests/gossip/fetch.rs` tests gossip with nothing behind it.
+So in `remote` the cheat aborts every session, and `crates/sync/tests/gossip/fetch.rs` tests gossip with nothing behind it.

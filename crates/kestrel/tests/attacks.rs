@@ -9,6 +9,7 @@ use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Hash};
 use kestrel_node::Message;
 use kestrel_sync::Run;
 use kestrel_sync::gossip::{self, Name};
+use kestrel_sync::session::{self, Frame};
 
 /// Accounts that no node runs.
 const CHEAT: usize = 10;
@@ -70,10 +71,10 @@ fn plant_dead_twins(cheat: &Cheat, node: &Process) -> String {
     paid.to_string()
 }
 
-/// Gives a node two long branches, each with one signature at its end, by those messages that the cheat `passes`.
+/// Gives a node two long branches, each with one signature at its end, in messages that the cheat may `tamper` with.
 /// One is dead, and the cheat claims its last block. The first block of the other pays the mule, who has already
 /// claimed that and an invented send, and has spent it. Returns that payment.
-fn plant_long_branches(cluster: &Cluster, node: &Process, passes: fn(&Message) -> bool) -> String {
+fn plant_long_branches(cluster: &Cluster, node: &Process, tamper: fn(Message) -> Option<Message>) -> String {
     let (mut cheat, mule) = (Cheat::new(cluster, CHEAT), Cheat::new(cluster, MULE));
     let (me, wage) = (cheat.head.account, send(mule.head.account, GRANT, 0));
     let claim = Body::Receive { source: cheat.id(&cheat.head, &wage) };
@@ -85,7 +86,7 @@ fn plant_long_branches(cluster: &Cluster, node: &Process, passes: fn(&Message) -
         cheat.sign(&cheat.head, [vec![wage, Body::Receive { source }], vec![send(me, 1, 0); LONG]].concat());
     let due = blocks(node) + (dead.bodies.len() + live.bodies.len()) as u64;
     [dead, live].iter().for_each(|run| cheat.hold(run));
-    cheat.synchronise(node, passes, || blocks(node) >= due);
+    cheat.synchronise(node, tamper, || blocks(node) >= due);
     paid.to_string()
 }
 
@@ -131,7 +132,7 @@ fn checksum_dead_blocks_whose_hashes_cancel_still_reach_every_node() {
 fn away_nodes_that_missed_a_long_branch_catch_up() {
     let cluster = cluster();
     let [ledger, gateway, phone] = mainland(&cluster);
-    let paid = plant_long_branches(&cluster, &phone, |_| true);
+    let paid = plant_long_branches(&cluster, &phone, Some);
     is_applied_for_good(&[&ledger, &gateway, &phone], &paid);
     agree(&[&ledger, &gateway, &phone]);
 
@@ -150,8 +151,14 @@ fn remote_a_long_branch_at_one_phone_does_not_stop_another_valley() {
     let [ledger, gateway, phone] = mainland(&cluster);
     let (far_gateway, far) = (cluster.start(3, &[0]), cluster.start(4, &[3]));
     settle(&[&far_gateway, &far]);
-    // The phone is told of nothing, and has to ask for both branches by the ids that waiting receives name.
-    let paid = plant_long_branches(&cluster, &phone, |message| matches!(message, Message::Gossip(_)));
+    // The cheat aborts every session, so the phone has to ask for both branches by the ids that waiting receives name.
+    let paid = plant_long_branches(&cluster, &phone, |message| match message {
+        Message::Session(session::Message::Frame(id, _)) => {
+            Some(Message::Session(session::Message::Frame(id, Frame::Abort)))
+        }
+        Message::Session(session::Message::Status(_)) | Message::Gossip(_) => Some(message),
+        _ => None,
+    });
     is_applied_for_good(&[&far_gateway, &far], &paid);
     finality_goes_on(&cluster, &far, &[&ledger, &gateway, &phone, &far_gateway, &far]);
 }

@@ -124,8 +124,13 @@ impl Cheat {
         });
     }
 
-    /// Runs its own device on a link to a node until `is_done`, and sends those of its messages that it `passes`.
-    pub fn synchronise(&mut self, node: &Process, passes: fn(&Message) -> bool, mut is_done: impl FnMut() -> bool) {
+    /// Runs its own device on a link to a node until `is_done`, and sends what `tamper` makes of each message.
+    pub fn synchronise(
+        &mut self,
+        node: &Process,
+        tamper: fn(Message) -> Option<Message>,
+        mut is_done: impl FnMut() -> bool,
+    ) {
         let (device, began) = (&mut self.device, Instant::now());
         on_link(&self.member, node, async |links, link, key, events| {
             let peer = Peer(rand::random());
@@ -136,7 +141,7 @@ impl Cheat {
                 }
                 for action in device.flush(began.elapsed()).unwrap() {
                     if let Action::Send(_, message) = action
-                        && passes(&message)
+                        && let Some(message) = tamper(message)
                     {
                         transmit(links, link, &message);
                     }
