@@ -2,7 +2,7 @@
 
 ## The problem
 A round and a bundle make a merge small. Something must still decide when to run them, keep the live gossip from undoing
-their savings, and keep the phone usable for the minutes that they take. [docs/merging.md](../docs/merging.md) says what
+their savings, and keep the phone usable for the minutes that they take. [docs/protocol.md](../docs/protocol.md) says what
 it does. All figures here are from one shared machine with a load of 20 to 150 on 32 cores, so times are on the slow side.
 The full-size rows timed agreement of the status digests on `merge.py`'s rig, without its check of the dumps.
 

@@ -1,15 +1,6 @@
 //! The state machine of the exchange with one peer. `docs/protocol.md` draws it.
 //!
-//! ```text
-//! Phase      Idle ──(start)──────────────────▶ Reconciling ──(outcome)──▶ Idle
-//!             └──(Reconcile)──▶ Invited ──(join)──▶┘   │ (count)  │ (outcome)
-//!                                                      ▼          ▼
-//! Download   Idle ──▶ Missing ──(Request)──▶ Requested ──(Answer)──▶ Unpacking or Transferring ──▶ Idle
-//!                                                ▲────────────(admitted, and there is more)──┘
-//! Upload     Idle ──▶ Offered ──(Request)──▶ Queued ──(permit)──▶ Packing ──(Answer)──▶ Idle
-//!                                               ▲──(Request)── Paused ◀──(Answer, with more)
-//! ```
-//!
+//! It is three small machines: the [`Phase`] of the reconciliation, and then a [`Download`] and an [`Upload`] side by side.
 //! Every transition is in this file. Whatever depends on the other peers is decided in [`super::Sessions`].
 
 use std::time::Duration;

@@ -108,7 +108,7 @@ impl<D: PieceStore> Sessions<D> {
         let earlier = earlier.filter(|_| !std::mem::replace(has_rewound, true));
         let mark = earlier.unwrap_or(cx.lattice.len());
         cx.out.extend(earlier.is_none().then_some(Output::Started(peer)));
-        trigger.started(cx.clock.now(), starts);
+        trigger.started(cx.clock.now());
         if trigger.is_to_ledger() {
             self.last_uplink = cx.clock.now();
         }

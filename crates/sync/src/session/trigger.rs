@@ -24,9 +24,8 @@ pub(super) struct Trigger {
     pub is_owed: bool,
     /// How many sessions in a row have come to nothing.
     pub failures: u32,
-    /// When the last session started, and whether it was we who started it.
+    /// When the last session started.
     pub started_at: Option<Duration>,
-    has_led: bool,
     due_since: Option<Duration>,
     pub theirs: Option<Status>,
     /// Our last status, when it was sent, and how many checkpoints counted then.
@@ -64,7 +63,6 @@ impl Trigger {
             is_owed: true,
             failures: 0,
             started_at: None,
-            has_led: false,
             due_since: None,
             theirs: None,
             sent: None,
@@ -119,11 +117,11 @@ impl Trigger {
 
     /// Whether to join a session that the peer has started. Joining none too soon bounds the time that it can cost us.
     pub fn may_join<S: BlockStore>(&self, cx: &Context<S>) -> bool {
-        self.has_led || self.has_backed_off(cx, 0)
+        self.has_backed_off(cx, 0)
     }
 
-    pub fn started(&mut self, now: Duration, has_led: bool) {
-        (self.started_at, self.has_led, self.is_owed) = (Some(now), has_led, false);
+    pub fn started(&mut self, now: Duration) {
+        (self.started_at, self.is_owed) = (Some(now), false);
         (self.due_since, self.still_since, self.apart_since) = (None, None, None);
         if let LinkKind::ToLedger { is_overdue, .. } = &mut self.link {
             *is_overdue = false;
