@@ -127,14 +127,14 @@ pub fn record_handover(
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
     let (mut history, mut kept) = (PostingHistory::default(), BTreeSet::new());
-    while let Some(next) = history.next(merged) {
+    database.append_all(&mut std::iter::from_fn(|| {
+        let next = history.next(merged)?;
         let postings = history.postings(merged, &next);
         let (content, keeps) = gather(merged, next.clone(), &postings, |account| history.height(account), &kept);
-        database.append(&content.sign(merged.network(), key))?;
         kept.extend(keeps);
         history.pass(merged, &next);
-    }
-    Ok(())
+        Some(Ok(content.sign(merged.network(), key)))
+    }))
 }
 
 /// Where in its store the checkpoints are that a lattice counts.

@@ -42,15 +42,17 @@ impl<S: BlockStore> Lattice<S> {
             forced = forced.filter(|_| order.height(record.account) > record.seq);
         }
 
-        let turn = |account, seq, end| self.winner(account, seq).filter(|_| seq < end).map(|at| Reverse((at, end)));
-        let first_turn = |&account| turn(account, self.anchored(account), self.decided_height(account));
+        // In a backlog most accounts get no turn, so where an account must stop is worked out only at its first.
+        let first_turn = |&account| Some(Reverse((*self.unanchored(account).first()?, None)));
         let mut turns: BinaryHeap<_> = self.unanchored.iter().filter_map(first_turn).collect();
         while order.len() < most
             && let Some(Reverse((at, end))) = turns.pop()
         {
             let record = self.record(at);
-            order.extend_to(record.account, record.seq + 1, most);
-            turns.extend(turn(record.account, order.height(record.account), end));
+            let end = end.unwrap_or_else(|| self.decided_height(record.account));
+            order.extend_to(record.account, end.min(record.seq + 1), most);
+            let next = order.height(record.account);
+            turns.extend(self.winner(record.account, next).filter(|_| next < end).map(|at| Reverse((at, Some(end)))));
         }
 
         let mut heads: Vec<BlockId> = order.heads().map(|head| self.id(head)).collect();

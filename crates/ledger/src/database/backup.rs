@@ -48,7 +48,7 @@ fn copy(from: &mut dyn Database, to: &mut dyn Database) -> Result<Tip, DatabaseE
     }
     // Read after the tip, they name every gateway that had been given any of these checkpoints.
     to.write_notes(&rewrite(&from.notes()?))?;
-    (start.number + 1..=end.number).try_for_each(|number| to.append(&from.entry(number)?))?;
+    to.append_all(&mut (start.number + 1..=end.number).map(|number| from.entry(number)))?;
     Ok(end)
 }
 

@@ -136,7 +136,7 @@ fn create_copy(dir: &Path, network: &Network) -> Result<Sqlite, DatabaseError> {
 fn replace_copy(dir: &Path, error: DatabaseError, network: &Network) -> Result<Sqlite, DatabaseError> {
     match error {
         DatabaseError::Missing(_) => {
-            tracing::warn!("{} holds no database: copying it from the other folder", dir.display())
+            tracing::info!("{} holds no database: making one to copy into", dir.display())
         }
         DatabaseError::Corrupt(why) => {
             tracing::error!("the database in {} is corrupt ({why}): setting it aside for a new copy", dir.display());

@@ -39,6 +39,17 @@ pub trait Database {
     /// error it may or may not be there.
     fn append(&mut self, entry: &Entry) -> Result<(), DatabaseError>;
 
+    /// Adds many entries in order, to a database that no ledger is running on. They are safe only on success.
+    fn append_all(
+        &mut self,
+        entries: &mut dyn Iterator<Item = Result<Entry, DatabaseError>>,
+    ) -> Result<(), DatabaseError> {
+        for entry in entries {
+            self.append(&entry?)?;
+        }
+        Ok(())
+    }
+
     /// Up to `most` postings in the order applied, leaving out the first `skip`.
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError>;
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::Instant;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
 use tokio_postgres::error::{Severity, SqlState};
 use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls};
@@ -16,6 +17,8 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 use super::DatabaseError;
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+/// A standby that has refused is asked again this soon, since it may be about to be promoted.
+const ASK_AGAIN: Duration = Duration::from_millis(250);
 
 /// A frozen process must not keep the other from its turn, and one that has given up must not queue for ever.
 /// Compiling a query costs more than it saves here.
@@ -58,8 +61,16 @@ impl Servers {
 
     /// Asks all at once, so that one that is frozen delays nothing.
     pub async fn primary(&self) -> Result<Primary, DatabaseError> {
-        let attempt = |server: &Config| tokio::time::timeout(CONNECT_WITHIN, Primary::connect(server.clone()));
-        let mut attempts: JoinSet<_> = self.0.iter().map(attempt).collect();
+        let deadline = Instant::now() + CONNECT_WITHIN;
+        let attempt = |server: Config| async move {
+            loop {
+                match tokio::time::timeout_at(deadline, Primary::connect(server.clone())).await {
+                    Ok(Err(_)) if Instant::now() + 2 * ASK_AGAIN < deadline => tokio::time::sleep(ASK_AGAIN).await,
+                    outcome => return outcome,
+                }
+            }
+        };
+        let mut attempts: JoinSet<_> = self.0.iter().cloned().map(attempt).collect();
         let mut refusals = Vec::new();
         while let Some(attempt) = attempts.join_next().await {
             match attempt {

@@ -118,6 +118,17 @@ impl Database for Sqlite {
         Ok(transaction.commit()?)
     }
 
+    /// Syncs once at the end. A month has millions of entries, and a crash meanwhile only loses the last of them.
+    fn append_all(
+        &mut self,
+        mut entries: &mut dyn Iterator<Item = Result<Entry, DatabaseError>>,
+    ) -> Result<(), DatabaseError> {
+        self.connection.execute_batch("PRAGMA synchronous = NORMAL")?;
+        let appended = (&mut entries).try_for_each(|entry| self.append(&entry?));
+        self.connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA wal_checkpoint(FULL)")?;
+        appended
+    }
+
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         let mut select = self.connection.prepare_cached(
             "SELECT checkpoint, owner.address, seq, hash, change, payee.address, late FROM postings
