@@ -53,6 +53,11 @@ runs the command twice does not split the network again. The command makes the k
 and then has the new key equivocate too. Nodes from every side get the checkpoints in random order, with restarts. Their
 verdicts must not change before the switch, and must equal the plain rule's after it.
 
+On `halves` at scale 0.02, with both sides settled each second, `replace-ledger` made 70,753 checkpoints over 175,070 blocks
+in 11 s, and listed 90 changed payments. A gateway of one side, a phone of the other and an empty phone, in a line, all
+agreed with the new ledger within 10 s, and `bench/rule.py` and the audit passed. With a sync for each entry the command had
+taken 115 s, so it and `backup` now sync once. The machine was busy throughout. A month's history has not been tried.
+
 ## The deadline's clock
 A send's wait is counted in the ledger's own running time, which the database keeps. The calendar was the other choice.
 But a ledger that came back from a two-week outage, or with a wrong date, would then reject honest payments in its first

@@ -64,6 +64,16 @@ A month's history (120M blocks) has not been tried.
   way it gave 49,831 and 44,762, against 55,212 and 43,968. I removed it. With a mirror the rate is just short of the
   target on this machine; two real disks have not been tried.
 
+Under the second rule, `propose` at first worked out for every account where it must stop, though in a backlog few get a
+turn. Preparing took 11 µs a block, where `aa378f8` took 6 at about the same load. It now does that at an account's first turn.
+Side by side with `aa378f8`, at a load near 100 and with backlogs of a million blocks, neither reaches the target:
+
+| History | `aa378f8` | Now |
+|---|---|---|
+| 1.2M | 43,355 | 40,712 |
+| 2.2M | 34,450 | 34,989 |
+| 3.2M | 32,397 | 30,745 |
+
 ## Knots
 
 A claim of a lost send is final only once the winner of that fork is anchored. That winner may be days younger.
@@ -147,3 +157,9 @@ Three more runs of the unchanged test then passed: 21.0-25.1 s after a kill, 27.
 
 A primary that fails in the seconds before Patroni has recorded its standby in `sync` is not replaced at all.
 Settlement then waits for it to come back.
+
+**A later run missed the 30 s,** with 30.1 s after a freeze. The ledger lost up to 4 s of that itself: it asked each server
+once, and then waited for the frozen one's time-out. It now asks a standby again every 250 ms. In one run with that seed, at
+a load near 130, the freeze took 25.1 s and one kill 20.4 s. But the other kill took 31.0 s: the ledger had found the new
+primary, and waited 8 s there for a lock, most likely behind a commit that had no standby yet. So the recipe still has no
+slack on a busy machine.
