@@ -54,6 +54,11 @@ pub struct BlockId {
     pub hash: Hash,
 }
 
+impl BlockId {
+    /// Sorts before every other id.
+    pub const FIRST: Self = Self { account: Address([0; 32]), seq: 0, hash: Hash([0; 32]) };
+}
+
 /// Cents that a block moves: at least 1, at most [`Amount::MOST`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "u64", into = "u64")]

@@ -29,6 +29,8 @@ pub enum Domain {
     Voucher,
     /// A registrar may enrol.
     Certificate,
+    /// The ledger's root of the tree of all accounts.
+    StateRoot,
     /// The ledger's checkpoint.
     Checkpoint,
     /// The ledger wrote this entry in its database.
@@ -48,6 +50,7 @@ impl Domain {
             Self::Decision => b"kestrel decision\0",
             Self::Voucher => b"kestrel voucher\0",
             Self::Certificate => b"kestrel certificate\0",
+            Self::StateRoot => b"kestrel state root\0",
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
             Self::Handover => b"kestrel handover\0",

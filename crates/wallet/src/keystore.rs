@@ -21,7 +21,7 @@ pub enum Secret {
         /// Fresh for each locking, so that no cipher key is used twice and the nonce can be fixed.
         salt: [u8; 16],
         /// The seed, and its tag.
-        aggregated: Vec<u8>,
+        ciphertext: Vec<u8>,
     },
 }
 
@@ -29,16 +29,16 @@ impl Secret {
     /// Stores a key. `salt` is random.
     pub fn keep(key: &SecretKey, passphrase: Option<&str>, salt: [u8; 16]) -> Self {
         let Some(passphrase) = passphrase else { return Self::Plain(key.seed()) };
-        let aggregated = cipher(passphrase, &salt).encrypt(&Nonce::default(), &key.seed()[..]);
-        Self::Locked { salt, aggregated: aggregated.expect("32 bytes are not too many") }
+        let ciphertext = cipher(passphrase, &salt).encrypt(&Nonce::default(), &key.seed()[..]);
+        Self::Locked { salt, ciphertext: ciphertext.expect("32 bytes are not too many") }
     }
 
     /// The key, unless it is locked under another passphrase.
     pub fn open(&self, passphrase: &str) -> Option<SecretKey> {
         Some(SecretKey::from_seed(match self {
             Self::Plain(seed) => *seed,
-            Self::Locked { salt, aggregated } => {
-                cipher(passphrase, salt).decrypt(&Nonce::default(), &aggregated[..]).ok()?.try_into().ok()?
+            Self::Locked { salt, ciphertext } => {
+                cipher(passphrase, salt).decrypt(&Nonce::default(), &ciphertext[..]).ok()?.try_into().ok()?
             }
         }))
     }

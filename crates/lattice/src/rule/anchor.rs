@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 
 use super::Lattice;
-use super::effect::Outcome;
 use super::order::CausalOrder;
+use super::outcome::Outcome;
 use crate::{Acct, BlockId, BlockStore, Checkpoint, Fields, LocalBody, Ref};
 
 /// How far the next checkpoint got, so that one that waits a long time costs little each time it is tried.

@@ -64,6 +64,12 @@ impl Claims {
         self.by_payee.kept().filter(|(_, claim)| *claim == NOBODY).map(|(send, _)| send)
     }
 
+    /// Each send whose claim may not be final, and its payee's claim if there is one.
+    pub fn recent(&self) -> impl Iterator<Item = (Ref, Option<Ref>)> {
+        let sends = self.by_payee.kept().filter(|(_, claim)| *claim != NO_SEND);
+        sends.map(|(send, claim)| (send, Some(claim).filter(|claim| *claim != NOBODY)))
+    }
+
     pub fn evict(&mut self, is_usual: bool) {
         self.by_payee.evict(is_usual);
     }

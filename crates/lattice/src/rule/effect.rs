@@ -9,29 +9,9 @@
 //! chain has blocks. Playing each account to its end instead would be quadratic in a ring of three.
 
 use super::claims::Source;
+use super::outcome::Outcome;
 use super::{Lattice, Verdict};
 use crate::{Acct, Amount, BlockStore, Fields, LocalBody, Record, Ref};
-
-/// A verdict, and the money that the block moved.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Outcome {
-    pub verdict: Verdict,
-    pub moved: u64,
-}
-
-impl Outcome {
-    pub fn nothing(verdict: Verdict) -> Self {
-        Self { verdict, moved: 0 }
-    }
-
-    /// Of a send that does not wait. If the funds do not cover it, all of them are recovered for the payee.
-    pub fn of_send(amount: Amount, funds: u128) -> Self {
-        match u64::try_from(funds) {
-            Ok(funds) if funds < amount.cents() => Self { verdict: Verdict::Unfunded, moved: funds },
-            _ => Self { verdict: Verdict::Applied, moved: amount.cents() },
-        }
-    }
-}
 
 impl<S: BlockStore> Lattice<S> {
     /// Plays every rewound account forward to its head.
@@ -59,11 +39,8 @@ impl<S: BlockStore> Lattice<S> {
             }
             LocalBody::Mint { amount } => Outcome { verdict: Verdict::Applied, moved: amount.cents() },
             LocalBody::Send { amount, .. } => {
-                let may_be_covered = u128::from(amount.cents()) > account.balance && account.waiting_receives > 0;
-                match account.waiting_sends > 0 || may_be_covered {
-                    true => Outcome::nothing(Verdict::Waiting),
-                    false => Outcome::of_send(amount, account.balance),
-                }
+                let (has_waiting_receive, has_waiting_send) = (account.waiting_receives > 0, account.waiting_sends > 0);
+                Outcome::of_unanchored_send(amount, account.balance, has_waiting_receive, has_waiting_send)
             }
             LocalBody::Receive { .. } => self.judge_receive(at, record).0,
         };
@@ -88,13 +65,9 @@ impl<S: BlockStore> Lattice<S> {
             Some(Source::Other(block)) => (block, None),
         };
         let status = self.status(source);
-        let outcome = match (status.verdict, amount) {
-            (Verdict::Waiting, _) => Outcome::nothing(Verdict::Waiting),
-            (Verdict::Applied, Some(moved)) => Outcome { verdict: Verdict::Applied, moved },
-            (_, Some(_)) => Outcome { verdict: Verdict::BadSource, moved: self.statuses.recovered(source) },
-            (_, None) => Outcome::nothing(Verdict::BadSource),
-        };
-        (outcome, status.is_final)
+        let moved = amount.filter(|_| status.verdict == Verdict::Applied);
+        let moved = moved.unwrap_or_else(|| self.statuses.recovered(source));
+        (Outcome::of_claim(Outcome { verdict: status.verdict, moved }, amount.is_some()), status.is_final)
     }
 
     /// Looks again at each claim whose source has changed.

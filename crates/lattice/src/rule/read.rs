@@ -354,6 +354,15 @@ impl<S: BlockStore> Lattice<S> {
         self.claims.unclaimed()
     }
 
+    /// The anchored blocks that a leaf of the state tree may have to list: those that are rejected or not final, and
+    /// sends with no anchored claim. Some may be repeated. It reads no block.
+    pub fn anchored_exceptions(&self) -> impl Iterator<Item = Ref> {
+        let is_open = |(send, claim): &(Ref, Option<Ref>)| {
+            self.is_anchored(*send) && claim.is_none_or(|it| !self.is_anchored(it))
+        };
+        self.statuses.anchored_exceptions().chain(self.claims.recent().filter(is_open).map(|(send, _)| send))
+    }
+
     /// Whether a receive of this send would bring its payee money now.
     pub fn is_claimable(&self, send: Ref) -> bool {
         self.claims.of_payee(send) == Some(None) && self.change(send) < 0

@@ -6,12 +6,12 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::column::Column;
-use super::effect::Outcome;
+use super::outcome::Outcome;
 use super::snapshot::{put, take};
 use crate::{Hash, Ref};
 
 /// What the rule makes of a block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Verdict {
     /// It cannot be decided until more blocks arrive.
     Waiting,
@@ -86,6 +86,11 @@ impl Statuses {
 
     pub fn evicted(&self) -> u32 {
         self.bytes.evicted()
+    }
+
+    /// The blocks that are anchored, and are rejected or not final.
+    pub fn anchored_exceptions(&self) -> impl Iterator<Item = Ref> {
+        self.bytes.kept().filter(|(_, byte)| byte & ANCHORED != 0 && *byte != USUAL).map(|(at, _)| at)
     }
 
     /// Evicts the next block.

@@ -2,7 +2,7 @@
 //!
 //! Only a block's own account matters here. The sources of receives play no part.
 
-use super::effect::Outcome;
+use super::outcome::Outcome;
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, Hash, Record, Ref};
 

@@ -1,0 +1,215 @@
+//! Makes a proof of funds: the payer's base, her chain since, and for just enough of her receives the same again.
+//!
+//! The receives that it leaves out are `waiting` for the reader, which does no harm to a send that the rest covers.
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use kestrel_lattice::{Address, BlockId, Body, Verdict};
+
+use crate::{BaseId, Evidence, Judgement, Prover, Run, RunProof};
+
+/// About the bytes of a base with its root and a signature, of a block, and of an item in a leaf's list.
+const BASE_BYTES: usize = 1100;
+const BLOCK_BYTES: usize = 60;
+const ITEM_BYTES: usize = 150;
+/// A payer's chain is read this far back to guess whether her payment needs sources of its own.
+const LOOK_AHEAD: usize = 32;
+/// So many items of each list of a leaf are shown unasked.
+const SHOWN: usize = 4;
+
+/// The evidence would be larger than was allowed, or some of it is not held.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TooLarge;
+
+/// A proof of funds for one send, of about `most` bytes at most.
+pub fn prove(prover: &impl Prover, send: &BlockId, most: usize) -> Result<Evidence, TooLarge> {
+    let mut builder = Builder::new(prover);
+    builder.add_payment(send, most)?;
+    Ok(builder.finish())
+}
+
+/// Gathers evidence, with no base or block twice.
+pub struct Builder<'a, P> {
+    prover: &'a P,
+    /// For each base: the sends that its lists must speak of, and how many other items they show.
+    bases: BTreeMap<BaseId, (Vec<BlockId>, usize)>,
+    /// The runs, by the block that they follow and the block that they were made for.
+    runs: BTreeMap<(BlockId, BlockId), Run>,
+    /// The sends whose funds are shown already, or are about to be.
+    proved: BTreeSet<BlockId>,
+    bytes: usize,
+}
+
+impl<'a, P: Prover> Builder<'a, P> {
+    /// Starts with nothing.
+    pub fn new(prover: &'a P) -> Self {
+        Self { prover, bases: BTreeMap::new(), runs: BTreeMap::new(), proved: BTreeSet::new(), bytes: 0 }
+    }
+
+    /// About how many bytes it has.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The newest root that any of its bases has, or 0.
+    pub fn newest_root(&self) -> u64 {
+        self.bases.keys().map(|(_, number)| *number).max().unwrap_or(0)
+    }
+
+    /// Adds a base. Its lists will speak of `sends`, and show at least `recent` other items.
+    pub fn add_base(&mut self, id: BaseId, sends: &[BlockId], recent: usize) {
+        self.bytes += ITEM_BYTES * sends.len() + if self.bases.contains_key(&id) { 0 } else { BASE_BYTES };
+        let (listed, shown) = self.bases.entry(id).or_insert((Vec::new(), SHOWN));
+        listed.extend(sends);
+        *shown = recent.max(*shown);
+    }
+
+    /// Adds the blocks from sequence number `from` to `id`, and what proves them, unless that is over `most` bytes.
+    pub fn add_run(&mut self, from: u32, id: &BlockId, most: usize) -> Result<(), TooLarge> {
+        let (run, leaf) = self.prover.run(from, id, most / BLOCK_BYTES).ok_or(TooLarge)?;
+        let bytes = bytes_of(&run);
+        if bytes > most {
+            return Err(TooLarge);
+        }
+        leaf.into_iter().for_each(|leaf| self.add_base(leaf, &[*id], 0));
+        let (lowest, highest) = (BlockId { seq: 0, ..*id }, BlockId { seq: u32::MAX, ..*id });
+        let shorter = self
+            .runs
+            .extract_if((run.after, lowest)..=(run.after, highest), |_, it| run.bodies.starts_with(&it.bodies));
+        self.bytes -= shorter.map(|(_, shorter)| bytes_of(&shorter)).sum::<usize>();
+        self.bytes += bytes;
+        self.runs.insert((run.after, *id), run);
+        Ok(())
+    }
+
+    /// Adds what lets a reader judge a send, as far as about `most` bytes in all allow. After an error it has
+    /// a part of that, which is still true.
+    pub fn add_payment(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+        let mut needed = vec![*send];
+        while let Some(send) = needed.pop() {
+            if !self.proved.contains(&send) {
+                needed.extend(self.add_send(&send, most.checked_sub(self.bytes).ok_or(TooLarge)?)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// All that it has.
+    pub fn finish(self) -> Evidence {
+        let (mut roots, mut bases) = (BTreeMap::new(), Vec::new());
+        for (base, root) in self.bases.iter().filter_map(|(id, (sends, shown))| self.prover.base(*id, sends, *shown)) {
+            roots.extend(root.map(|root| (root.number, root)));
+            bases.push(base);
+        }
+        Evidence { roots: roots.into_values().collect(), bases, runs: self.runs.into_values().collect() }
+    }
+
+    /// Adds one send with its own account's past. Returns the sources that must be shown too.
+    fn add_send(&mut self, send: &BlockId, most: usize) -> Result<Vec<BlockId>, TooLarge> {
+        let prover = self.prover;
+        let Some(start) = prover.start_before(send) else { return self.add_settled(send, most).map(|()| Vec::new()) };
+        if let Some(rival) = prover.rival(send) {
+            self.add_run(rival.seq, &rival, most)?;
+        }
+        self.add_run(start.head.seq + 1, send, most)?;
+        self.add_base((send.account, start.number), &[], 0);
+        self.proved.insert(*send);
+        if prover.judge(send).verdict == Verdict::Lost {
+            return Ok(Vec::new());
+        }
+
+        let (mut balance, mut chosen) = (i128::from(start.balance), Vec::new());
+        let (mut unpriced, mut cheapest) = (start.waiting.clone(), BinaryHeap::new());
+        for (id, body) in chain(prover, send, start.head.seq + 1) {
+            match body {
+                Body::Receive { source } => unpriced.push(source),
+                Body::Mint { amount } => balance += i128::from(amount.cents()),
+                Body::Send { .. } => {
+                    // A reader calls a send unfunded only if none of the receives before it is waiting.
+                    let judged = prover.judge(&id);
+                    balance -= i128::from(judged.moved);
+                    while balance < 0 || judged.verdict == Verdict::Unfunded {
+                        cheapest.extend(unpriced.drain(..).map(|source| offer(prover, &send.account, source)));
+                        let Some((_, source, cents)) = cheapest.pop() else { break };
+                        balance += i128::from(cents);
+                        chosen.push(source);
+                    }
+                    self.proved.insert(id);
+                }
+                Body::Open(_) => {}
+            }
+        }
+        let late: BTreeSet<&BlockId> = start.waiting.iter().collect();
+        chosen.retain(|source| {
+            let listed = prover.listed_at(&send.account, source);
+            let shown_by = listed.or(late.contains(source).then_some(start.number));
+            shown_by.into_iter().for_each(|number| self.add_base((send.account, number), &[*source], 0));
+            listed.is_none()
+        });
+        Ok(chosen)
+    }
+
+    /// For a send that is anchored or dead: both parties' leaves, and if they are few, the blocks that lead from its
+    /// place to the payer's head.
+    fn add_settled(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+        let payer = self.prover.newest(&send.account).ok_or(TooLarge)?;
+        self.proved.insert(*send);
+        self.add_base((send.account, payer.number), &[*send], 0);
+        let block = self.prover.block(send).ok_or(TooLarge)?;
+        if let Body::Send { to, .. } = block.body
+            && let Some(payee) = self.prover.newest(&to)
+        {
+            self.add_base((to, payee.number), &[*send], 0);
+        }
+        _ = self.add_run(send.seq, &payer.head, most.min(LOOK_AHEAD * BLOCK_BYTES));
+        match self.prover.judge(send) {
+            Judgement { is_final: true, verdict, .. } if verdict != Verdict::Lost => Ok(()),
+            _ => self.add_run(self.prover.rival(send).map_or(1, |rival| rival.seq), send, most),
+        }
+    }
+
+    /// Adds the two blocks that prove a cheat, and his key, unless that is over `most` bytes.
+    pub fn add_cheat(&mut self, blocks: &[BlockId; 2], most: usize) -> Result<(), TooLarge> {
+        blocks.iter().try_for_each(|id| self.add_run(id.seq, id, most))?;
+        let account = blocks[0].account;
+        let open = self.prover.base((account, 0), &[], 0).map(|_| 0);
+        self.add_base((account, open.or_else(|| Some(self.prover.newest(&account)?.number)).ok_or(TooLarge)?), &[], 0);
+        Ok(())
+    }
+}
+
+fn bytes_of(run: &Run) -> usize {
+    let signers = if let Some(RunProof::Aggregated(_, keys)) = &run.proof { keys.len() } else { 0 };
+    BLOCK_BYTES * run.bodies.len() + 200 * signers
+}
+
+/// The blocks from sequence number `from` to `last`, in order, as far back as they are held.
+fn chain(prover: &impl Prover, last: &BlockId, from: u32) -> Vec<(BlockId, Body)> {
+    let (mut blocks, mut next) = (Vec::new(), Some(*last));
+    while let Some((id, block)) = next.filter(|id| id.seq >= from).and_then(|id| Some((id, prover.block(&id)?))) {
+        next = block.prev_id();
+        blocks.push((id, block.body));
+    }
+    blocks.reverse();
+    blocks
+}
+
+/// A source's rank, which is the money that it brings for each byte that it is likely to take, and that money.
+fn offer(prover: &impl Prover, payee: &Address, source: BlockId) -> (u128, BlockId, u64) {
+    let is_hers = |body: Body| matches!(body, Body::Send { to, .. } if to == *payee);
+    let is_listed = prover.listed_at(payee, &source).is_some();
+    let bytes = match prover.start_before(&source) {
+        _ if is_listed => ITEM_BYTES,
+        Some(start) if prover.block(&source).is_some_and(|block| is_hers(block.body)) => {
+            let length = (source.seq - start.head.seq) as usize;
+            let sent =
+                |(_, body): (_, Body)| if let Body::Send { amount, .. } = body { amount.cents().into() } else { 0 };
+            let spent = || chain(prover, &source, start.head.seq + 1).into_iter().map(sent).sum::<u128>();
+            let stands_alone = length <= LOOK_AHEAD && spent() <= start.balance.into();
+            (BASE_BYTES + BLOCK_BYTES * length) * if stands_alone { 1 } else { 8 }
+        }
+        _ => return (0, source, 0),
+    };
+    let cents = prover.judge_claim(payee, &source).moved;
+    ((u128::from(cents) << 32) / bytes as u128, source, cents)
+}

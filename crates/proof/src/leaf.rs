@@ -1,0 +1,133 @@
+//! One account in the state tree: what the rule makes of it from the anchored blocks alone.
+
+use kestrel_lattice::{Address, Amount, BlockId, Hash, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::merkle::{self, Item, MerkleProof, hash_item};
+
+/// An account whose `open` is anchored. Its three lists are trees of their own, so a leaf is small however long they are.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaf {
+    /// Its last anchored block.
+    pub head: BlockId,
+    /// Its settled balance.
+    pub balance: u64,
+    /// The anchored sends that moved money for it, and that none of its anchored receives names.
+    pub unclaimed: MerkleProof<Unclaimed>,
+    /// What its anchored receives name at places that are not anchored yet.
+    pub waiting: MerkleProof<Waiting>,
+    /// Its other anchored sends and receives that are not applied.
+    pub rejected: MerkleProof<Rejected>,
+}
+
+/// A final send that its payee may still claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unclaimed {
+    /// The send.
+    pub send: BlockId,
+    /// What it says.
+    pub amount: Amount,
+    /// Its signer's clock.
+    pub minute: u32,
+    /// What it moved. If that is less than the amount, it is `unfunded`.
+    pub moved: u64,
+}
+
+/// The source of an anchored receive, whose money may come late.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting(pub BlockId);
+
+/// An anchored block that is not applied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejected {
+    /// Its place.
+    pub seq: u32,
+    /// Its hash.
+    pub hash: Hash,
+    /// The verdict on the send that it is, or that it names. For a receive that names no send, `bad-source`.
+    pub verdict: Verdict,
+    /// What that send moved.
+    pub moved: u64,
+}
+
+/// A leaf, and its path to a [`crate::StateRoot`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountProof {
+    /// The number of that root.
+    pub number: u64,
+    /// The leaf.
+    pub leaf: Leaf,
+    /// The siblings, from the root down.
+    pub path: Vec<Hash>,
+}
+
+impl AccountProof {
+    /// Whose it is.
+    pub fn account(&self) -> Address {
+        self.leaf.head.account
+    }
+
+    /// The root that it leads to.
+    pub fn root(&self) -> Option<Hash> {
+        merkle::root_of_path(&self.leaf, &self.path)
+    }
+}
+
+impl Leaf {
+    /// Covers all of it, and is the same whatever its lists show.
+    pub fn digest(&self) -> Hash {
+        hash_item(&(b'l', self.head, self.balance, self.unclaimed.root(), self.waiting.root(), self.rejected.root()))
+    }
+
+    /// The key of a send in [`Leaf::unclaimed`] and [`Leaf::waiting`].
+    pub fn key_of_send(send: &BlockId) -> Hash {
+        hash_item(&(b's', send))
+    }
+
+    /// The key of a place in [`Leaf::rejected`]. Neighbouring places share their paths.
+    pub fn key_of_place(seq: u32) -> Hash {
+        let mut key = [0; 32];
+        key[..4].copy_from_slice(&seq.to_be_bytes());
+        Hash(key)
+    }
+}
+
+impl Item for Leaf {
+    fn key(&self) -> Hash {
+        Hash(self.head.account.0)
+    }
+
+    fn hash(&self) -> Hash {
+        self.digest()
+    }
+}
+
+impl Item for Unclaimed {
+    fn key(&self) -> Hash {
+        Leaf::key_of_send(&self.send)
+    }
+
+    fn hash(&self) -> Hash {
+        hash_item(&(b'u', self))
+    }
+}
+
+impl Item for Waiting {
+    fn key(&self) -> Hash {
+        Leaf::key_of_send(&self.0)
+    }
+
+    fn hash(&self) -> Hash {
+        hash_item(&(b'w', self))
+    }
+}
+
+impl Item for Rejected {
+    fn key(&self) -> Hash {
+        Leaf::key_of_place(self.seq)
+    }
+
+    fn hash(&self) -> Hash {
+        hash_item(&(b'r', self))
+    }
+}

@@ -1,0 +1,32 @@
+//! What lets a device judge a payment without holding every block. `docs/light-wallets.md` has the reasons.
+//!
+//! | Part | Is |
+//! |---|---|
+//! | [`StateRoot`] | the ledger's signature on a Merkle tree of all accounts, as one checkpoint left them |
+//! | [`State`] | that tree, as the ledger and every full node keep it |
+//! | [`AccountProof`] | one [`Leaf`] with its path |
+//! | [`Evidence`] | account proofs, and signed blocks that follow them. A proof of funds is one, and so is a cheat's proof |
+//! | [`PartialLattice`] | the evidence that a light wallet holds, and the rule's verdicts on it |
+//! | [`Prover`] | either kind of device, as something from which [`prove`] makes a proof of funds |
+//!
+//! Nothing here touches a socket, a file, a clock or a thread.
+
+mod evidence;
+mod full;
+mod funds;
+mod leaf;
+mod merkle;
+mod partial;
+mod prover;
+mod root;
+mod state;
+
+pub use evidence::{Base, Evidence, Forged, Run, RunProof, Verified};
+pub use full::FullProver;
+pub use funds::{Builder, TooLarge, prove};
+pub use leaf::{AccountProof, Leaf, Rejected, Unclaimed, Waiting};
+pub use merkle::{Lookup, MerkleMap, MerkleProof};
+pub use partial::{Judgement, PartialLattice, Payment};
+pub use prover::{BaseId, Prover, Start};
+pub use root::StateRoot;
+pub use state::State;
