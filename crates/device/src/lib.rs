@@ -7,10 +7,13 @@
 mod compaction;
 mod handover;
 mod issuing;
+mod light;
 mod links;
 mod message;
 mod paying;
 mod recall;
+mod roots;
+mod serving;
 mod sessions;
 mod settlement;
 mod sleep;
@@ -30,6 +33,7 @@ use kestrel_sync::session::{Job, Output, Sessions};
 use kestrel_sync::{Budgets, Clock, Config, Meter, Peer, Role};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
+pub use roots::ROOTS_FILE;
 pub use settlement::{SettlementReport, SettlementState};
 pub use uplink::Uplink;
 pub use versions::Incompatible;
@@ -51,7 +55,11 @@ pub struct Device<D: Disk> {
     lattice: Lattice<Log<D::File>>,
     /// The ledger has none.
     owner: Option<Owner<D>>,
+    /// In the place of `owner`, if it runs as a light wallet.
+    light: Option<light::Light<D::File>>,
     neighbours: BTreeMap<Peer, Neighbour>,
+    roots: roots::Roots<D::File>,
+    serving: serving::Serving,
     /// How often each key has linked up lately.
     link_ups: Meter,
     refused: versions::Refused,
@@ -143,6 +151,9 @@ impl<D: Disk> Device<D> {
             config: Config::DEFAULT,
             sessions: Sessions::open(&lattice, disk.pieces(), identity.key.clone(), identity.enrolment.clone(), &seed),
             gossip: Gossip::new(role, &seed),
+            roots: roots::Roots::open(&mut disk, &lattice)?,
+            serving: serving::Serving::new(seed),
+            light: None,
             alarm: handover::Alarm::new(&lattice),
             identity,
             lattice,
@@ -176,6 +187,9 @@ impl<D: Disk> Device<D> {
         }
         let (recall, witness, payer) = Default::default();
         self.neighbours.insert(peer, Neighbour { key, recall, witness, payer, heard_at: None });
+        if let Some(light) = &mut self.light {
+            return light.wallet.link_up(peer, key.address());
+        }
         self.tell_handover(peer);
         self.gossip.link_up(&self.clock, peer, key.address(), Role::of(self.lattice.network(), &key.address()));
         self.feed.link_up(peer);
@@ -186,6 +200,9 @@ impl<D: Disk> Device<D> {
     pub fn link_down(&mut self, peer: Peer) {
         self.sleep.has_news = true;
         self.neighbours.remove(&peer);
+        self.light.iter_mut().for_each(|light| light.wallet.link_down(peer));
+        self.serving.exchange.link_down(peer);
+        self.roots.link_down(peer);
         self.gossip.link_down(peer);
         self.feed.link_down(peer);
         self.sessions.link_down(&self.clock, peer);
@@ -200,7 +217,10 @@ impl<D: Disk> Device<D> {
         let message = Message::decode(bytes);
         *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
-        let handled = message.ok_or(Offence::Garbled).and_then(|message| self.handle(peer, message));
+        let handled = message.ok_or(Offence::Garbled).and_then(|message| match self.light {
+            Some(_) => self.receive_light(peer, message, bytes.len()),
+            None => self.handle(peer, message),
+        });
         self.lattice.update();
         if let Err(offence) = handled {
             tracing::warn!(peer = %key.address(), "hanging up on a peer that sent {offence}");
@@ -212,6 +232,12 @@ impl<D: Disk> Device<D> {
     /// and at [`Device::wake_at`]. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.wake(now);
+        if self.light.is_some() { self.flush_light() } else { self.flush_full() }?;
+        self.fall_asleep();
+        Ok(std::mem::take(&mut self.actions))
+    }
+
+    fn flush_full(&mut self) -> io::Result<()> {
         self.watch_ledger();
         self.poll_sessions();
         self.recall();
@@ -235,13 +261,18 @@ impl<D: Disk> Device<D> {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
+        self.update_state_tree();
+        self.pass_on_root();
+        self.poll_light_peers();
         self.log_uncounted();
-        self.fall_asleep();
-        Ok(std::mem::take(&mut self.actions))
+        Ok(())
     }
 
     /// Makes durable all that has been written.
     pub fn sync(&mut self) -> io::Result<()> {
+        if self.light.is_some() {
+            return self.sync_light();
+        }
         self.lattice.store_mut().sync()?;
         self.owner.as_mut().map_or(Ok(()), |owner| owner.wallet_log.sync())
     }
@@ -307,8 +338,10 @@ impl<D: Disk> Device<D> {
                 if self.storage_full => {}
             Message::Session(_) if message.has_runs() && sender.allowance == 0 => {}
             Message::Optional { .. } => {}
-            Message::Keep(run) => self.keep(peer, run)?,
+            Message::Light(message) => self.serve(peer, message)?,
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
+            _ if self.is_light_peer(peer) => {}
+            Message::Keep(run) => self.keep(peer, run)?,
             Message::Recall(height) => self.answer_recall(peer, height),
             Message::Recalled { caught_up, head, evidence } => {
                 self.take_recalled(peer, caught_up, head, evidence.map(|evidence| *evidence))?
@@ -376,4 +409,6 @@ enum Offence {
     Evidence,
     #[error(transparent)]
     Gossip(#[from] gossip::Offence),
+    #[error(transparent)]
+    Forged(#[from] kestrel_proof::Forged),
 }

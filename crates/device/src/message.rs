@@ -1,6 +1,7 @@
 //! All that one device can say to another. `docs/protocol.md` has the table.
 
 use kestrel_lattice::{BlockId, Checkpoint, PublicKey};
+use kestrel_light::Purpose;
 use kestrel_sync::gossip::{self, Answer, Name};
 use kestrel_sync::{Run, feed, session, transfer};
 use kestrel_wallet::Receipt;
@@ -38,6 +39,8 @@ pub enum Message {
     Feed(feed::Message),
     /// Catching up in bulk.
     Session(session::Message),
+    /// Between a light wallet and any device.
+    Light(kestrel_light::Message),
 }
 
 /// Shows a wallet that it signed a block which it has forgotten.
@@ -83,6 +86,8 @@ impl Message {
             Self::Gossip(_) | Self::Feed(_) => "feed",
             Self::Session(session::Message::Transfer(_)) => "transfer",
             Self::Session(_) => "session",
+            Self::Light(kestrel_light::Message::Root(_)) => "feed",
+            Self::Light(_) => "light",
             _ => "wallet",
         }
     }
@@ -91,7 +96,10 @@ impl Message {
     pub(super) fn has_runs(&self) -> bool {
         matches!(
             self,
-            Self::Keep(_) | Self::Gossip(gossip::Message::Runs(_)) | Self::Session(session::Message::Forks(_))
+            Self::Light(kestrel_light::Message::Update(_))
+                | Self::Keep(_)
+                | Self::Gossip(gossip::Message::Runs(_))
+                | Self::Session(session::Message::Forks(_))
         )
     }
 
@@ -109,6 +117,14 @@ impl Message {
         match self {
             Self::Keep(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => Lane::Urgent,
             Self::Optional { .. } => Lane::Bulk,
+            Self::Light(kestrel_light::Message::Update(update)) => match update.purpose {
+                Purpose::Owners | Purpose::Keep(_) | Purpose::Enrolment(_) => Lane::Urgent,
+                Purpose::Payments(_) | Purpose::Cheats => Lane::News,
+                Purpose::Carried => Lane::Bulk,
+            },
+            // It follows the push of its checkpoint.
+            Self::Light(kestrel_light::Message::Root(_)) => Lane::News,
+            Self::Light(_) => Lane::Urgent,
             Self::Feed(feed::Message::Push(..)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_) | gossip::Message::Tip { .. }) | Self::Feed(_) => Lane::Urgent,
             Self::Session(session::Message::Transfer(transfer::Message::Want(..))) => Lane::Urgent,

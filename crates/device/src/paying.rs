@@ -1,6 +1,7 @@
 //! Signing: payments when a client asks, and receives by itself.
 
-use kestrel_lattice::{BlockId, Body, Ref};
+use kestrel_lattice::{BlockId, Body, LocalBody, Ref};
+use kestrel_proof::{FullProver, Judgement, Prover};
 use kestrel_store::Disk;
 use kestrel_sync::{Meter, Timer};
 use kestrel_wallet::{LogEntry, Order, Refusal, Wallet};
@@ -25,6 +26,9 @@ impl<D: Disk> Device<D> {
     /// [`Device::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
     /// payment. If this one is forgotten in its turn, it is the latest match, so even a retry of this call is refused.
     pub fn pay_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
+        if self.light.is_some() {
+            return self.pay_light(order, earlier);
+        }
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
@@ -56,12 +60,30 @@ impl<D: Disk> Device<D> {
 
     /// Whether a witness has this payment, if this wallet remembers making it.
     pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
-        self.owner.as_ref()?.wallet.is_saved(id)
+        match self.light_wallet() {
+            Some(light) => light.owner().is_saved(id),
+            None => self.owner.as_ref()?.wallet.is_saved(id),
+        }
+    }
+
+    /// How a send stands, if it is held. A light wallet also remembers its owner's settled payments.
+    pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
+        if let Some(light) = self.light_wallet() {
+            let is_send = || light.held().payment(&self.identity.address(), id).is_some();
+            return light
+                .owner()
+                .entry(id)
+                .map(|it| it.judgement)
+                .or_else(|| is_send().then(|| light.held().judge(id)));
+        }
+        let is_send = |at| matches!(self.lattice.fields(at).body, LocalBody::Send { .. });
+        self.lattice.find(id).is_some_and(is_send).then(|| FullProver::new(&self.lattice, None).judge(id))
     }
 
     /// How many of this wallet's payments have no witness yet.
     pub fn unsaved(&self) -> usize {
-        self.owner.as_ref().map_or(0, |owner| owner.wallet.unsaved().len())
+        let light = self.light_wallet().map(|light| light.owner().unsaved());
+        light.or(self.wallet().map(Wallet::unsaved)).map_or(0, |unsaved| unsaved.len())
     }
 
     /// Makes durable all the blocks held, and says whether that worked.

@@ -42,9 +42,19 @@ pub(super) struct Exchange {
     question: Option<u32>,
 }
 
+impl Exchange {
+    /// A light wallet has said that it holds nothing of ours that we lack.
+    pub fn agree(&mut self) {
+        self.answer = Some((true, None));
+    }
+}
+
 impl<D: Disk> Device<D> {
     /// Whether the wallet can sign now without a risk of forking that it could have known of.
     pub fn may_sign(&self) -> bool {
+        if let Some(light) = self.light_wallet() {
+            return light.may_sign();
+        }
         self.owner.as_ref().is_some_and(|owner| {
             let proven = owner.recall.proven.filter(|id| self.lattice.find(id).is_none());
             let is_latest = |head: BlockId| proven.is_none_or(|proven| proven.seq <= head.seq);

@@ -50,7 +50,10 @@ impl<D: Disk> Device<D> {
 
     /// Whether it has once had all that a peer had, and has no [`Device::uncounted_checkpoint`].
     pub fn is_caught_up(&self) -> bool {
-        self.lattice.store().is_caught_up() && self.uncounted_checkpoint().is_none()
+        match self.light_wallet() {
+            Some(light) => light.is_restored(),
+            None => self.lattice.store().is_caught_up() && self.uncounted_checkpoint().is_none(),
+        }
     }
 
     /// How far a large merge has got, if one is under way.

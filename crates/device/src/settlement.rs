@@ -61,7 +61,7 @@ impl From<SettlementState> for SettlementReport {
 }
 
 pub(super) struct Ledger {
-    report: SettlementReport,
+    pub report: SettlementReport,
     /// The database has been read to its end since the start. Until then, the log may be an old one.
     has_read_database: bool,
 }

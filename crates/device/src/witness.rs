@@ -59,7 +59,10 @@ impl<D: Disk> Device<D> {
         let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
         let has_choice = self.neighbours.values().any(|neighbour| neighbour.witness.is_current);
         let id = self.lattice.id(newest);
-        for (&peer, neighbour) in self.neighbours.iter_mut().filter(|(_, it)| it.key.address() != id.account) {
+        let is_full = |peer: &Peer| self.serving.exchange.hello(*peer).is_none();
+        for (&peer, neighbour) in
+            self.neighbours.iter_mut().filter(|(peer, it)| is_full(peer) && it.key.address() != id.account)
+        {
             let witness = &mut neighbour.witness;
             if witness.asked.is_some_and(|(asked, _)| asked == newest) {
                 continue;
@@ -120,11 +123,16 @@ impl<D: Disk> Device<D> {
         } else {
             self.gossip.receive_run(&self.clock, &mut self.lattice, sender, run)
         };
+        self.note_request(peer, id.map_err(gossip::Offence::Run)?);
+        Ok(())
+    }
+
+    /// A neighbour wants a receipt for this block of hers.
+    pub(super) fn note_request(&mut self, peer: Peer, id: BlockId) {
         let payer = &mut self.neighbours.get_mut(&peer).expect("only a neighbour is heard").payer;
         payer.requests.truncate(MOST_REQUESTS - 1);
-        payer.requests.push_back((id.map_err(gossip::Offence::Run)?, self.clock.now()));
+        payer.requests.push_back((id, self.clock.now()));
         payer.heard_at = self.clock.now();
-        Ok(())
     }
 
     /// The receipts that are due. They may leave only once the log, which has just been written, is synced.

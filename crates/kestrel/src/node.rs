@@ -22,6 +22,9 @@ pub struct Args {
     /// Find this network's other phones on the local network, by mDNS over IPv4, and let them find this one
     #[arg(long)]
     discover: bool,
+    /// Run as a light wallet, which holds only its own payments and their proofs
+    #[arg(long, conflicts_with = "ledger")]
+    light: bool,
 }
 
 #[derive(clap::Args)]
@@ -49,9 +52,9 @@ pub struct DeviceArgs {
     pretend_version: Option<u16>,
 }
 
-pub fn run(Args { device, peer, ledger, discover }: Args) -> Result<()> {
+pub fn run(Args { device, peer, ledger, discover, light }: Args) -> Result<()> {
     let is_gateway = !ledger.is_empty();
-    let config = Options { discover, ..device.config([peer, ledger].concat())? };
+    let config = Options { discover, light, ..device.config([peer, ledger].concat())? };
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     let has_console = is_gateway || config.identity.is_registrar(&config.network);
 
@@ -77,6 +80,7 @@ impl DeviceArgs {
             api,
             dial,
             discover: false,
+            light: false,
             sizes: pretend_version.map_or(sizes, |only| Config { oldest_version: only, newest_version: only, ..sizes }),
         })
     }

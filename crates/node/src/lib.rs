@@ -7,5 +7,7 @@ pub mod api;
 pub mod files;
 mod shell;
 
-pub use kestrel_device::{Action, Device, Evidence, Lane, Message, SettlementReport, SettlementState, Uplink};
+pub use kestrel_device::{
+    Action, Device, Evidence, Lane, Message, ROOTS_FILE, SettlementReport, SettlementState, Uplink,
+};
 pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

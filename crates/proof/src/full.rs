@@ -82,6 +82,14 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         rivals.take(FURTHER).map(|at| self.lattice.id(at)).collect()
     }
 
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
+        let lattice = self.lattice;
+        let Some((first, last)) = lattice.find(earlier).zip(lattice.find(later)) else { return false };
+        let met = lattice.lineage(last).find(|at| *at == first || lattice.is_winner(*at));
+        let is_before = |winner: Ref| lattice.is_winner(first) && earlier.seq <= lattice.fields(winner).seq;
+        earlier.account == later.account && met.is_some_and(|at| at == first || is_before(at))
+    }
+
     fn judge(&self, send: &BlockId) -> Judgement {
         let Some(at) = self.lattice.find(send) else { return Judgement::WAITING };
         let status = self.lattice.status(at);

@@ -35,15 +35,48 @@ pub struct Builder<'a, P> {
     bases: BTreeMap<BaseId, (Vec<BlockId>, usize)>,
     /// The runs, by the block that they follow and the block that they were made for.
     runs: BTreeMap<(BlockId, BlockId), Run>,
-    /// The sends whose funds are shown already, or are about to be.
-    proved: BTreeSet<BlockId>,
+    progress: Progress,
     bytes: usize,
+}
+
+/// What a reader has been shown, so that a long proof can come in pages with nothing twice.
+#[derive(Default)]
+pub struct Progress {
+    /// The bases of earlier pages.
+    bases: BTreeSet<BaseId>,
+    /// For a base, a block up to which the chain from it has been shown.
+    chains: BTreeMap<BaseId, BlockId>,
+    /// The sends whose funds are shown, or will be once `needed` is empty.
+    proved: BTreeSet<BlockId>,
+    needed: Vec<BlockId>,
+}
+
+impl Progress {
+    /// Whether there is another page.
+    pub fn has_more(&self) -> bool {
+        !self.needed.is_empty()
+    }
+
+    /// How many things it remembers.
+    pub fn size(&self) -> usize {
+        self.bases.len() + self.proved.len() + self.needed.len()
+    }
 }
 
 impl<'a, P: Prover> Builder<'a, P> {
     /// Starts with nothing.
     pub fn new(prover: &'a P) -> Self {
-        Self { prover, bases: BTreeMap::new(), runs: BTreeMap::new(), proved: BTreeSet::new(), bytes: 0 }
+        Self::resume(prover, Progress::default())
+    }
+
+    /// Starts on the next page.
+    pub fn resume(prover: &'a P, progress: Progress) -> Self {
+        Self { prover, bases: BTreeMap::new(), runs: BTreeMap::new(), progress, bytes: 0 }
+    }
+
+    /// The reader holds this block's chain.
+    pub fn skip_chain(&mut self, head: BlockId) {
+        self.progress.chains.extend(self.prover.start_before(&head).map(|start| ((head.account, start.number), head)));
     }
 
     /// About how many bytes it has.
@@ -51,13 +84,11 @@ impl<'a, P: Prover> Builder<'a, P> {
         self.bytes
     }
 
-    /// The newest root that any of its bases has, or 0.
-    pub fn newest_root(&self) -> u64 {
-        self.bases.keys().map(|(_, number)| *number).max().unwrap_or(0)
-    }
-
     /// Adds a base. Its lists will speak of `sends`, and show at least `recent` other items.
     pub fn add_base(&mut self, id: BaseId, sends: &[BlockId], recent: usize) {
+        if sends.is_empty() && recent == 0 && self.progress.bases.contains(&id) {
+            return;
+        }
         self.bytes += ITEM_BYTES * sends.len() + if self.bases.contains_key(&id) { 0 } else { BASE_BYTES };
         let (listed, shown) = self.bases.entry(id).or_insert((Vec::new(), SHOWN));
         listed.extend(sends);
@@ -87,11 +118,36 @@ impl<'a, P: Prover> Builder<'a, P> {
     pub fn add_payment(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
         let mut needed = vec![*send];
         while let Some(send) = needed.pop() {
-            if !self.proved.contains(&send) {
+            if !self.progress.proved.contains(&send) {
                 needed.extend(self.add_send(&send, most.checked_sub(self.bytes).ok_or(TooLarge)?)?);
             }
         }
         Ok(())
+    }
+
+    /// Adds about `page` bytes towards the proofs of these sends, and then of those that earlier pages began. No one
+    /// chain may take over `most` bytes.
+    pub fn add_page(&mut self, sends: &[BlockId], page: usize, most: usize) {
+        for send in sends.iter().rev() {
+            // Its verdict may have changed.
+            self.progress.proved.remove(send);
+            self.progress.needed.push(*send);
+        }
+        while self.bytes < page
+            && let Some(send) = self.progress.needed.pop()
+        {
+            if !self.progress.proved.contains(&send) {
+                let sources = self.add_send(&send, most).inspect_err(|_| _ = self.add_alone(&send, page));
+                self.progress.needed.extend(sources.unwrap_or_default());
+            }
+        }
+    }
+
+    /// All that it has, and where the next page starts.
+    pub fn finish_page(mut self) -> (Evidence, Progress) {
+        let mut progress = std::mem::take(&mut self.progress);
+        progress.bases.extend(self.bases.keys());
+        (self.finish(), progress)
     }
 
     /// All that it has.
@@ -111,9 +167,14 @@ impl<'a, P: Prover> Builder<'a, P> {
         if let Some(rival) = prover.rival(send) {
             self.add_run(rival.seq, &rival, most)?;
         }
-        self.add_run(start.head.seq + 1, send, most)?;
+        let shown = self.progress.chains.get(&(send.account, start.number)).copied();
+        if shown.is_none_or(|shown| !prover.leads_to(send, &shown)) {
+            let last_shown = shown.filter(|shown| prover.leads_to(shown, send)).unwrap_or(start.head);
+            self.add_run(last_shown.seq + 1, send, most)?;
+            self.progress.chains.insert((send.account, start.number), *send);
+        }
         self.add_base((send.account, start.number), &[], 0);
-        self.proved.insert(*send);
+        self.progress.proved.insert(*send);
         if prover.judge(send).verdict == Verdict::Lost {
             return Ok(Vec::new());
         }
@@ -134,13 +195,16 @@ impl<'a, P: Prover> Builder<'a, P> {
                         balance += i128::from(cents);
                         chosen.push(source);
                     }
-                    self.proved.insert(id);
+                    self.progress.proved.insert(id);
                 }
                 Body::Open(_) => {}
             }
         }
         let late: BTreeSet<&BlockId> = start.waiting.iter().collect();
         chosen.retain(|source| {
+            if self.progress.proved.contains(source) && !late.contains(source) {
+                return false;
+            }
             let listed = prover.listed_at(&send.account, source);
             let shown_by = listed.or(late.contains(source).then_some(start.number));
             shown_by.into_iter().for_each(|number| self.add_base((send.account, number), &[*source], 0));
@@ -153,7 +217,7 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// place to the payer's head.
     fn add_settled(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
         let payer = self.prover.newest(&send.account).ok_or(TooLarge)?;
-        self.proved.insert(*send);
+        self.progress.proved.insert(*send);
         self.add_base((send.account, payer.number), &[*send], 0);
         let block = self.prover.block(send).ok_or(TooLarge)?;
         if let Body::Send { to, .. } = block.body
@@ -168,12 +232,12 @@ impl<'a, P: Prover> Builder<'a, P> {
         }
     }
 
-    /// Adds the two blocks that prove a cheat, and his key, unless that is over `most` bytes.
-    pub fn add_cheat(&mut self, blocks: &[BlockId; 2], most: usize) -> Result<(), TooLarge> {
-        blocks.iter().try_for_each(|id| self.add_run(id.seq, id, most))?;
-        let account = blocks[0].account;
-        let open = self.prover.base((account, 0), &[], 0).map(|_| 0);
-        self.add_base((account, open.or_else(|| Some(self.prover.newest(&account)?.number)).ok_or(TooLarge)?), &[], 0);
+    /// Adds a block with no more than shows who signed it, unless that is over `most` bytes.
+    pub fn add_alone(&mut self, id: &BlockId, most: usize) -> Result<(), TooLarge> {
+        self.add_run(id.seq, id, most)?;
+        let open = self.prover.base((id.account, 0), &[], 0).map(|_| 0);
+        let number = open.or_else(|| Some(self.prover.newest(&id.account)?.number)).ok_or(TooLarge)?;
+        self.add_base((id.account, number), &[], 0);
         Ok(())
     }
 }

@@ -23,7 +23,7 @@ mod state;
 
 pub use evidence::{Base, Evidence, Forged, Run, RunProof, Verified};
 pub use full::FullProver;
-pub use funds::{Builder, TooLarge, prove};
+pub use funds::{Builder, Progress, TooLarge, prove};
 pub use leaf::{AccountProof, Leaf, Rejected, Unclaimed, Waiting};
 pub use merkle::{Lookup, MerkleMap, MerkleProof};
 pub use partial::{Judgement, PartialLattice, Payment};

@@ -426,6 +426,16 @@ mod tests {
     }
 
     #[test]
+    fn golden_proof() {
+        let mut tree = MerkleMap::default();
+        [2, 128].into_iter().for_each(|key| tree.insert(&Pair(key, 9), key));
+        let root = tree.root();
+        let bytes = postcard::to_stdvec(&tree.prove(vec![Pair(2, 0).key()], |key| Pair(key, 9))).unwrap();
+        assert_eq!(bytes, [&[3, 3, 2, 2, 9, 1][..], &Pair(128, 9).hash().0].concat());
+        assert_eq!(root, hash_pair([2, 128].map(|key| Pair(key, 9).hash())));
+    }
+
+    #[test]
     fn an_endless_proof_is_refused() {
         let endless: Vec<Node<Pair>> = (0..100_000).map(|_| Node::Branch).collect();
         assert!(postcard::from_bytes::<MerkleProof<Pair>>(&postcard::to_stdvec(&endless).unwrap()).is_err());

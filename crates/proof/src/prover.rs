@@ -30,6 +30,9 @@ pub trait Prover {
     /// The ids held at a place.
     fn ids_at(&self, account: &Address, seq: u32) -> Vec<BlockId>;
 
+    /// Whether `earlier` is `later`, or is known to come before it on its branch.
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool;
+
     /// The rule's verdict on a send.
     fn judge(&self, send: &BlockId) -> Judgement;
 

@@ -25,7 +25,8 @@ impl StateRoot {
 
     /// Whether this network's ledger signed it.
     pub fn is_authentic(&self, network: &Network) -> bool {
-        self.number > 0 && network.ledger().signed(Domain::StateRoot, &self.subject(network), &self.signature)
+        self.number > 0
+            && network.ledger_for(self.number).signed(Domain::StateRoot, &self.subject(network), &self.signature)
     }
 
     fn subject(&self, network: &Network) -> Hash {

@@ -15,6 +15,7 @@ mod folder;
 mod format;
 mod log;
 mod memory;
+mod record_log;
 mod recovery;
 mod snapshot;
 mod wallet_log;
@@ -28,6 +29,7 @@ pub use folder::{Folder, MappedFile};
 pub use format::FORMAT;
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
+pub use record_log::RecordLog;
 pub use wallet_log::WalletLog;
 
 /// Why a store cannot be used.

@@ -142,6 +142,11 @@ impl Feed {
         std::mem::take(&mut self.left_behind)
     }
 
+    /// Whether this peer gets its checkpoints from here.
+    pub fn is_feeding(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.subscription.is_some())
+    }
+
     /// Whether checkpoints are arriving.
     pub fn is_flowing(&self, clock: &Clock) -> bool {
         self.fed_at.is_some_and(|at| !clock.expired(Timer::FeedSilence, at))

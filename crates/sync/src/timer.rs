@@ -1,7 +1,7 @@
 //! The table of all the protocol's timers, and the clock that knows when the next one is due.
 //!
 //! No timer is ever set or cancelled. Code asks the [`Clock`] whether one has expired, and each answer of "not yet"
-//! database a wake-up for the moment when it will have. So a device that has asked about nothing can sleep.
+//! books a wake-up for the moment when it will have. So a device that has asked about nothing can sleep.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -59,6 +59,31 @@ timers! {
     RecallLinksAfterLoss = 12_000,
     /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
     RecallProof = 8_000,
+
+    // Light wallets.
+
+    /// The pause between two slices of work on the state tree.
+    NextSlice = 1,
+    /// A light wallet is told of a newer state root at most this often, unless a proof brings one.
+    RootToWallet = 600_000,
+    /// A full node that does not get its checkpoints from us is sent our state root once that has stood for this long,
+    RootAtRest = 1_500,
+    /// or at least this often.
+    RootToPeer = 30_000,
+    /// A full node whose last checkpoint has no state root yet keeps light wallets waiting for it this long.
+    RootDelay = 1_000,
+    /// The ledger signs a state root at most this often, so that a backlog is not slowed by hashing.
+    SignRoot = 500,
+    /// Blocks that a full node has not confirmed are sent to it again after this long. It may have had no room.
+    HandOverAgain = 20_000,
+    /// A light wallet asks its other neighbours to witness if neither its payee nor a full node has in this long.
+    MoreWitnesses = 1_000,
+    /// A peer has this long to answer a request for proofs of funds.
+    ProofRequest = 15_000,
+    /// A full node has this long to say whether a payee is enrolled.
+    PayeeRequest = 1_000,
+    /// A full node looks at all that light wallets watch at most this often, when verdicts change.
+    WalletReview = 500,
 
     // Gossip and the feed.
 

@@ -14,9 +14,14 @@ pub fn of_every_variant<T: DeserializeOwned>() -> Vec<(String, T)> {
     let (mut samples, mut seen, mut choices) = (Vec::new(), BTreeSet::new(), Vec::new());
     loop {
         let mut maker = Maker { choices, ..Maker::default() };
-        let value = T::deserialize(&mut maker).unwrap_or_else(|error| panic!("{error}, after {:?}", maker.names));
-        if maker.variants.into_iter().filter(|variant| seen.insert(*variant)).count() > 0 {
-            samples.push((maker.names.join(" "), value));
+        match T::deserialize(&mut maker) {
+            Ok(value) if maker.variants.iter().filter(|variant| seen.insert(**variant)).count() > 0 => {
+                samples.push((maker.names.join(" "), value))
+            }
+            Ok(_) => {}
+            // A list of one node cannot be a Merkle proof with a branch. That has a golden test of its own.
+            Err(_) if maker.names.last() == Some(&"Branch") => {}
+            Err(error) => panic!("{error}, after {:?}", maker.names),
         }
         // The next combination of variants, in the way of an odometer.
         choices = maker.choices;

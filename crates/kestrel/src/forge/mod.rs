@@ -12,7 +12,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, SecretKey, StoredProof};
 use kestrel_node::files::{self, KeyFile};
-use kestrel_store::{Folder, Log, MappedFile};
+use kestrel_proof::{State, StateRoot};
+use kestrel_store::{Folder, Log, MappedFile, RecordLog};
 use kestrel_wallet::Identity;
 use rayon::prelude::*;
 use trace::{Row, Trace};
@@ -100,7 +101,7 @@ struct Side {
     lattice: Lattice<Log<MappedFile>>,
     heads: Vec<BlockId>,
     unsigned: Vec<(usize, BlockId, Block)>,
-    _lock: Folder,
+    folder: Folder,
 }
 
 impl Forge<'_> {
@@ -108,7 +109,7 @@ impl Forge<'_> {
         let mut folder = Folder::create(path)?;
         let mut log = Log::open(&mut folder, self.network)?;
         log.set_caught_up(true);
-        Ok(Side { lattice: Lattice::new(self.network.clone(), log), heads, unsigned: Vec::new(), _lock: folder })
+        Ok(Side { lattice: Lattice::new(self.network.clone(), log), heads, unsigned: Vec::new(), folder })
     }
 
     fn play(&self, mut side: Side, rows: &[Row]) -> Result<Vec<BlockId>> {
@@ -127,6 +128,13 @@ impl Forge<'_> {
             self.progress.inc(chunk.len() as u64);
         }
         side.lattice.store_mut().sync()?;
+        if let Some(key) = self.ledger {
+            let (lattice, mut state) = (&side.lattice, State::new(&side.lattice));
+            let hash = std::iter::repeat_with(|| state.update(lattice, CHUNK)).flatten().next().expect("it ends");
+            let root =
+                StateRoot::sign(self.network, key, lattice.last_checkpoint().0, hash, kestrel_node::api::minute());
+            RecordLog::open::<StateRoot>(&mut side.folder, kestrel_node::ROOTS_FILE.into())?.0.append(&[root])?;
+        }
         Ok(side.heads)
     }
 

@@ -229,7 +229,12 @@ impl<S: BlockStore> Lattice<S> {
         self.cheats.contains(&account)
     }
 
-    /// All such accounts.
+    /// How many blocks are no winners.
+    pub fn losers(&self) -> usize {
+        self.others.len()
+    }
+
+    /// The accounts for which [`Lattice::is_cheat`] holds.
     pub fn cheats(&self) -> impl ExactSizeIterator<Item = Acct> {
         self.cheats.iter().copied()
     }

@@ -1,14 +1,15 @@
 //! Making a payment, and asking after one.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
-use kestrel_lattice::{BadText, BlockId, BlockStatus, Hash, LocalBody, Verdict};
+use kestrel_lattice::{BadText, BlockId, Hash};
+use kestrel_proof::Judgement;
 use kestrel_store::Folder;
-use kestrel_wallet::Order;
+use kestrel_wallet::{Order, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast;
 use utoipa::ToSchema;
@@ -18,6 +19,8 @@ use crate::{Device, Handle};
 
 /// After this long with no witness, the client is told that its payment is not saved yet.
 const WAIT_FOR_WITNESS: Duration = Duration::from_secs(2);
+/// A light wallet that is waiting for a neighbour's answer is asked again this often, for as long.
+const ASK_AGAIN: Duration = Duration::from_millis(25);
 
 #[derive(Deserialize, ToSchema)]
 #[schema(as = Order)]
@@ -68,8 +71,16 @@ pub async fn pay(
 ) -> Result<(StatusCode, Json<Payment>), Problem> {
     let (order, earlier) = order(&headers, &body)?;
     let saved = handle.saved();
-    let (id, mut payment) =
-        handle.with(move |device| device.pay_distinct(&order, earlier).map(|id| (id, describe(device, &id)))).await??;
+    let (pay, began) = (
+        move |device: &mut Device<Folder>| device.pay_distinct(&order, earlier).map(|id| (id, describe(device, &id))),
+        Instant::now(),
+    );
+    let (id, mut payment) = loop {
+        match handle.with(pay).await? {
+            Err(Refusal::Checking) if began.elapsed() < WAIT_FOR_WITNESS => tokio::time::sleep(ASK_AGAIN).await,
+            paid => break paid?,
+        }
+    };
     if payment.saved != Some(true) {
         await_witness(saved, id).await;
         payment = handle.with(move |device| describe(device, &id)).await?;
@@ -85,11 +96,7 @@ pub async fn pay(
 ))]
 pub async fn look_up(State(handle): State<Handle>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = handle.with(move |device| {
-        let lattice = device.lattice();
-        let is_send = |at| matches!(lattice.record(at).body, LocalBody::Send { .. });
-        lattice.find(&id).is_some_and(is_send).then(|| describe(device, &id))
-    });
+    let payment = handle.with(move |device| device.payment(&id).map(|_| describe(device, &id)));
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this device holds no such payment"))
 }
 
@@ -124,9 +131,6 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
 
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
-    let unplaced = BlockStatus { verdict: Verdict::Waiting, is_final: false };
-    let (lattice, held) = (device.lattice(), device.lattice().find(id));
-    let (BlockStatus { verdict, is_final }, moved) =
-        held.map_or((unplaced, 0), |at| (lattice.status(at), lattice.moved(at)));
+    let Judgement { verdict, is_final, moved } = device.payment(id).unwrap_or(Judgement::WAITING);
     Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final, moved }
 }

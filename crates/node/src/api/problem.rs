@@ -52,7 +52,7 @@ impl IntoResponse for Problem {
 impl From<Refusal> for Problem {
     fn from(refusal: Refusal) -> Self {
         let (status, code) = match refusal {
-            Refusal::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
+            Refusal::NotReady | Refusal::Checking => (StatusCode::SERVICE_UNAVAILABLE, "not-ready"),
             Refusal::StorageFull => (StatusCode::INSUFFICIENT_STORAGE, "storage-full"),
             Refusal::KeyReused => (StatusCode::UNPROCESSABLE_ENTITY, "key-reused"),
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),

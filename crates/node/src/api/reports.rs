@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kestrel_lattice::{Address, BlockStore};
+use kestrel_lattice::{Address, BlockStore, Verdict};
+use kestrel_proof::{Judgement, Prover};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -15,6 +16,12 @@ use crate::Handle;
 #[derive(Serialize, ToSchema)]
 pub struct Status {
     address: String,
+    /// Set on a light wallet. Its other counts are then of the little that it holds, and its digest means nothing.
+    light: Option<Light>,
+    /// The number of the newest state root that it has seen.
+    state_root: Option<u64>,
+    /// The number of a state root that the ledger signed, and that its checkpoints do not give.
+    false_state_root: Option<u64>,
     /// Blocks held, checkpoints aside.
     blocks: u32,
     /// Those that are not final.
@@ -76,6 +83,16 @@ struct Protocol {
 }
 
 #[derive(Serialize, ToSchema)]
+struct Light {
+    /// How many links lie between it and a full node, if there is a path.
+    distance: Option<u8>,
+    /// How many payers' blocks it keeps as a witness.
+    witnessed: usize,
+    /// How many cheats it knows of.
+    cheats: usize,
+}
+
+#[derive(Serialize, ToSchema)]
 struct Merge {
     bytes_held: u64,
     bytes_total: u64,
@@ -99,12 +116,23 @@ pub struct Account {
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Cheap to poll", body = Status)))]
 pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
     let status = handle.with(|device| {
-        let lattice = device.lattice();
+        let (lattice, light) = (device.lattice(), device.light_wallet());
+        let open =
+            light.map(|light| light.owner().open_entries().map(|(_, entry)| entry.judgement).collect::<Vec<_>>());
+        let count =
+            |is_counted: fn(&&Judgement) -> bool| open.as_ref().map(|open| open.iter().filter(is_counted).count());
         Status {
+            light: light.map(|it| Light {
+                distance: it.distance(),
+                witnessed: it.witnessed(),
+                cheats: it.held().cheats().len(),
+            }),
+            state_root: device.state_root().map(|root| root.number),
+            false_state_root: device.false_state_root(),
             address: device.identity().address().to_string(),
-            blocks: lattice.len(),
-            provisional: lattice.provisional(),
-            waiting: lattice.waiting().len(),
+            blocks: light.map_or(lattice.len(), |light| light.held().blocks() as u32),
+            provisional: count(|it| !it.is_final).map_or(lattice.provisional(), |count| count as u32),
+            waiting: count(|it| it.verdict == Verdict::Waiting).unwrap_or(lattice.waiting().len()),
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
             log_bytes: lattice.store().size(),
@@ -153,11 +181,22 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
     let address: Address = address.parse()?;
     let account = handle.with(move |device| {
         let lattice = device.lattice();
-        if !lattice.store().is_caught_up() {
+        if !device.light_wallet().map_or(lattice.store().is_caught_up(), |light| light.is_restored()) {
             return Err(Problem::new(
                 StatusCode::SERVICE_UNAVAILABLE,
                 "this device has not yet caught up with another",
             ));
+        }
+        if let Some(light) = device.light_wallet() {
+            let ((balance, final_balance), forked) = (light.balances(), light.held().is_cheat(&address));
+            let own = (address == light.owner().address()).then_some(Account {
+                balance,
+                final_balance,
+                forked,
+                cheat: forked,
+            });
+            return own
+                .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
         }
         let account = lattice.enrolled(&address);
         let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;

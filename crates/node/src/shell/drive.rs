@@ -141,6 +141,7 @@ impl Driver {
                 () = tokio::time::sleep(sleep) => Woken::Timer,
             };
             self.device.set_time(self.started.elapsed());
+            self.device.set_minute(crate::api::minute());
             let mut replies = Vec::new();
             match woken {
                 Woken::Job(finished) => self.device.finish(finished),

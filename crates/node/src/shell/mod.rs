@@ -49,6 +49,8 @@ pub struct Options {
     pub dial: Vec<String>,
     /// Whether to find this network's other nodes on the local network, by mDNS.
     pub discover: bool,
+    /// Whether to run as a light wallet.
+    pub light: bool,
     /// The sizes at which the protocol and the store change their ways.
     pub sizes: kestrel_sync::Config,
 }
@@ -103,6 +105,9 @@ impl Node {
         }
         let mut device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
+            .and_then(|mut device| {
+                config.light.then(|| device.become_light(rand::random())).transpose().map(|_| device)
+            })
             .map_err(|error| Error::Store(config.data.clone(), error))?;
         device.set_config(config.sizes);
         let token = files::write_token(&config.data, &identity.key)?;

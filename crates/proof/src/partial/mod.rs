@@ -11,9 +11,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use judge::Judgement;
-use kestrel_lattice::{Address, Amount, BlockId, Body, Enrolment, Hash, Network, PublicKey};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Enrolment, Hash, Network, PublicKey, Signed};
 
-use crate::{AccountProof, Base, Builder, Evidence, Forged, RunProof, StateRoot, Verified};
+use crate::{AccountProof, Base, Builder, Evidence, Forged, Run, RunProof, StateRoot, Verified};
 
 /// About the heap that each of these takes, with its indexes and cached verdict.
 const BLOCK_HEAP: usize = 600;
@@ -77,6 +77,19 @@ impl PartialLattice {
     /// Checks a peer's evidence, with the help of the keys and leaves held here.
     pub fn verify(&self, evidence: Evidence) -> Result<Verified, Forged> {
         evidence.verify(&self.network, |account| self.key(account), |id| self.is_anchored(id))
+    }
+
+    /// The owner's own word needs no check.
+    pub fn own(enrolment: &Enrolment, signed: Option<(&Block, Signed)>) -> Verified {
+        let run = |(block, signed): (&Block, Signed)| {
+            Some(Run {
+                after: block.prev_id()?,
+                bodies: vec![block.body.clone()],
+                proof: Some(RunProof::Signed(signed)),
+            })
+        };
+        let bases = Vec::from_iter(signed.is_none().then(|| Base::Open(Box::new(enrolment.clone()))));
+        Verified(Evidence { roots: Vec::new(), bases, runs: Vec::from_iter(signed.and_then(run)) })
     }
 
     /// Holds evidence. Returns the accounts of which it had something new.

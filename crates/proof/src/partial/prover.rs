@@ -50,7 +50,16 @@ impl Prover for PartialLattice {
         let blocks =
             self.accounts.get(account).map(|held| held.blocks.range((seq, Hash::default())..=(seq, Hash::MAX)));
         let hashes = blocks.into_iter().flatten().map(|((_, hash), _)| *hash).chain(self.anchor(account, seq));
+        let hashes = hashes.chain((seq == 0).then(|| self.network.open_id(*account).hash));
         hashes.map(|hash| BlockId { account: *account, seq, hash }).collect()
+    }
+
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
+        let mut lineage =
+            std::iter::successors(Some(*later), |id| self.prev(id)).take_while(|id| id.seq >= earlier.seq);
+        let is_before =
+            |id: &BlockId| id.account == earlier.account && self.is_anchored(id) && self.is_anchored(earlier);
+        lineage.any(|id| id == *earlier || is_before(&id))
     }
 
     fn judge(&self, send: &BlockId) -> Judgement {

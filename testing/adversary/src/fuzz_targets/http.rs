@@ -21,6 +21,7 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
         api: anywhere,
         dial: Vec::new(),
         discover: false,
+        light: false,
         sizes: kestrel_sync::Config::DEFAULT,
     };
     let node = Node::start(&config).unwrap();

@@ -1,0 +1,143 @@
+//! A device that runs as a light wallet. It leaves its lattice alone, and speaks only light wallets' messages.
+
+use std::io;
+
+use kestrel_lattice::BlockId;
+use kestrel_light::{LightWallet, Record};
+use kestrel_store::{Disk, Error, RecordLog, WalletLog};
+use kestrel_sync::Peer;
+use kestrel_wallet::{LogEntry, Order, Receipt, Refusal};
+
+use super::{Action, Device, Message, Offence};
+
+pub(super) struct Light<F> {
+    pub wallet: LightWallet,
+    log: RecordLog<F>,
+    wallet_log: WalletLog<F>,
+    /// Records for which the disk has had no room yet.
+    unwritten: Vec<Record>,
+    /// Whether a block has been signed since the wallet log was last synced.
+    has_signed: bool,
+}
+
+impl<D: Disk> Device<D> {
+    /// Goes on as a light wallet, and ends its links. It must have an owner. `seed` is secret, and fresh at each start.
+    pub fn become_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
+        self.neighbours.keys().copied().collect::<Vec<_>>().into_iter().for_each(|peer| self.hang_up(peer));
+        self.owner.take().expect("only a wallet can be a light one").wallet_log.sync()?;
+        let (address, enrolment) = (self.identity.address(), self.identity.enrolment.clone().expect("it has an owner"));
+        let (wallet_log, entries) = WalletLog::open(&mut self.disk, &address)?;
+        let (log, records) = RecordLog::open(&mut self.disk, format!("light-{address}.log"))?;
+        let wallet =
+            LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
+        self.light = Some(Light { wallet, log, wallet_log, unwritten: Vec::new(), has_signed: false });
+        Ok(())
+    }
+
+    /// The light wallet, if it is one.
+    pub fn light_wallet(&self) -> Option<&LightWallet> {
+        self.light.as_ref().map(|light| &light.wallet)
+    }
+
+    pub(super) fn pay_light(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
+        let light = self.light.as_mut().expect("it is a light wallet");
+        self.sleep.has_news = true;
+        if let Some(id) = light.wallet.owner().already_paid(order)? {
+            return Ok(id);
+        }
+        let proposed = light.wallet.pay(&self.clock, order);
+        match light.wallet.owner().maybe_paid(order).filter(|id| Some(*id) != earlier && light.wallet.may_sign()) {
+            Some(id) => Err(Refusal::MaybePaid(id)),
+            None => self.sign_light(&proposed?),
+        }
+    }
+
+    pub(super) fn receive_light(&mut self, peer: Peer, message: Message, bytes: usize) -> Result<(), Offence> {
+        let (light, witness) = (self.light.as_mut().expect("it is a light wallet"), self.neighbours[&peer].key);
+        match message {
+            Message::Light(_) if !light.unwritten.is_empty() => {}
+            Message::Light(message) => light.wallet.receive(&self.clock, peer, message, bytes)?,
+            // The signature covers only the hash, so the rest of the id must be that of a payment of ours.
+            Message::Receipt(receipt) if light.wallet.owner().is_saved(&receipt.id) == Some(false) => {
+                let entry = receipt
+                    .is_from(&witness)
+                    .then_some(LogEntry::Saved { witness, receipt })
+                    .ok_or(Offence::Receipt)?;
+                // If this entry is lost, the wallet just asks again after its next start.
+                _ = light.wallet_log.write(&entry);
+                self.actions.extend(light.wallet.record(&entry).into_iter().map(Action::Saved));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn flush_light(&mut self) -> io::Result<()> {
+        for send in self.light().wallet.claimable() {
+            let entry = self.light().wallet.claim(send);
+            if self.sign_light(&entry).is_err() {
+                break;
+            }
+        }
+        let light = self.light.as_mut().expect("it is a light wallet");
+        // No block reaches the log, or any peer, before the wallet log is sure of it.
+        if std::mem::take(&mut light.has_signed) {
+            light.wallet_log.sync()?;
+        }
+        let (kept, messages) = (light.wallet.witness(), light.wallet.poll(&self.clock));
+        self.storage_full = !light.write();
+        if !self.storage_full && !kept.is_empty() {
+            light.log.sync()?;
+            let receipt = |(peer, id)| Action::Send(peer, Message::Receipt(Receipt::sign(&self.identity.key, id)));
+            self.actions.extend(kept.into_iter().map(receipt));
+        }
+        if let Some(records) = light.wallet.compact(light.log.grown()) {
+            light.unwritten.clear();
+            if let Err(error) = light.log.replace(&mut self.disk, &records) {
+                tracing::warn!("cannot rewrite the light wallet's log, so it goes on growing: {error}");
+                light.unwritten = records;
+            }
+        }
+        self.actions.extend(messages.into_iter().map(|(peer, message)| Action::Send(peer, Message::Light(message))));
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    pub(super) fn sync_light(&mut self) -> io::Result<()> {
+        let light = self.light();
+        light.wallet_log.sync()?;
+        light.write();
+        light.log.sync()
+    }
+
+    /// The evidence that a block rests on is durable before the block is, so no power cut leaves a receive without it.
+    fn sign_light(&mut self, entry: &LogEntry) -> Result<BlockId, Refusal> {
+        let LogEntry::Signed { block, .. } = entry else { unreachable!("the wallet proposes only blocks") };
+        let light = self.light.as_mut().expect("it is a light wallet");
+        if !light.has_signed {
+            self.storage_full = !light.write();
+            self.failure = self.failure.take().or(light.log.sync().err());
+        }
+        if self.storage_full || self.failure.is_some() || light.wallet_log.write(entry).is_err() {
+            return Err(Refusal::StorageFull);
+        }
+        light.has_signed = true;
+        light.wallet.record(entry);
+        Ok(self.lattice.network().id(block))
+    }
+
+    fn light(&mut self) -> &mut Light<D::File> {
+        self.light.as_mut().expect("it is a light wallet")
+    }
+}
+
+impl<F: kestrel_store::File> Light<F> {
+    /// Appends the wallet's records, and says whether there was room.
+    fn write(&mut self) -> bool {
+        self.unwritten.extend(self.wallet.take_records());
+        let is_written = self.log.append(&self.unwritten).is_ok();
+        if is_written {
+            self.unwritten.clear();
+        }
+        is_written
+    }
+}

@@ -1,0 +1,210 @@
+//! What a light wallet keeps, and what it lets go.
+//!
+//! It has a duty to its own chain, to the proofs of what it was paid, to what it has witnessed, and to the proofs of
+//! cheats. It keeps those until a leaf shows that they are settled. All else it only carries, for as long as there is
+//! room. It forgets by making a proof of all that it keeps, and starting again from that.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_proof::{Builder, PartialLattice, Prover, StateRoot, Verified};
+use serde::{Deserialize, Serialize};
+
+use crate::exchange::{CHEAT_BYTES, MOST_CHEATS};
+use crate::{Entry, Owner, PROOF_BYTES};
+
+/// The bytes of evidence that a wallet keeps for each purpose. Each takes about five times as much heap.
+const CARRIED_BYTES: usize = 1 << 20;
+const WITNESSED_BYTES: usize = 768 << 10;
+/// Of those, one payer may take this many.
+const WITNESSED_BYTES_A_PAYER: usize = 3 * PROOF_BYTES / 2;
+/// It forgets once it has taken on this much heap, or written this many bytes, since it last did.
+const SLACK: usize = 3 << 20;
+/// Enough for any chain of the owner's.
+const ANY_SIZE: usize = 1 << 30;
+
+/// One entry of a light wallet's log.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Record {
+    /// Evidence that it holds.
+    Evidence(Verified),
+    /// A payment from or to the owner, as it stands now.
+    Entry(BlockId, Entry),
+    /// It has promised to keep this block, with so many bytes of evidence.
+    Witnessed(BlockId, usize),
+    /// The newest state root that it has seen.
+    Root(StateRoot),
+    /// A full node has told it all that it knew of the owner's chain.
+    Restored,
+    /// The owner's head, and the root since which she remembers all her claims.
+    Memory(BlockId, u64),
+    /// The neighbours who may have seen the owner's latest blocks.
+    Neighbours(BTreeSet<Address>),
+}
+
+pub(crate) struct Holdings {
+    pub held: PartialLattice,
+    /// The latest block of each branch that it has witnessed, and the bytes of its evidence.
+    witnessed: BTreeMap<BlockId, usize>,
+    /// When each account last changed, by a count.
+    touched: BTreeMap<Address, u64>,
+    changes: u64,
+    /// For an account: a head that full nodes say they hold, and who said so.
+    handed_over: BTreeMap<Address, (BlockId, BTreeSet<Address>)>,
+    /// The heap that it had when it last forgot.
+    kept_heap: usize,
+}
+
+impl Holdings {
+    pub fn new(held: PartialLattice) -> Self {
+        let (witnessed, touched, handed_over) = Default::default();
+        Self { held, witnessed, touched, changes: 0, handed_over, kept_heap: 0 }
+    }
+
+    /// Holds evidence. Returns the accounts of which it had something new.
+    pub fn insert(&mut self, evidence: &Verified) -> BTreeSet<Address> {
+        let changed = self.held.insert(evidence);
+        self.changes += 1;
+        self.touched.extend(changed.iter().map(|account| (*account, self.changes)));
+        changed
+    }
+
+    /// The bytes of evidence that witnessing a block would take, if it is held with its past and there is room.
+    pub fn can_witness(&self, id: &BlockId) -> Option<usize> {
+        let held = &self.held;
+        let start =
+            held.start_before(id).map(|start| start.head.seq).or_else(|| held.is_anchored(id).then_some(id.seq))?;
+        let mut builder = Builder::new(held);
+        (start < id.seq).then(|| builder.add_run(start + 1, id, WITNESSED_BYTES_A_PAYER)).transpose().ok()?;
+        _ = builder.add_payment(id, PROOF_BYTES);
+        let others = self.witnessed.iter().filter(|(other, _)| !held.leads_to(other, id));
+        let (all, hers) = others.fold((builder.bytes(), builder.bytes()), |(all, hers), (other, bytes)| {
+            (all + bytes, hers + if other.account == id.account { *bytes } else { 0 })
+        });
+        (all <= WITNESSED_BYTES && hers <= WITNESSED_BYTES_A_PAYER).then_some(builder.bytes())
+    }
+
+    pub fn witness(&mut self, id: BlockId, bytes: usize) {
+        self.witnessed.retain(|other, _| other.account != id.account || !self.held.leads_to(other, &id));
+        self.witnessed.insert(id, bytes);
+    }
+
+    /// Ends its duty to the blocks that are settled.
+    pub fn release(&mut self) {
+        let settled: Vec<BlockId> = self.witnessed.keys().copied().filter(|id| self.is_settled(id)).collect();
+        settled.iter().for_each(|id| _ = self.witnessed.remove(id));
+    }
+
+    /// Whether it has promised to keep a block of this account.
+    pub fn has_witnessed(&self, account: &Address) -> bool {
+        self.witnessed
+            .range(BlockId { account: *account, ..BlockId::FIRST }..)
+            .next()
+            .is_some_and(|(id, _)| id.account == *account)
+    }
+
+    /// How many payers' blocks it has promised to keep.
+    pub fn witnessed(&self) -> usize {
+        self.witnessed.len()
+    }
+
+    /// A neighbour says that a full node holds an account's blocks up to this head.
+    pub fn note_handed_over(&mut self, head: BlockId, by: Address) {
+        let (known, witnesses) = self.handed_over.entry(head.account).or_insert((head, BTreeSet::new()));
+        if std::mem::replace(known, head) != head {
+            witnesses.clear();
+        }
+        witnesses.extend((witnesses.len() < 2).then_some(by));
+    }
+
+    /// How many neighbours have said that a full node holds all that is held here of an account. One may be lying.
+    pub fn times_handed_over(&self, account: &Address) -> usize {
+        let is_current = |(head, _): &&(BlockId, _)| self.held.heads(account).first() == Some(head);
+        self.handed_over.get(account).filter(is_current).map_or(0, |(_, witnesses)| witnesses.len())
+    }
+
+    /// Whether it holds blocks of an account that it does not know to be settled.
+    pub fn has_unsettled(&self, account: &Address) -> bool {
+        self.held.heads(account).iter().any(|head| head.seq > 0 && !self.is_settled(head))
+    }
+
+    /// A block is settled if a leaf shows that it is anchored. It is too if its place is anchored and a full node has
+    /// taken it, since it is then either anchored or a loser whose fate full nodes know.
+    fn is_settled(&self, id: &BlockId) -> bool {
+        let is_covered = self.held.leaves(&id.account).next().is_some_and(|proof| id.seq <= proof.leaf.head.seq);
+        let is_decided = is_covered || self.held.judge(id).is_final;
+        self.held.is_anchored(id) || is_decided && self.times_handed_over(&id.account) > 0
+    }
+
+    /// Whether it is time to forget.
+    pub fn is_overgrown(&self, written: usize) -> bool {
+        let slack = SLACK.max(self.kept_heap / 4);
+        self.held.heap() > self.kept_heap + slack || written > slack
+    }
+
+    /// Forgets all that it need not keep. Returns records that stand for the rest.
+    pub fn compact(&mut self, owner: &Owner) -> Vec<Record> {
+        self.release();
+        let (held, me) = (&self.held, owner.address());
+        let kept = held.extract(|builder| {
+            builder.add_base((me, 0), &[], 0);
+            let open: Vec<BlockId> = owner.open_entries().map(|(send, _)| *send).collect();
+            held.newest(&me).into_iter().for_each(|base| builder.add_base((me, base.number), &open, 256));
+            let claims = owner.open_entries().filter_map(|(_, entry)| entry.claim).min();
+            let lowest = open.iter().copied().filter(|send| send.account == me).chain(claims).min();
+            let covered = held.newest(&me).zip(lowest).filter(|(base, lowest)| lowest.seq <= base.head.seq);
+            covered.into_iter().for_each(|(base, lowest)| _ = builder.add_run(lowest.seq, &base.head, ANY_SIZE));
+            keep_account(held, builder, &me, ANY_SIZE);
+
+            let sources = held.blocks_of(me).filter(|(id, _)| !held.is_anchored(id));
+            let sources =
+                sources.filter_map(|(_, body)| if let Body::Receive { source } = body { Some(*source) } else { None });
+            for goal in held.heads(&me).into_iter().chain(open.iter().copied()).chain(sources) {
+                match held.listed_at(&me, &goal) {
+                    Some(number) => builder.add_base((me, number), &[goal], 0),
+                    None if goal.account == me => keep_payment(held, builder, &goal, ANY_SIZE),
+                    None => keep_payment(held, builder, &goal, 8 * PROOF_BYTES),
+                }
+            }
+            self.witnessed.keys().for_each(|id| keep_payment(held, builder, id, WITNESSED_BYTES_A_PAYER));
+            for proof in held.cheats().iter().take(MOST_CHEATS) {
+                _ = proof.iter().try_for_each(|id| builder.add_alone(id, CHEAT_BYTES));
+            }
+
+            let mut carried: Vec<Address> = held.addresses().collect();
+            let rank = |it: &Address| (self.times_handed_over(it) > 1, Reverse(self.touched.get(it).copied()));
+            carried.sort_by_cached_key(rank);
+            let end = builder.bytes() + CARRIED_BYTES;
+            for account in carried {
+                let Some(room) = end.checked_sub(builder.bytes()) else { break };
+                keep_account(held, builder, &account, room.min(CARRIED_BYTES / 4));
+            }
+        });
+        self.held = PartialLattice::new(self.held.network().clone(), Some(me));
+        let accounts = self.held.insert(&kept);
+        self.touched.retain(|account, _| accounts.contains(account));
+        self.handed_over.retain(|account, _| accounts.contains(account));
+        self.kept_heap = self.held.heap();
+        let witnessed = self.witnessed.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
+        [Record::Evidence(kept)].into_iter().chain(witnessed).collect()
+    }
+}
+
+/// Keeps a payment's proof of funds, or failing that the block, and its payer's newest leaf.
+fn keep_payment(held: &PartialLattice, builder: &mut Builder<PartialLattice>, send: &BlockId, most: usize) {
+    if builder.add_payment(send, builder.bytes() + most).is_err() && held.start_before(send).is_none() {
+        _ = builder.add_alone(send, PROOF_BYTES);
+    }
+    held.newest(&send.account).into_iter().for_each(|base| builder.add_base((send.account, base.number), &[*send], 0));
+}
+
+/// Keeps an account's newest base, and its branches that this does not show to be anchored.
+fn keep_account(held: &PartialLattice, builder: &mut Builder<PartialLattice>, account: &Address, most: usize) {
+    let Some(base) = held.newest(account) else { return };
+    builder.add_base((*account, base.number), &[], 16);
+    for head in held.heads(account).iter().filter(|head| !held.is_anchored(head)) {
+        let from = if held.leads_to(&base.head, head) { base.head.seq + 1 } else { 1 };
+        _ = builder.add_run(from, head, most);
+    }
+}
