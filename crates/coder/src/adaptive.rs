@@ -3,7 +3,7 @@
 use crate::Error;
 use crate::range::{CERTAIN, Coder};
 
-/// A flag whose odds are learnt: quickly at first, and then from about the last thousand.
+/// A flag whose probability is learnt: quickly at first, and then from about the last thousand.
 #[derive(Clone, Copy, Debug)]
 pub struct Bit {
     /// The chance of true in the upper 22 bits, and how often it was used in the lower 10.
@@ -153,7 +153,7 @@ pub(crate) fn octave(number: usize) -> usize {
     (usize::BITS - number.leading_zeros()) as usize
 }
 
-/// A finer [`octave`]: it entries at 1, 2, 3, 4, 6, 8, 12, 16 and so on.
+/// A finer [`octave`]: it steps at 1, 2, 3, 4, 6, 8, 12, 16 and so on.
 #[inline]
 pub(crate) fn half_octave(number: usize) -> usize {
     if number < 4 { number } else { 2 * octave(number) - 2 + (number >> (octave(number) - 2) & 1) }

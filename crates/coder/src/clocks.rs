@@ -1,7 +1,8 @@
 //! Finds the segments whose clocks are fast or slow, and by how much. Only a writer does this.
 //!
-//! A receive is cheap only if it comes in the order of its send's minute. A wrong clock shows in the segments of its payees,
-//! where its sends sit among others that say otherwise. Each segment in turn is set to agree with those neighbours.
+//! A receive is cheap only if it comes in the order of its send's minute. A wrong clock shows in the segments of its
+//! payees, where its sends sit among others that say otherwise. Each segment in turn is set to agree with those
+//! neighbours.
 
 use crate::adaptive::octave;
 use crate::shape::{Sends, Shape, Spans};

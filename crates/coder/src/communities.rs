@@ -138,18 +138,18 @@ fn keep_largest(homes: &mut [u32], count: usize, most: usize) -> usize {
 
 /// About what it saves to know whether each payee is at home, less the cost of naming the communities.
 fn bits_saved(homes: &[u32], count: usize, pairs: impl Iterator<Item = (u32, u32)>) -> i64 {
-    let [mut sizes, mut stay, mut leave, mut fans] = [(); 4].map(|()| vec![0; count]);
+    let [mut sizes, mut stay, mut leave, mut degrees] = [(); 4].map(|()| vec![0; count]);
     homes.iter().for_each(|&home| sizes[home as usize] += 1);
     for (payer, payee) in pairs {
         let (from, to) = (homes[payer as usize] as usize, homes[payee as usize] as usize);
         (if from == to { &mut stay } else { &mut leave })[from] += 1;
-        fans[to] += 1;
+        degrees[to] += 1;
     }
-    let all: i64 = fans.iter().sum();
+    let all: i64 = degrees.iter().sum();
     let bits = |times: i64, part: i64, whole: i64| times * (log2(whole) - log2(part));
     let saved = (0..count).map(|home| {
         let (stay, leave) = (stay[home], leave[home]);
-        let without = bits(stay, fans[home], all) + bits(leave, all - fans[home], all);
+        let without = bits(stay, degrees[home], all) + bits(leave, all - degrees[home], all);
         let with = bits(stay, stay, stay + leave) + bits(leave, leave, stay + leave);
         without - with - bits(sizes[home], sizes[home], homes.len() as i64) - (16 << 16)
     });

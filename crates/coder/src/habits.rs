@@ -1,50 +1,50 @@
-//! An owner picks items, and tends to pick the same again: a payer picks payees, and a payee's takings pick amounts.
+//! A cache model. An owner picks items, and tends to pick the same again: a payer its payees, and a payee its prices.
 //!
-//! Each item's *fans* (how many owners ever pick it) are known beforehand. A pick is either one of the owner's
-//! [`Habits`], or is new to the owner and uses up one of the item's fans, which the [`Pool`] counts.
+//! Each item's *degree* (how many owners ever pick it) is known beforehand. A pick is either one of the owner's
+//! [`Habits`], or is new to the owner and uses up one of the item's degree, which the [`Pool`] counts.
 
 use crate::Error;
 use crate::adaptive::{half_octave, octave};
+use crate::fenwick::Fenwick;
 use crate::lift::{Guess, LEVEL, Lift};
 use crate::range::{CERTAIN, Coder, known};
 use crate::shape::Spans;
-use crate::tally::Tally;
 
-/// Counts each item's fans, given each owner's picks.
-pub(crate) fn count_fans<'a>(items: usize, owners: impl Iterator<Item = &'a [u32]>) -> Vec<u32> {
+/// Counts each item's degree, given each owner's picks.
+pub(crate) fn count_degrees<'a>(items: usize, owners: impl Iterator<Item = &'a [u32]>) -> Vec<u32> {
     let mut counts = vec![(0, 0); items];
     for (owner, picks) in (1u32..).zip(owners) {
         for &item in picks {
-            let (fans, last) = &mut counts[item as usize];
-            (*fans, *last) = (*fans + u32::from(*last != owner), owner);
+            let (degrees, last) = &mut counts[item as usize];
+            (*degrees, *last) = (*degrees + u32::from(*last != owner), owner);
         }
     }
-    counts.into_iter().map(|(fans, _)| fans).collect()
+    counts.into_iter().map(|(degrees, _)| degrees).collect()
 }
 
-/// The fans that are not used up, in groups of like items. An item is out of the pool while it is a habit.
+/// The degrees that are not used up, in groups of like items. An item is out of the pool while it is a habit.
 pub(crate) struct Pool {
-    groups: Vec<Tally>,
+    groups: Vec<Fenwick>,
     spans: Spans,
     items: Vec<u32>,
     /// Each item's group, and its place there.
     places: Vec<(u32, u32)>,
-    /// Group, place, and the fans left.
+    /// Group, place, and the degree left.
     taken: Vec<(u32, u32, u32)>,
 }
 
 impl Pool {
-    pub fn new(groups: usize, fans: &[u32], group_of: impl Fn(usize) -> usize) -> Self {
-        let (spans, items) = Spans::gather(groups, (0..fans.len()).map(|item| (group_of(item) as u32, item as u32)));
-        let mut places = vec![(0, 0); fans.len()];
-        let tally = |group: usize| {
+    pub fn new(groups: usize, degrees: &[u32], group_of: impl Fn(usize) -> usize) -> Self {
+        let (spans, items) = Spans::gather(groups, (0..degrees.len()).map(|item| (group_of(item) as u32, item as u32)));
+        let mut places = vec![(0, 0); degrees.len()];
+        let weights = |group: usize| {
             let weights = (0..).zip(&items[spans.of(group)]).map(|(place, &item)| {
                 places[item as usize] = (group as u32, place);
-                u64::from(fans[item as usize])
+                u64::from(degrees[item as usize])
             });
             weights.collect()
         };
-        Self { groups: (0..groups).map(tally).collect(), spans, items, places, taken: Vec::new() }
+        Self { groups: (0..groups).map(weights).collect(), spans, items, places, taken: Vec::new() }
     }
 
     pub fn group_of(&self, item: u32) -> usize {
@@ -57,17 +57,17 @@ impl Pool {
 
     /// Codes an item of `group`, and takes it out.
     pub fn take(&mut self, coder: &mut impl Coder, group: usize, item: u32) -> Result<u32, Error> {
-        let tally = &mut self.groups[group];
-        let place = tally.draw(coder, known(coder, || self.places[item as usize].1 as usize))?;
-        self.taken.push((group as u32, place as u32, tally.weight(place) as u32 - 1));
-        tally.set(place, 0);
+        let weights = &mut self.groups[group];
+        let place = weights.draw(coder, known(coder, || self.places[item as usize].1 as usize))?;
+        self.taken.push((group as u32, place as u32, weights.weight(place) as u32 - 1));
+        weights.set(place, 0);
         Ok(self.items[self.spans.of(group).start + place])
     }
 
-    /// Puts back what one owner took, each item with one fan fewer.
+    /// Puts back what one owner took, each item with its degree one lower.
     pub fn put_back(&mut self) {
-        for (group, place, fans) in self.taken.drain(..) {
-            self.groups[group as usize].set(place as usize, fans.into());
+        for (group, place, degrees) in self.taken.drain(..) {
+            self.groups[group as usize].set(place as usize, degrees.into());
         }
     }
 }
@@ -83,7 +83,7 @@ const NOT_A_HABIT: u32 = u32::MAX;
 pub(crate) struct Habits {
     habits: Vec<Habit>,
     /// Each habit's count times its lift.
-    weights: Tally,
+    weights: Fenwick,
     /// For a writer, where each item is among the habits.
     index_of: Vec<u32>,
     picks: usize,
@@ -119,7 +119,7 @@ impl Habits {
     pub fn new<C: Coder>(_: &C, items: usize, sorts: usize) -> Self {
         Self {
             habits: Vec::new(),
-            weights: Tally::default(),
+            weights: Fenwick::default(),
             index_of: vec![NOT_A_HABIT; if C::READS { 0 } else { items }],
             picks: 0,
             stage: 0,

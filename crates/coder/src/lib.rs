@@ -1,9 +1,10 @@
 //! The entropy coder for the bodies of a bundle, and the small adaptive models that the rest of a bundle uses.
 //!
-//! Bodies are coded segment by segment and not in time order, so the order of unrelated payments costs nothing. There are
-//! five streams (`streams`): how many sends each segment has (`shape`), their `minutes`, their `payees`, their `amounts`,
-//! and the `order` in which each segment's sends and receives come. Each first says how often every value occurs, and then
-//! deals the values out without replacement. All odds are learnt from the bodies at hand, in integers.
+//! Bodies are coded segment by segment and not in time order, so the order of unrelated payments costs nothing. There
+//! are five streams (`streams`): how many sends each segment has (`shape`), their `minutes`, their `payees`, their
+//! `amounts`, and the `order` in which each segment's sends and receives come. Each is enumerative: it first gives a
+//! histogram, and then codes the values as draws from that without replacement. All are range coded (`range`), with
+//! probabilities that are learnt from the bodies at hand, in integers, so that every device gets the same bytes.
 //!
 //! ```
 //! use kestrel_coder::{Coder, Number, Reader, Writer};
@@ -21,6 +22,7 @@ mod adaptive;
 mod amounts;
 mod clocks;
 mod communities;
+mod fenwick;
 mod habits;
 mod heap;
 mod lift;
@@ -31,7 +33,6 @@ mod queue;
 mod range;
 mod shape;
 mod streams;
-mod tally;
 
 pub use adaptive::{Bit, Number};
 pub use heap::heap;

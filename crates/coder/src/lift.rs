@@ -1,6 +1,7 @@
-//! Corrects a guess by how often it has come true: the ratio of what was seen to what was expected.
+//! Calibration, or secondary estimation. A *lift* is the ratio of how often something happened to how often it was
+//! expected.
 //!
-//! A model reasons its way to odds as if payments were independent. Whatever a real economy does otherwise, such as
+//! A model works out probabilities as if payments were independent. Whatever a real economy does otherwise, such as
 //! paying in bursts, shows as a lift other than one in some context.
 
 use crate::range::{CERTAIN, Coder};
@@ -36,7 +37,7 @@ impl Lift {
     }
 }
 
-/// Codes one of several options, with odds in proportion to its mass times its lift. Fails if none has any mass.
+/// Codes one of several options, with probability in proportion to its mass times its lift. Fails if none has any mass.
 pub(crate) fn choose<C: Coder, const N: usize>(
     coder: &mut C,
     lifts: &mut [Lift; N],

@@ -1,15 +1,15 @@
 //! When each send was signed.
 //!
-//! First comes how many sends each minute has. Then each segment takes its share of those, earliest first. A segment with
-//! few sends left waits long for the next, so its count prices every gap; lifts then learn bursts and rests.
+//! First comes how many sends each minute has. Then each segment takes its share of those, earliest first. A segment
+//! with few sends left waits long for the next, so its count prices every gap; lifts then learn bursts and rests.
 
 use crate::Error;
 use crate::adaptive::{Bit, Numbers, Rising, half_octave, octave};
+use crate::fenwick::Fenwick;
 use crate::lift::Guess;
 use crate::queue::Queue;
 use crate::range::{CERTAIN, Coder, known};
 use crate::shape::Shape;
-use crate::tally::Tally;
 
 /// After this many bands, they widen however likely they are, which bounds the work for one send.
 const NARROW_BANDS: usize = 16;
@@ -17,7 +17,7 @@ const NARROW_BANDS: usize = 16;
 /// A reader gets the minute of each send.
 pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Result<Vec<u32>, Error> {
     let (minutes, free) = code_calendar(coder, shape.sends.total(), given)?;
-    let mut dealer = Dealer { free, stops: Default::default() };
+    let mut urn = Urn { free, stops: Default::default() };
     let (mut queue, mut in_order) = (Queue::default(), [Bit::default(); 33]);
     let (mut read, mut sorted, mut places) =
         (Vec::with_capacity(if C::READS { shape.sends.total() } else { 0 }), vec![], vec![]);
@@ -27,7 +27,7 @@ pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Res
         sorted.extend(given.iter().map(|minute| minutes.partition_point(|other| other < minute) as u32));
         sorted.sort_unstable();
         sorted.resize(sends.len(), 0);
-        dealer.deal(coder, &mut sorted)?;
+        urn.draw(coder, &mut sorted)?;
         sorted.iter_mut().for_each(|index| *index = minutes[*index as usize]);
 
         if sorted.first() == sorted.last() || in_order[octave(sends.len())].code(coder, given.is_sorted()) {
@@ -52,11 +52,11 @@ pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Res
 }
 
 /// The minutes in which anything was sent, and how many sends each has.
-fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<(Vec<u32>, Tally), Error> {
+fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<(Vec<u32>, Fenwick), Error> {
     let mut sorted = given.to_vec();
     sorted.sort_unstable();
     let mut runs = sorted.chunk_by(|a, b| a == b);
-    let (mut minutes, mut free, mut rising, mut counts) = <(Vec<u32>, Tally, Rising, Numbers)>::default();
+    let (mut minutes, mut free, mut rising, mut counts) = <(Vec<u32>, Fenwick, Rising, Numbers)>::default();
     // Sixteen times the usual count.
     let mut usual = 16;
     while free.total() < sends as u64 {
@@ -69,16 +69,16 @@ fn code_calendar(coder: &mut impl Coder, sends: usize, given: &[u32]) -> Result<
     Ok((minutes, free))
 }
 
-struct Dealer {
+struct Urn {
     /// For each minute, the sends that no segment has taken yet.
-    free: Tally,
-    /// By the distance so far, and the odds of the band.
+    free: Fenwick,
+    /// By the distance so far, and the probability of the band.
     stops: [[Guess; 4]; 16],
 }
 
-impl Dealer {
+impl Urn {
     /// Codes a segment's minutes, as rising indexes into the calendar.
-    fn deal(&mut self, coder: &mut impl Coder, segment: &mut [u32]) -> Result<(), Error> {
+    fn draw(&mut self, coder: &mut impl Coder, segment: &mut [u32]) -> Result<(), Error> {
         let mut last = 0;
         for sent in 0..segment.len() {
             let left = (segment.len() - sent) as u64;
@@ -97,7 +97,7 @@ impl Dealer {
             if later < left {
                 break;
             }
-            // Within a band, early and late minutes get the same odds, so a likely band must be narrow.
+            // Within a band, early and late minutes get the same probability, so a likely band must be narrow.
             let mut end = self.free.len().min(start + 1 + (start - last) * if band < NARROW_BANDS { 7 } else { 1 });
             let mut after = self.free.before(end);
             let most = later / (2 * left - 1);

@@ -1,14 +1,15 @@
 //! Which sends each segment receives, and how those fall among its own sends.
 //!
 //! A segment mostly claims all that was sent to it, in the order of the minutes, and then this stream is nearly empty.
-//! Any other entry is an *extra*: a mint, a claim on something outside, a second claim, or a claim on what is not its own.
+//! Any other entry is an *extra*: a mint, a claim on something outside, a second claim, or a claim on what is not its
+//! own.
 
 use crate::adaptive::{Bit, Number, Numbers, octave};
 use crate::amounts::MOST_AMOUNT;
 use crate::lift::Guess;
 use crate::queue::Queue;
 use crate::range::{Coder, known};
-use crate::shape::{Inboxes, Letter, Sends, Shape};
+use crate::shape::{Inboxes, Incoming, Sends, Shape};
 use crate::{Bodies, Entry, Error, Segment};
 
 /// A reader gets the bodies with every amount sent still blank, and the entry of each send.
@@ -19,47 +20,52 @@ pub(crate) fn code<C: Coder>(
     inboxes: &Inboxes,
     given: &Bodies,
 ) -> Result<(Bodies, Vec<u32>), Error> {
-    let mut weaver = Weaver { shape, sends, given, next: 0, read: Default::default(), models: Default::default() };
+    let mut interleaver =
+        Interleaver { shape, sends, given, next: 0, read: Default::default(), models: Default::default() };
     if C::READS {
-        weaver.read.bodies.entries.reserve_exact(shape.entries);
-        weaver.read.send_entries.reserve_exact(shape.sends.total());
+        interleaver.read.bodies.entries.reserve_exact(shape.entries);
+        interleaver.read.send_entries.reserve_exact(shape.sends.total());
     }
     let mut inbox = Inbox::default();
     for member in (0..shape.members.len()).filter(|&member| !shape.segments.of(member).is_empty()) {
         inbox.open(inboxes.of(member), &sends.minutes);
         if !C::READS {
-            inbox.find_claims(&given.segments[shape.segments.of(member)], weaver.next, given, sends);
+            inbox.find_claims(&given.segments[shape.segments.of(member)], interleaver.next, given, sends);
         }
-        weaver.code_claims(coder, &mut inbox, shape.segments.of(member).len());
+        interleaver.code_claims(coder, &mut inbox, shape.segments.of(member).len());
         let mut claims = &inbox.claims[..];
         for (nth, segment) in shape.segments.of(member).enumerate() {
             let own;
             (own, claims) = claims.split_at(claims.partition_point(|claim| claim.segment == nth as u32));
-            let len = weaver.code_segment(coder, segment, &inbox, own)?;
-            weaver.read.bodies.segments.extend(C::READS.then_some(Segment { account: shape.members[member], len }));
+            let len = interleaver.code_segment(coder, segment, &inbox, own)?;
+            interleaver
+                .read
+                .bodies
+                .segments
+                .extend(C::READS.then_some(Segment { account: shape.members[member], len }));
         }
     }
-    if weaver.next != shape.entries {
+    if interleaver.next != shape.entries {
         return Err(Error::Corrupt);
     }
-    Ok(weaver.read.finish(shape.accounts))
+    Ok(interleaver.read.finish(shape.accounts))
 }
 
 const UNCLAIMED: u32 = u32::MAX;
 
-/// One member's letters, and who claims each first.
+/// The sends to one member, and who claims each first.
 #[derive(Default)]
 struct Inbox<'a> {
-    letters: &'a [Letter],
-    /// One for each letter at first. Once coded, only those claimed, by segment and then by minute.
+    incoming: &'a [Incoming],
+    /// One for each of them at first. Once coded, only those claimed, by segment and then by minute.
     claims: Vec<Claim>,
-    /// For a writer: the entry of each letter's send.
+    /// For a writer: the entry of each of those sends.
     sources: Vec<u32>,
 }
 
 #[derive(Clone, Copy)]
 struct Claim {
-    letter: u32,
+    arrival: u32,
     minute: u32,
     /// Which of the member's segments.
     segment: u32,
@@ -68,11 +74,11 @@ struct Claim {
 }
 
 impl<'a> Inbox<'a> {
-    fn open(&mut self, letters: &'a [Letter], minutes: &[u32]) {
-        self.letters = letters;
+    fn open(&mut self, incoming: &'a [Incoming], minutes: &[u32]) {
+        self.incoming = incoming;
         self.claims.clear();
-        self.claims.extend((0..).zip(letters).map(|(letter, &Letter { send, .. })| Claim {
-            letter,
+        self.claims.extend((0..).zip(incoming).map(|(arrival, &Incoming { send, .. })| Claim {
+            arrival,
             minute: minutes[send as usize],
             segment: UNCLAIMED,
             entry: 0,
@@ -81,14 +87,14 @@ impl<'a> Inbox<'a> {
 
     fn find_claims(&mut self, segments: &[Segment], first_entry: usize, given: &Bodies, sends: &Sends) {
         self.sources.clear();
-        self.sources.extend(self.letters.iter().map(|letter| sends.entries[letter.send as usize]));
+        self.sources.extend(self.incoming.iter().map(|arrival| sends.entries[arrival.send as usize]));
         let segments = (0..).zip(segments).flat_map(|(nth, segment)| std::iter::repeat_n(nth, segment.len as usize));
         for (entry, segment) in (first_entry..).zip(segments) {
             if let Entry::Receive { source } = given.entries[entry]
-                && let Ok(letter) = self.sources.binary_search(&source)
-                && self.claims[letter].segment == UNCLAIMED
+                && let Ok(arrival) = self.sources.binary_search(&source)
+                && self.claims[arrival].segment == UNCLAIMED
             {
-                (self.claims[letter].segment, self.claims[letter].entry) = (segment, entry as u32);
+                (self.claims[arrival].segment, self.claims[arrival].entry) = (segment, entry as u32);
             }
         }
     }
@@ -117,7 +123,7 @@ impl Read {
     }
 }
 
-struct Weaver<'a> {
+struct Interleaver<'a> {
     shape: &'a Shape,
     sends: &'a Sends,
     given: &'a Bodies,
@@ -158,9 +164,9 @@ enum Last {
     Extra,
 }
 
-impl Weaver<'_> {
+impl Interleaver<'_> {
     fn code_claims(&mut self, coder: &mut impl Coder, inbox: &mut Inbox, segments: usize) {
-        inbox.claims.sort_unstable_by_key(|claim| u64::from(claim.minute) << 32 | u64::from(claim.letter));
+        inbox.claims.sort_unstable_by_key(|claim| u64::from(claim.minute) << 32 | u64::from(claim.arrival));
         let (mut history, mut last_segment, count) = (0, 0, inbox.claims.len());
         for (nth, claim) in inbox.claims.iter_mut().enumerate() {
             let place = usize::from(nth == 0) * 2 + usize::from(nth + 1 == count);
@@ -195,7 +201,7 @@ impl Weaver<'_> {
         let len = Some(usual + extras).filter(|&len| len > 0).ok_or(Error::Corrupt)?;
 
         let models = &mut self.models;
-        models.queue.refill(claims.iter().map(|claim| (claim.minute, inbox.letters[claim.letter as usize].segment)));
+        models.queue.refill(claims.iter().map(|claim| (claim.minute, inbox.incoming[claim.arrival as usize].segment)));
         models.turns.clear();
         models.turns.extend((0..).zip(claims).filter(|_| !C::READS).map(|(place, claim)| (claim.entry, place)));
         models.turns.sort_unstable();
@@ -223,7 +229,7 @@ impl Weaver<'_> {
             {
                 receives -= 1;
                 let claim = claims[self.models.queue.take(coder, place.unwrap_or(0))?];
-                (Last::Receive, Entry::Receive { source: inbox.letters[claim.letter as usize].send })
+                (Last::Receive, Entry::Receive { source: inbox.incoming[claim.arrival as usize].send })
             } else {
                 let to = self.shape.members[self.sends.payees[sends.start] as usize];
                 let skew = self.shape.skews.get(segment).copied().unwrap_or(0);
@@ -255,17 +261,17 @@ impl Weaver<'_> {
             let amount = Some(models.last_mint).filter(|amount| (1..=MOST_AMOUNT).contains(amount));
             return Ok(Entry::Mint { amount: amount.ok_or(Error::Corrupt)? });
         }
-        let letter = inbox.sources.binary_search(&source).ok();
-        if !inbox.letters.is_empty() && models.own_letter.code(coder, letter.is_some()) {
-            let letter = coder.below(inbox.letters.len() as u64, letter.unwrap_or(0) as u64);
-            return Ok(Entry::Receive { source: inbox.letters[letter as usize].send });
+        let arrival = inbox.sources.binary_search(&source).ok();
+        if !inbox.incoming.is_empty() && models.own_letter.code(coder, arrival.is_some()) {
+            let arrival = coder.below(inbox.incoming.len() as u64, arrival.unwrap_or(0) as u64);
+            return Ok(Entry::Receive { source: inbox.incoming[arrival as usize].send });
         }
         self.read.strays.push(self.next as u32);
         Ok(Entry::Receive { source: coder.below(self.shape.entries as u64, source.into()) as u32 })
     }
 }
 
-/// Compares a segment's next send with the letter whose turn it is.
+/// Compares a segment's next send with the incoming send whose turn it is.
 #[derive(Default)]
 struct Race {
     /// How many sends from the next on share its minute, or zero if not counted yet.

@@ -1,73 +1,76 @@
 //! Whom each send pays.
 //!
-//! First come each member's fans and community. Then, one community after another, each payer's payees: one of its
-//! habits, or else someone at home or away, of some tier of popularity, in proportion to their fans still unused.
+//! First come each member's degree and community. Then, one community after another, each payer's payees: one of its
+//! habits, or else someone at home or away, of some tier of popularity, in proportion to their unused degree.
 
 use crate::adaptive::{Bit, Numbers, half_octave, octave};
-use crate::habits::{Habits, Pool, count_fans};
+use crate::fenwick::Fenwick;
+use crate::habits::{Habits, Pool, count_degrees};
 use crate::lift::{Guess, Lift, choose};
 use crate::range::{CERTAIN, Coder, known};
 use crate::shape::{Shape, Spans};
-use crate::tally::Tally;
 use crate::{Error, communities};
 
-/// People go further for a popular payee, so each tier of popularity has odds of its own.
+/// People go further for a popular payee, so each tier of popularity has probabilities of its own.
 const TIERS: usize = 5;
 const SORTS: usize = 40;
-/// What one payment to another community adds to its odds.
+/// What one payment to another community adds to its weight.
 const VISIT: u64 = 64;
 
 /// A reader gets the member that each send pays.
 pub(crate) fn code<C: Coder>(coder: &mut C, shape: &Shape, given: &[u32]) -> Result<Vec<u32>, Error> {
     let members = shape.members.len();
-    let fans = known(coder, || count_fans(members, (0..members).map(|member| &given[shape.sends_of(member)])));
-    let fans = code_fans(coder, shape, fans)?;
+    let degrees = known(coder, || count_degrees(members, (0..members).map(|member| &given[shape.sends_of(member)])));
+    let degrees = code_degrees(coder, shape, degrees)?;
     let homes = known(coder, || communities::find(shape, given));
     let (count, homes) = code_homes(coder, members, homes)?;
 
-    let mut strangers = Strangers::new(count, &fans, &homes);
+    let mut new_payees = NewPayees::new(count, &degrees, &homes);
     let mut habits = Habits::new(coder, members, SORTS);
     let mut read = vec![0; if C::READS { shape.sends.total() } else { 0 }];
     let (spans, residents) = Spans::gather(count, homes.iter().copied().zip(0u32..));
     for home in 0..count {
-        strangers.move_to(home);
+        new_payees.move_to(home);
         for &payer in &residents[spans.of(home)] {
             for send in shape.sends_of(payer as usize) {
                 let (payee, picks) = (known(coder, || given[send]), habits.picks());
                 let payee = habits.code(coder, payee, false, |coder| {
-                    let payee = strangers.code(coder, payee, picks)?;
+                    let payee = new_payees.code(coder, payee, picks)?;
                     let away = homes[payee as usize] as usize != home;
-                    Ok((payee, half_octave(fans[payee as usize] as usize).min(SORTS / 2) * 2 - 2 + usize::from(away)))
+                    Ok((
+                        payee,
+                        half_octave(degrees[payee as usize] as usize).min(SORTS / 2) * 2 - 2 + usize::from(away),
+                    ))
                 })?;
                 if C::READS {
                     read[send] = payee;
                 }
             }
             habits.next_owner();
-            strangers.next_payer();
+            new_payees.next_payer();
             coder.check()?;
         }
     }
     Ok(read)
 }
 
-fn code_fans(coder: &mut impl Coder, shape: &Shape, mut fans: Vec<u32>) -> Result<Vec<u32>, Error> {
+fn code_degrees(coder: &mut impl Coder, shape: &Shape, mut degrees: Vec<u32>) -> Result<Vec<u32>, Error> {
     let (mut counts, mut left) = (Numbers::default(), shape.sends.total());
-    fans.resize(shape.members.len(), 0);
-    for (member, fans) in fans.iter_mut().enumerate() {
+    degrees.resize(shape.members.len(), 0);
+    for (member, degrees) in degrees.iter_mut().enumerate() {
         let context =
             if shape.segments.of(member).is_empty() { 0 } else { 1 + half_octave(shape.sends_of(member).len()) };
-        *fans = counts.code(coder, context, *fans as usize, left)? as u32;
-        left -= *fans as usize;
+        *degrees = counts.code(coder, context, *degrees as usize, left)? as u32;
+        left -= *degrees as usize;
     }
-    Ok(fans)
+    Ok(degrees)
 }
 
 fn code_homes(coder: &mut impl Coder, members: usize, mut homes: Vec<u32>) -> Result<(usize, Vec<u32>), Error> {
     let last = homes.iter().max().map_or(0, |&last| last as usize);
     let count = 1 + Numbers::default().code(coder, 0, last, communities::most(members) - 1)?;
     homes.resize(members, 0);
-    let mut sizes: Tally = (0..count).map(|_| 1).collect();
+    let mut sizes: Fenwick = (0..count).map(|_| 1).collect();
     for home in homes.iter_mut().filter(|_| count > 1) {
         let index = sizes.draw(coder, *home as usize)?;
         sizes.set(index, sizes.weight(index) + 1);
@@ -76,19 +79,19 @@ fn code_homes(coder: &mut impl Coder, members: usize, mut homes: Vec<u32>) -> Re
     Ok((count, homes))
 }
 
-fn tier_of(fans: u32) -> usize {
-    (octave(fans as usize).saturating_sub(1) / 2).min(TIERS - 1)
+fn tier_of(degrees: u32) -> usize {
+    (octave(degrees as usize).saturating_sub(1) / 2).min(TIERS - 1)
 }
 
 /// Payees that are new to their payer.
-struct Strangers {
+struct NewPayees {
     pool: Pool,
-    /// For each community, the fans that each tier had at first.
+    /// For each community, the total degree that each tier had at first.
     masses: Vec<[u64; TIERS]>,
     whole: [u64; TIERS],
     home: usize,
     /// For each tier, where this community's people go when they pay away from home.
-    visits: [Tally; TIERS],
+    visits: [Fenwick; TIERS],
     community_stays: Bit,
     /// How often the present payer has paid at home, and away.
     trips: [usize; 2],
@@ -96,10 +99,10 @@ struct Strangers {
     tiers: [[[Lift; TIERS]; 16]; 2],
 }
 
-impl Strangers {
-    fn new(communities: usize, fans: &[u32], homes: &[u32]) -> Self {
+impl NewPayees {
+    fn new(communities: usize, degrees: &[u32], homes: &[u32]) -> Self {
         let pool =
-            Pool::new(communities * TIERS, fans, |member| homes[member] as usize * TIERS + tier_of(fans[member]));
+            Pool::new(communities * TIERS, degrees, |member| homes[member] as usize * TIERS + tier_of(degrees[member]));
         let masses: Vec<[u64; TIERS]> =
             (0..communities).map(|home| std::array::from_fn(|tier| pool.mass(home * TIERS + tier))).collect();
         let whole = std::array::from_fn(|tier| masses.iter().map(|mass| mass[tier]).sum());

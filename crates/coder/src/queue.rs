@@ -1,24 +1,24 @@
-//! The order in which things are taken, when it is mostly the order of their minutes.
+//! The order in which items are taken, when it is mostly the order of their minutes.
 //!
-//! A wrong clock makes one thing come out of turn, and a clock that was set back makes all come from a new place.
-//! So two places are expected: where the queue has been flowing, and just after the last thing taken.
+//! A wrong clock makes one item come out of turn, and a clock that was set back makes all come from a new place.
+//! So two places are expected: where the queue has been flowing, and just after the last item taken.
 
 use std::ops::Range;
 
 use crate::Error;
 use crate::adaptive::{Bit, Numbers, octave};
+use crate::fenwick::Fenwick;
 use crate::lift::Guess;
 use crate::range::{Coder, known};
-use crate::tally::Tally;
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    things: Vec<Thing>,
-    /// One for each thing not yet taken. It is kept up only where a slot has several.
-    waiting: Tally,
+    items: Vec<Item>,
+    /// One for each item not yet taken. It is kept up only where a slot has several.
+    waiting: Fenwick,
     slots: Vec<Slot>,
-    /// One for each slot that still has things.
-    open: Tally,
+    /// One for each slot that still has items.
+    open: Fenwick,
     flow: usize,
     last: usize,
     /// The last three turns, a bit each: one if out of turn.
@@ -37,54 +37,54 @@ struct Models {
 }
 
 #[derive(Clone, Copy)]
-struct Thing {
+struct Item {
     slot: u32,
     sender: u32,
 }
 
-/// The things of one minute.
+/// The items of one minute.
 struct Slot {
     minute: u32,
-    things: Range<u32>,
+    items: Range<u32>,
     left: u32,
 }
 
 impl Queue {
-    /// Starts on new things, given as minute and sender and sorted by both. What was learnt is kept.
-    pub fn refill(&mut self, things: impl Iterator<Item = (u32, u32)>) {
-        self.things.clear();
+    /// Starts on new items, given as minute and sender and sorted by both. What was learnt is kept.
+    pub fn refill(&mut self, items: impl Iterator<Item = (u32, u32)>) {
+        self.items.clear();
         self.slots.clear();
-        for (index, (minute, sender)) in (0..).zip(things) {
+        for (index, (minute, sender)) in (0..).zip(items) {
             match self.slots.last_mut().filter(|slot| slot.minute == minute) {
-                Some(slot) => (slot.things.end, slot.left) = (index + 1, slot.left + 1),
-                None => self.slots.push(Slot { minute, things: index..index + 1, left: 1 }),
+                Some(slot) => (slot.items.end, slot.left) = (index + 1, slot.left + 1),
+                None => self.slots.push(Slot { minute, items: index..index + 1, left: 1 }),
             }
-            self.things.push(Thing { slot: self.slots.len() as u32 - 1, sender });
+            self.items.push(Item { slot: self.slots.len() as u32 - 1, sender });
         }
-        self.waiting.refill(self.things.iter().map(|_| 1));
+        self.waiting.refill(self.items.iter().map(|_| 1));
         self.open.refill(self.slots.iter().map(|_| 1));
         (self.flow, self.last, self.history, self.usual_leap) = (0, 0, 0, 0);
     }
 
-    /// The minute whose turn it is, and how many things it has left. The queue must not be empty.
+    /// The minute whose turn it is, and how many items it has left. The queue must not be empty.
     pub fn peek(&self) -> (u32, u32) {
         let slot = &self.slots[self.open_from(self.flow)];
         (slot.minute, slot.left)
     }
 
-    /// Codes which thing is taken next. The queue must not be empty.
-    pub fn take(&mut self, coder: &mut impl Coder, thing: usize) -> Result<usize, Error> {
-        let slot = self.code_slot(coder, known(coder, || self.things[thing].slot as usize))?;
-        let thing = self.code_thing(coder, slot, thing)?;
+    /// Codes which item is taken next. The queue must not be empty.
+    pub fn take(&mut self, coder: &mut impl Coder, item: usize) -> Result<usize, Error> {
+        let slot = self.code_slot(coder, known(coder, || self.items[item].slot as usize))?;
+        let item = self.code_thing(coder, slot, item)?;
         self.last = slot;
         self.slots[slot].left -= 1;
         if self.slots[slot].left == 0 {
             self.open.set(slot, 0);
         }
-        Ok(thing)
+        Ok(item)
     }
 
-    /// The first slot from `slot` on that still has things, or else the last that has.
+    /// The first slot from `slot` on that still has items, or else the last that has.
     fn open_from(&self, slot: usize) -> usize {
         let near = (slot..self.slots.len()).take(2).find(|&slot| self.slots[slot].left > 0);
         near.unwrap_or_else(|| self.open.find(self.open.before(slot).min(self.open.total() - 1)).0)
@@ -117,34 +117,34 @@ impl Queue {
         Ok(self.open.find(if backwards { from - leap as u64 } else { from + leap as u64 }).0)
     }
 
-    /// Within a minute any sender may be next, but one sender's things mostly keep their order.
-    fn code_thing<C: Coder>(&mut self, coder: &mut C, slot: usize, thing: usize) -> Result<usize, Error> {
-        let Slot { things, left, .. } = &self.slots[slot];
-        let (start, things) = (things.start as usize, &self.things[things.start as usize..things.end as usize]);
-        if things.len() == 1 {
+    /// Within a minute any sender may be next, but one sender's items mostly keep their order.
+    fn code_thing<C: Coder>(&mut self, coder: &mut C, slot: usize, item: usize) -> Result<usize, Error> {
+        let Slot { items, left, .. } = &self.slots[slot];
+        let (start, items) = (items.start as usize, &self.items[items.start as usize..items.end as usize]);
+        if items.len() == 1 {
             return Ok(start);
         }
         let base = self.waiting.before(start);
-        let senders_share = |thing: usize| {
-            let sender = self.things[thing].sender;
+        let senders_share = |item: usize| {
+            let sender = self.items[item].sender;
             let edge = |index: usize| (self.waiting.before(start + index) - base) as u32;
-            let first = edge(things.partition_point(|other| other.sender < sender));
-            (first, edge(things.partition_point(|other| other.sender <= sender)) - first)
+            let first = edge(items.partition_point(|other| other.sender < sender));
+            (first, edge(items.partition_point(|other| other.sender <= sender)) - first)
         };
         let (first, count) = if *left > crate::range::MOST_TOTAL {
             (0, *left)
         } else {
             coder.share(*left, |point| {
-                let share = senders_share(if C::READS { self.waiting.find(base + u64::from(point)).0 } else { thing });
+                let share = senders_share(if C::READS { self.waiting.find(base + u64::from(point)).0 } else { item });
                 (share, share.0, share.1)
             })
         };
         let first = base + u64::from(first);
-        let skipped = known(coder, || self.waiting.before(thing) - first);
+        let skipped = known(coder, || self.waiting.before(item) - first);
         let in_order = count == 1 || self.models.first_of_sender.code(coder, skipped == 0);
         let skipped = if in_order { 0 } else { 1 + coder.below(u64::from(count) - 1, skipped.saturating_sub(1)) };
-        let thing = self.waiting.find(first + skipped).0;
-        self.waiting.set(thing, 0);
-        Ok(thing)
+        let item = self.waiting.find(first + skipped).0;
+        self.waiting.set(item, 0);
+        Ok(item)
     }
 }

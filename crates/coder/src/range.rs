@@ -1,4 +1,5 @@
-//! The range coder, behind one trait for both directions, so that a model is written once and cannot disagree with itself.
+//! The range coder, behind one trait for both directions, so that a model is written once and cannot disagree with
+//! itself.
 
 use std::num::NonZeroU32;
 

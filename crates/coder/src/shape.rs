@@ -126,11 +126,11 @@ fn code_skews(coder: &mut impl Coder, sends: &Spans, given: &[i32]) -> Vec<i32> 
 /// The sends to each member, in the order of the entries.
 pub(crate) struct Inboxes {
     pub spans: Spans,
-    pub letters: Vec<Letter>,
+    pub incoming: Vec<Incoming>,
 }
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Letter {
+pub(crate) struct Incoming {
     pub send: u32,
     pub segment: u32,
 }
@@ -138,18 +138,18 @@ pub(crate) struct Letter {
 impl Inboxes {
     pub fn new(shape: &Shape, payees: &[u32]) -> Self {
         let segments = 0..shape.segments.total();
-        let letters = segments.flat_map(|segment| {
+        let incoming = segments.flat_map(|segment| {
             shape
                 .sends
                 .of(segment)
-                .map(move |send| (payees[send], Letter { send: send as u32, segment: segment as u32 }))
+                .map(move |send| (payees[send], Incoming { send: send as u32, segment: segment as u32 }))
         });
-        let (spans, letters) = Spans::gather(shape.members.len(), letters);
-        Self { spans, letters }
+        let (spans, incoming) = Spans::gather(shape.members.len(), incoming);
+        Self { spans, incoming }
     }
 
-    pub fn of(&self, member: usize) -> &[Letter] {
-        &self.letters[self.spans.of(member)]
+    pub fn of(&self, member: usize) -> &[Incoming] {
+        &self.incoming[self.spans.of(member)]
     }
 }
 

@@ -40,7 +40,7 @@ pub fn encode(bodies: &Bodies) -> Vec<u8> {
         },
         || {
             let inboxes = Inboxes::new(&shape, &sends.payees);
-            let amounts = || Amounts::of(inboxes.letters.iter().map(|letter| amount_of(letter.send)));
+            let amounts = || Amounts::of(inboxes.incoming.iter().map(|arrival| amount_of(arrival.send)));
             both(
                 &shape,
                 || write(|writer| amounts::code(writer, &inboxes, &amounts())),
@@ -87,8 +87,8 @@ pub fn decode_within(bytes: &[u8], most_entries: usize, most_heap: usize) -> Res
         || order::code(&mut order, &shape, &sends, &inboxes, &Bodies::default()),
     );
     let (amounts, (mut bodies, send_entries)) = (amounts?, order?);
-    for (letter, &pick) in inboxes.letters.iter().zip(&amounts.picks) {
-        if let Entry::Send { amount, .. } = &mut bodies.entries[send_entries[letter.send as usize] as usize] {
+    for (arrival, &pick) in inboxes.incoming.iter().zip(&amounts.picks) {
+        if let Entry::Send { amount, .. } = &mut bodies.entries[send_entries[arrival.send as usize] as usize] {
             *amount = amounts.values[pick as usize];
         }
     }

@@ -193,8 +193,9 @@ impl Pacer {
             // A receiver that stalls looks like a slow link, so one report can at most halve a measured rate.
             let least: f64 = if self.evidence == 0.0 { 0.0 } else { self.rate / 2.0 };
             let rate = least.max((self.rate * self.evidence + carried) / (self.evidence + busy));
-            // If a short queue did the dropping, a lower rate loses that much less. So each cut needs losses of its own.
-            // Otherwise one bad spell on the radio would go on cutting the rate, and the estimate be ever slower to fall.
+            // If a short queue did the dropping, a lower rate loses that much less. So each cut needs losses of its
+            // own. Otherwise one bad spell on the radio would go on cutting the rate, and the estimate be ever slower
+            // to fall.
             if self.loss > RADIO_LOSS && rate < self.rate {
                 self.loss = (1.0 - (1.0 - self.loss) * self.rate / rate).max(0.0);
             }

@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p kestrel-store --example bundles -- TRACE.csv a+100 b+40 a:b b:c` has side a make all its payments and b the
 //! first 40% of its own; then a packs for b, and b for c. A side that makes no payments holds the shared history.
-//! `--settled` has a ledger anchor them once a second. `--garble=N` spoils the share of every Nth account.
+//! `--settled` has a ledger anchor them once a second. `--garble=N` spoils the BLS signature of every Nth account.
 
 use std::collections::BTreeMap;
 use std::error::Error;
@@ -79,23 +79,23 @@ fn send(packer: &Device, peer: &mut Device) -> Result<(), Box<dyn Error>> {
     let bytes = timed("encode", || draft.encode());
     let decoded = timed("decode", || Decoded::decode(&bytes))?;
     let resolved = timed("resolve", || decoded.resolve(peer))?;
-    let (mut checked, mut pleas, mut mends) = (timed("verify", || resolved.verify())?, Vec::new(), Vec::new());
-    let verified = timed("mend", || {
+    let (mut checked, mut requests, mut repairs) = (timed("verify", || resolved.verify())?, Vec::new(), Vec::new());
+    let verified = timed("repair", || {
         loop {
-            let mut doubted = match checked {
+            let mut unrepaired = match checked {
                 Checked::Verified(verified) => return Ok::<_, Box<dyn Error>>(verified),
-                Checked::Unrepaired(doubted) => doubted,
+                Checked::Unrepaired(unrepaired) => unrepaired,
             };
-            let mend = doubted.request(7).prepare(packer).ok_or("no answer")?.run();
-            pleas.push(postcard::to_stdvec(&doubted.request(7))?.len());
-            mends.push(postcard::to_stdvec(&mend)?.len());
-            doubted.repair(mend)?;
-            checked = doubted.review();
+            let repair = unrepaired.request(7).prepare(packer).ok_or("no answer")?.run();
+            requests.push(postcard::to_stdvec(&unrepaired.request(7))?.len());
+            repairs.push(postcard::to_stdvec(&repair)?.len());
+            unrepaired.repair(repair)?;
+            checked = unrepaired.review();
         }
     })?;
     let admitted = timed("admit", || verified.admit(peer));
-    let [asked, answered] = [&pleas, &mends].map(|sizes| sizes.iter().sum::<usize>());
-    println!(" | {admitted:?} in {} bytes; {} pleas, {asked} + {answered} bytes", bytes.len(), pleas.len());
+    let [asked, answered] = [&requests, &repairs].map(|sizes| sizes.iter().sum::<usize>());
+    println!(" | {admitted:?} in {} bytes; {} requests, {asked} + {answered} bytes", bytes.len(), requests.len());
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! What a round costs on a trace, with the cut that it chooses and with each extreme.
+//! What a reconciliation costs on a trace, with the cut that it chooses and with each extreme.
 //!
 //!     cargo run --release -p kestrel-sync --example reconcile -- TRACE.csv a b [--jitter N] [--strangers N]
 //!
@@ -33,9 +33,9 @@ struct Args {
     /// Each end has enrolled this many accounts by itself.
     #[arg(long, default_value_t = 0)]
     strangers: usize,
-    /// Rounds for each method, each with a new key. The median is shown.
+    /// Reconciliations for each method, each with a new key. The median is shown.
     #[arg(long, default_value_t = 5)]
-    rounds: usize,
+    repeats: usize,
 }
 
 #[derive(Default)]
@@ -64,14 +64,14 @@ fn main() -> Result<()> {
     println!("{} + {} blocks differ, in {} accounts", lacks[0].len(), lacks[1].len(), accounts.len());
 
     println!("method      leader's bytes  follower's  round trips  CPU s (busier)  seconds (least - most)");
-    for (method, cut) in [("chosen cut", None), ("heights", Some(0)), ("rateless", Some(u32::MAX))] {
-        let mut costs = (0..args.rounds).map(|_| round(&ends, cut, &lacks)).collect::<Result<Vec<_>>>()?;
+    for (method, cut) in [("chosen cut", None), ("heights", Some(0)), ("IBLT", Some(u32::MAX))] {
+        let mut costs = (0..args.repeats).map(|_| reconcile(&ends, cut, &lacks)).collect::<Result<Vec<_>>>()?;
         let seconds = |cost: &Cost| cost.clock_s[0].max(cost.clock_s[1]);
         costs.sort_by(|a, b| seconds(a).total_cmp(&seconds(b)));
         let median @ Cost { bytes: [leader, follower], trips, cpu_s, .. } =
-            costs.get(args.rounds / 2).context("no rounds")?;
+            costs.get(args.repeats / 2).context("no repeats")?;
         let (trips, cpu_s) = (f64::from(*trips) / 2.0, cpu_s[0].max(cpu_s[1]));
-        let [least, median, most] = [&costs[0], median, &costs[args.rounds - 1]].map(seconds);
+        let [least, median, most] = [&costs[0], median, &costs[args.repeats - 1]].map(seconds);
         println!(
             "{method:11} {leader:14} {follower:11} {trips:12.1} {cpu_s:15.3} {median:8.2} ({least:.2} - {most:.2})"
         );
@@ -79,14 +79,14 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// Runs a round over a modelled link without loss or headers. Work takes the time that it takes here.
-fn round(ends: &[Device; 2], cut: Option<u32>, lacks: &[Vec<Ref>; 2]) -> Result<Cost> {
+/// Runs a reconciliation over a modelled link without loss or headers. Work takes the time that it takes here.
+fn reconcile(ends: &[Device; 2], cut: Option<u32>, lacks: &[Vec<Ref>; 2]) -> Result<Cost> {
     let (mut began, key) = (Instant::now(), rand::random());
     let (leader, mut said) = cut.map_or_else(
         || Reconciliation::lead(&ends[0], ends[0].len(), key, Asker::Both),
         |cut| Reconciliation::lead_at(&ends[0], key, cut),
     );
-    let mut rounds = [leader, Reconciliation::follow(ends[1].len())];
+    let mut sides = [leader, Reconciliation::follow(ends[1].len())];
     let mut queues: [VecDeque<(f64, u32, Message)>; 2] = Default::default();
     let (mut cost, mut link_free_s, mut end, mut trips) = (Cost::default(), [0f64; 2], 0, 0);
     loop {
@@ -104,10 +104,13 @@ fn round(ends: &[Device; 2], cut: Option<u32>, lacks: &[Vec<Ref>; 2]) -> Result<
         (trips, cost.trips) = (trips_so_far, cost.trips.max(trips_so_far));
         cost.clock_s[end] = cost.clock_s[end].max(arrives_s);
         began = Instant::now();
-        said = rounds[end].receive(&ends[end], message)?;
+        said = sides[end].receive(&ends[end], message)?;
     }
-    for (round, missing) in rounds.iter_mut().zip(lacks) {
-        ensure!(round.take_outcome().context("the round stalled")?.missing.blocks == *missing, "a wrong answer");
+    for (side, missing) in sides.iter_mut().zip(lacks) {
+        ensure!(
+            side.take_outcome().context("the reconciliation stalled")?.missing.blocks == *missing,
+            "a wrong answer"
+        );
     }
     Ok(cost)
 }

@@ -44,7 +44,8 @@ impl Verified {
         Admission::new(self.hashed, self.starts, proofs)
     }
 
-    /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or [`NONE`].
+    /// Stores the aggregates that are news, and makes the proofs name them there. Returns each segment's proof, or
+    /// [`NONE`].
     fn keep_proofs(&mut self, lattice: &mut Lattice<impl BlockStore>) -> Vec<u32> {
         for (index, uses) in self.uses.iter().enumerate() {
             let is_new = |proof: &usize| lattice.find(&self.hashed.id(Target::Entry(self.heads[*proof]))).is_none();

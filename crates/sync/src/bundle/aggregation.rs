@@ -5,12 +5,12 @@ use kestrel_lattice::{BlsSignature, Signed, StoredProof};
 
 use super::contents::{AggregateStub, Contents, NONE};
 
-/// In place of this many aggregates or more, there are half as many of twice the size. Their bytes then matter more than
-/// what it costs to pass one on for the sake of a few heads.
+/// In place of this many aggregates or more, there are half as many of twice the size. Their bytes then matter more
+/// than what it costs to pass one on for the sake of a few heads.
 const MANY_AGGREGATES: usize = 64;
 
-/// Aggregates the heads that have BLS signatures, if there are enough to fill an aggregate. The BLS signatures are not checked: the reader does
-/// that anyway, and asks for a repair if one was garbled.
+/// Aggregates the heads that have BLS signatures, if there are enough to fill an aggregate. The BLS signatures are not
+/// checked: the reader does that anyway, and asks for a repair if one was garbled.
 pub(super) fn aggregate(contents: &mut Contents, heads_a_aggregate: usize) {
     let bls = |(index, proof): (usize, &StoredProof)| match proof {
         StoredProof::Signed(Signed { bls: Some(bls), .. }) => Some((index, *bls)),

@@ -1,7 +1,8 @@
 //! Which checkpoint anchors each entry.
 //!
 //! A list of a checkpoint's heads would name each account afresh, at two bytes a head. But the bodies already say in
-//! which minute a payment was made, which leaves only the second. A receive is then anchored with its send, or soon after.
+//! which minute a payment was made, which leaves only the second. A receive is then anchored with its send, or soon
+//! after.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! What a bundle says, in its own numbers: accounts by their place in its account table, blocks by their place in its bodies.
+//! What a bundle says, in its own numbers: accounts by their place in its account table, blocks by their place in its
+//! bodies.
 
 use kestrel_coder::Bodies;
 use kestrel_lattice::{BlsSignature, Hash, Signature, StoredProof};
@@ -34,7 +35,8 @@ pub(super) struct Contents {
 /// An aggregate without the heads that it is the proof of.
 #[derive(Debug, Clone, Default)]
 pub(super) struct AggregateStub<P = Pointer> {
-    /// In order of account. An aggregate has these when it is passed on to a peer that has some of it, or after it was overtaken.
+    /// In order of account. An aggregate has these when it is passed on to a peer that has some of it, or after it was
+    /// overtaken.
     pub other_heads: Vec<P>,
     pub sum: BlsSignature,
 }

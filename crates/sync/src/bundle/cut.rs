@@ -14,8 +14,8 @@ const BLOCKS_AN_OPEN: usize = 24;
 impl MissingSet {
     /// All that was held at the mark, if the peer holds next to none of it.
     ///
-    /// A wiped phone has its own chain back, and some live news, before its first reconciliation ends. A bundle that built on
-    /// those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
+    /// A wiped phone has its own chain back, and some live news, before its first reconciliation ends. A bundle that
+    /// built on those would look right to every other wiped phone nearby, and fail there once it had all been fetched.
     pub fn widen(&self, lattice: &Lattice<impl BlockStore>) -> Option<Self> {
         let held = (self.mark as usize).saturating_sub(self.blocks.len());
         if held > self.blocks.len() / WIDENING || self.most_checkpoints.is_some() {
@@ -30,7 +30,8 @@ impl MissingSet {
     /// The older part of this missing set, of at most `most` blocks. A later bundle brings the rest.
     ///
     /// It ends at a moment when every head had its proof, since a signature on a later head cannot vouch for less than
-    /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends there.
+    /// all that leads to it. Such a moment follows every bundle admitted, and if the first is past `most`, it ends
+    /// there.
     pub fn cut(&self, lattice: &Lattice<impl BlockStore>, most: usize) -> Self {
         let mut kept = self.blocks.len();
         if kept > most && self.needs_checkpoints(lattice) {

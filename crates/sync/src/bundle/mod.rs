@@ -48,8 +48,8 @@ pub const LONGEST_SEGMENT: u32 = crate::Run::LONGEST_STRETCH;
 /// The most vouchers and checkpoints that [`admit_small`] will check.
 pub(crate) const MOST_SIGNED: usize = 256;
 
-/// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads` segments.
-/// Any other is refused, so this is brief whoever sent it.
+/// All the stages at once, for a small bundle with no aggregate, where checkpoints vouch for all but `most_heads`
+/// segments. Any other is refused, so this is brief whoever sent it.
 pub fn admit_small(lattice: &mut Lattice<impl BlockStore>, bytes: &[u8], most_heads: usize) -> Result<Admitted, Error> {
     let contents = format::decode(bytes, RECENTLY_ANCHORED, MOST_HEAP)?;
     let signed = contents.table.opens.len() + contents.checkpoints.len();

@@ -38,7 +38,8 @@ impl Pointers {
         self.model = Model::default();
     }
 
-    /// The segment that starts at entry `start` follows a block that the reader holds, or an earlier entry of its account.
+    /// The segment that starts at entry `start` follows a block that the reader holds, or an earlier entry of its
+    /// account.
     pub fn base(&mut self, coder: &mut impl Coder, account: u32, start: u32, base: &mut Pointer) -> Result<(), Error> {
         self.within(coder, account.into(), start, base)
     }

@@ -19,7 +19,8 @@ use crate::bounded::{AtMost, at_most};
 
 /// Bounds a request's size, and the work that it asks for. More failed aggregates take more requests.
 const MOST_AGGREGATES: usize = 32;
-/// Enough to find four garbled BLS signatures in an aggregate. Where there are more, looking further would save few bytes.
+/// Enough to find four garbled BLS signatures in an aggregate. Where there are more, looking further would save few
+/// bytes.
 const PAIRINGS_A_HEAD: usize = 4;
 
 /// A bundle that is sound but for some aggregates.
@@ -55,7 +56,8 @@ struct Head {
     proof: StoredProof,
 }
 
-/// The answer to a [`RepairRequest`]: for each failed aggregate, a proof for each head, and the sums of the aggregates that those name.
+/// The answer to a [`RepairRequest`]: for each failed aggregate, a proof for each head, and the sums of the aggregates
+/// that those name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repair(#[serde(deserialize_with = "replacements")] Vec<Replacement>);
 
@@ -83,7 +85,8 @@ impl Unrepaired {
         RepairRequest { salt, aggregates: self.aggregates.iter().take(MOST_AGGREGATES).map(names).collect() }
     }
 
-    /// Checks an answer to [`Unrepaired::request`], which is heavy. A false one changes nothing, so another may be sought.
+    /// Checks an answer to [`Unrepaired::request`], which is heavy. A false one changes nothing, so another may be
+    /// sought.
     pub fn repair(&mut self, repair: Repair) -> Result<(), Error> {
         let asked = &self.aggregates[..self.aggregates.len().min(MOST_AGGREGATES)];
         let (bundle, count) = (&mut self.bundle, asked.len());

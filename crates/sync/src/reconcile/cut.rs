@@ -1,7 +1,7 @@
 //! Choosing the cut: a number of blocks such that the two logs hardly differ up to there, in whatever order.
 //!
-//! One end sends count sketches (Alon, Matias and Szegedy) of its log at several cuts. The other compares its own, which
-//! estimates how many blocks differ at each. It takes the cheapest cut, or answers with finer cuts just above it.
+//! One end sends count sketches (Alon, Matias and Szegedy) of its log at several cuts. The other compares its own,
+//! which estimates how many blocks differ at each. It takes the cheapest cut, or answers with finer cuts just above it.
 
 use std::hint::black_box;
 

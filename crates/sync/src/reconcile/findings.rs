@@ -16,7 +16,8 @@ const ARCHIVED_AT_ONCE: usize = 1 << 20;
 pub(super) struct Findings {
     /// A bit for each block: the peer is missing it, or it is deferred.
     unshared: Vec<u64>,
-    /// For each slot whose missing blocks are too old to list, and so have no bits: how many of its blocks the peer has.
+    /// For each slot whose missing blocks are too old to list, and so have no bits: how many of its blocks the peer
+    /// has.
     far_behind: BTreeMap<usize, u32>,
     pub deferred: BTreeSet<Ref>,
     /// The prefixes of accounts that only the peer has.

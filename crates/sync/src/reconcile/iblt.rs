@@ -1,9 +1,9 @@
 //! Which keys have different values at the two ends, in about 25 bytes for each, however many there are.
 //!
-//! This is the rateless invertible Bloom lookup table (IBLT) of Yang, Gilad and Alizadeh (2024): an endless row of cells, with
-//! each item added to cell `i` with chance `1 / (1 + i/2)`. Their items are a set, where a changed account is two
-//! items. Ours are keys with values, and a cell holds the sums of `value` and of `value * key` in a prime field. The
-//! difference of two cells that one changed key has reached gives that key by division, so it counts once.
+//! This is the rateless invertible Bloom lookup table (IBLT) of Yang, Gilad and Alizadeh (2024): an endless row of
+//! cells, with each item added to cell `i` with chance `1 / (1 + i/2)`. Their items are a set, where a changed account
+//! is two items. Ours are keys with values, and a cell holds the sums of `value` and of `value * key` in a prime field.
+//! The difference of two cells that one changed key has reached gives that key by division, so it counts once.
 
 use std::collections::BTreeSet;
 

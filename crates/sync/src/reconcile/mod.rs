@@ -74,7 +74,8 @@ pub struct Outcome {
     /// How many of the peer's blocks are not known to be held here. That is more than it will send if it has
     /// [deferred](MissingSet::deferred) some, and another reconciliation is then needed.
     pub wanted: u32,
-    /// The first block of each branch that the peer is missing, where it holds a rival. These show it the double spends.
+    /// The first block of each branch that the peer is missing, where it holds a rival. These show it the double
+    /// spends.
     pub fork_points: Vec<Ref>,
 }
 

@@ -11,8 +11,8 @@ use super::Key;
 /// How many slots to read from memory together.
 pub(super) const BATCH: usize = 64;
 
-/// A reconciliation's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat can enrol
-/// twins with one prefix; they share a slot, as if they were one account forked at its `open`.
+/// A reconciliation's view of the lattice. Its *slots* are the enrolled accounts, in order of address prefix. A cheat
+/// can enrol *twins* with one prefix; they share a slot, as if they were one account forked at its `open`.
 pub(super) struct View {
     pub mark: u32,
     hasher: SipHasher13,

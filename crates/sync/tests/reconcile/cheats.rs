@@ -26,7 +26,7 @@ fn exchange(world: &mut World, ends: &mut [Device; 2]) -> ([Outcome; 2], usize) 
     while let Some(end) = wire.ready(&mut world.rng) {
         wire.deliver(ends, end).unwrap();
     }
-    let outcomes = wire.rounds.each_mut().map(|end| end.take_outcome().unwrap());
+    let outcomes = wire.sides.each_mut().map(|end| end.take_outcome().unwrap());
     for (from, Outcome { missing, .. }) in outcomes.iter().enumerate() {
         let is_held = |at: Ref| ends[1 - from].find(&ends[from].id(at)).is_some();
         let is_listed = |at: Ref| missing.blocks.binary_search(&at).is_ok();

@@ -52,7 +52,7 @@ proptest! {
             wire.deliver(&ends, end).unwrap();
         }
         for end in 0..2 {
-            let outcome = wire.rounds[end].take_outcome().unwrap();
+            let outcome = wire.sides[end].take_outcome().unwrap();
             check(&ends, marks, end, &outcome);
         }
     }
@@ -66,15 +66,15 @@ proptest! {
         while let Some(end) = wire.ready(&mut world.rng) {
             if victim.take_if(|victim| *victim == wire.messages).is_some() {
                 let message = wire.queues[end].pop_front().unwrap();
-                if seed % 2 == 0 && wire.rounds[end].receive(&ends[end], message.clone()).is_ok() {
-                    _ = wire.rounds[end].receive(&ends[end], message);
+                if seed % 2 == 0 && wire.sides[end].receive(&ends[end], message.clone()).is_ok() {
+                    _ = wire.sides[end].receive(&ends[end], message);
                 }
             } else {
                 _ = wire.deliver(&ends, end);
             }
         }
         for end in 0..2 {
-            if let Some(outcome) = wire.rounds[end].take_outcome() {
+            if let Some(outcome) = wire.sides[end].take_outcome() {
                 check(&ends, [ends[0].len(), ends[1].len()], end, &outcome);
             }
         }
@@ -102,9 +102,9 @@ proptest! {
                 _ = wire.deliver(&ends, end);
                 assert!(wire.messages < 600 && wire.bytes[end] < 1 << 20);
             }
-            for (end, round) in wire.rounds.iter_mut().enumerate() {
+            for (end, side) in wire.sides.iter_mut().enumerate() {
                 let device = &ends[end];
-                let Some(missing) = round.take_outcome().map(|outcome| outcome.missing) else { continue };
+                let Some(missing) = side.take_outcome().map(|outcome| outcome.missing) else { continue };
                 let listed = |at: Ref| missing.blocks.binary_search(&at).is_ok() || missing.deferred.contains(&at);
                 assert!(missing.blocks.is_sorted() && missing.blocks.iter().all(|at| at.0 < missing.mark));
                 assert!((0..missing.mark).map(Ref).all(|at| listed(at) || ends[1 - end].find(&device.id(at)).is_some()));
@@ -121,7 +121,7 @@ fn a_peer_can_make_us_neither_wait_nor_store_without_end() {
     let message = |size: usize| postcard::from_bytes(&postcard::to_stdvec(&(false, vec![0u8; size])).unwrap()).unwrap();
     for (size, error) in [(0, Error::Malformed), (16_000, Error::TooLong), (20_000, Error::Malformed)] {
         let mut wire = Wire::new(&ends, [0; 16], None);
-        let failure = (0..1000).find_map(|_| wire.rounds[1].receive(&ends[1], message(size)).err());
+        let failure = (0..1000).find_map(|_| wire.sides[1].receive(&ends[1], message(size)).err());
         assert_eq!(failure, Some(error));
     }
 }
@@ -134,7 +134,7 @@ fn a_reconciliation_fails_unless_the_last_digests_agree() {
     let end = loop {
         let end = wire.ready(&mut world.rng).unwrap();
         wire.deliver(&ends, end).unwrap();
-        if wire.rounds[end].take_outcome().is_some() {
+        if wire.sides[end].take_outcome().is_some() {
             break 1 - end;
         }
     };
@@ -143,8 +143,8 @@ fn a_reconciliation_fails_unless_the_last_digests_agree() {
     }
     let mut bytes = postcard::to_stdvec(&wire.queues[end][0]).unwrap();
     *bytes.iter_mut().nth_back(3).unwrap() ^= 1;
-    assert_eq!(wire.rounds[end].receive(&ends[end], postcard::from_bytes(&bytes).unwrap()), Err(Error::Disagreement));
-    assert_eq!(wire.rounds[end].take_outcome(), None);
+    assert_eq!(wire.sides[end].receive(&ends[end], postcard::from_bytes(&bytes).unwrap()), Err(Error::Disagreement));
+    assert_eq!(wire.sides[end].take_outcome(), None);
 }
 
 fn spoil(message: &Message, world: &mut World) -> Message {
@@ -268,7 +268,7 @@ fn a_small_difference_is_found_in_two_and_a_half_round_trips() {
             wire.deliver(&ends, end).unwrap();
         }
         crossings += 1;
-        assert!(crossings < 4 || wire.rounds.iter().all(|round| round.wanted().is_some()));
+        assert!(crossings < 4 || wire.sides.iter().all(|side| side.wanted().is_some()));
     }
-    assert_eq!((crossings, wire.rounds.map(|round| round.wanted())), (5, [Some(200), Some(300)]));
+    assert_eq!((crossings, wire.sides.map(|side| side.wanted())), (5, [Some(200), Some(300)]));
 }

@@ -87,9 +87,9 @@ impl World {
     }
 }
 
-/// A round between a leader, end 0, and a follower, with the messages on their way to each.
+/// A reconciliation between a leader, end 0, and a follower, with the messages on their way to each.
 pub struct Wire {
-    pub rounds: [Reconciliation; 2],
+    pub sides: [Reconciliation; 2],
     pub queues: [VecDeque<Message>; 2],
     pub bytes: [usize; 2],
     pub messages: usize,
@@ -110,8 +110,8 @@ impl Wire {
     }
 
     fn begun(ends: &[Device; 2], leader: Reconciliation, first: Vec<Message>) -> Self {
-        let rounds = [leader, Reconciliation::follow(ends[1].len())];
-        Self { rounds, queues: [VecDeque::new(), first.into()], bytes: [0; 2], messages: 0 }
+        let sides = [leader, Reconciliation::follow(ends[1].len())];
+        Self { sides, queues: [VecDeque::new(), first.into()], bytes: [0; 2], messages: 0 }
     }
 
     /// An end that has a message waiting.
@@ -125,7 +125,7 @@ impl Wire {
         assert!(bytes.len() <= 16_384);
         self.bytes[1 - to] += bytes.len();
         self.messages += 1;
-        let replies = self.rounds[to].receive(&ends[to], postcard::from_bytes(&bytes).expect("read"))?;
+        let replies = self.sides[to].receive(&ends[to], postcard::from_bytes(&bytes).expect("read"))?;
         self.queues[1 - to].extend(replies);
         Ok(())
     }
@@ -184,18 +184,18 @@ pub fn check(ends: &[Device; 2], marks: [u32; 2], end: usize, outcome: &Outcome)
     }
 }
 
-/// Runs an undisturbed round and checks both outcomes.
+/// Runs an undisturbed reconciliation and checks both outcomes.
 pub fn reconcile(ends: &[Device; 2], rng: &mut StdRng, cut: Option<u32>) -> Wire {
     finish(Wire::new(ends, rng.random(), cut), ends, rng)
 }
 
-/// The same, for a round that has begun.
+/// The same, for a reconciliation that has begun.
 pub fn finish(mut wire: Wire, ends: &[Device; 2], rng: &mut StdRng) -> Wire {
     while let Some(end) = wire.ready(rng) {
-        wire.deliver(ends, end).expect("an honest round succeeds");
+        wire.deliver(ends, end).expect("an honest reconciliation succeeds");
     }
     for end in 0..2 {
-        check(ends, [ends[0].len(), ends[1].len()], end, &wire.rounds[end].take_outcome().expect("it is done"));
+        check(ends, [ends[0].len(), ends[1].len()], end, &wire.sides[end].take_outcome().expect("it is done"));
     }
     wire
 }

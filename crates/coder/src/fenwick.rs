@@ -6,22 +6,22 @@ use crate::Error;
 use crate::range::{CERTAIN, Coder, MOST_TOTAL};
 
 #[derive(Clone, Default)]
-pub(crate) struct Tally {
+pub(crate) struct Fenwick {
     weights: Vec<u64>,
     /// `sums[i]` covers the weights from `i & (i + 1)` to `i`.
     sums: Vec<u64>,
     total: u64,
 }
 
-impl FromIterator<u64> for Tally {
+impl FromIterator<u64> for Fenwick {
     fn from_iter<I: IntoIterator<Item = u64>>(weights: I) -> Self {
-        let mut tally = Self::default();
-        tally.refill(weights);
-        tally
+        let mut tree = Self::default();
+        tree.refill(weights);
+        tree
     }
 }
 
-impl Tally {
+impl Fenwick {
     pub fn refill(&mut self, weights: impl IntoIterator<Item = u64>) {
         self.weights.clear();
         self.sums.clear();
@@ -86,7 +86,7 @@ impl Tally {
         (index, point - rest)
     }
 
-    /// Codes an index, with odds in proportion to its weight.
+    /// Codes an index, with probability in proportion to its weight.
     #[inline]
     pub fn draw(&self, coder: &mut impl Coder, index: usize) -> Result<usize, Error> {
         self.draw_within(coder, 0..self.total, index)
@@ -124,13 +124,13 @@ mod tests {
 
     #[test]
     fn weights_beyond_the_coders_precision_cost_what_they_should() {
-        let tally: Tally = [1 << 40, 0, 1, 1 << 39, 0, 3, 1 << 39, 0].into_iter().collect();
+        let weights: Fenwick = [1 << 40, 0, 1, 1 << 39, 0, 3, 1 << 39, 0].into_iter().collect();
         let draws: Vec<usize> = [0, 3, 0, 6].repeat(200).into_iter().chain([2, 5]).collect();
         let mut writer = Writer::new();
-        draws.iter().for_each(|&index| assert_eq!(tally.draw(&mut writer, index), Ok(index)));
+        draws.iter().for_each(|&index| assert_eq!(weights.draw(&mut writer, index), Ok(index)));
         let bytes = writer.finish();
         assert!(bytes.len() < 165, "{} bytes", bytes.len());
         let mut reader = Reader::new(&bytes);
-        draws.iter().for_each(|&index| assert_eq!(tally.draw(&mut reader, 0), Ok(index)));
+        draws.iter().for_each(|&index| assert_eq!(weights.draw(&mut reader, 0), Ok(index)));
     }
 }
