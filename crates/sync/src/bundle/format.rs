@@ -62,12 +62,10 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     })?;
 
     let outside = bodies.entries.iter().filter(|entry| **entry == Entry::ReceiveOutside).count();
-    pointers.change_purpose();
     budget.names(outside, heap::POINTER)?;
     each(coder, sources, outside, |coder, source| pointers.source(coder, source))?;
 
     let [mut starts, mut signed] = [Bit::default(); 2];
-    pointers.change_purpose();
     budget.list(
         coder,
         checkpoints,
@@ -93,7 +91,6 @@ fn code(coder: &mut impl Coder, contents: &mut Contents, mut budget: Budget) -> 
     each(coder, proofs, unanchored_heads(bodies, anchors).count(), |coder, proof| {
         model.code(coder, &mut budget, proof)
     })?;
-    pointers.change_purpose();
     each(coder, aggregates, model.aggregates as usize, |coder, AggregateStub { other_heads, sum }| {
         bytes(coder, &mut sum.0);
         pointers.heads(coder, &mut budget, other_heads, heap::AGGREGATED_POINTER)?;

@@ -19,9 +19,10 @@ use super::heights::is_above;
 use super::iblt::{Found, Iblt};
 use super::view::View;
 
-/// With more blocks than this in doubt, an IBLT first filters out the suspects that have not forked.
-const FEW_IN_DOUBT: u64 = 1024;
-/// A range with up to this many blocks lists them.
+/// With more suspects than this, or more of their blocks to read, an IBLT first filters out those that have not forked.
+const FEW_SUSPECTS: usize = 3000;
+const FEW_IN_DOUBT: u64 = 1 << 16;
+/// A range with up to this many blocks lists them. In the first step it is one, since that most often decides the rest.
 const LISTED: usize = 8;
 /// A range is split into this many, unless the suspect's share of a step is fewer.
 const PARTS: usize = 16;
@@ -49,7 +50,8 @@ pub(super) struct Search {
     findings: Findings,
     suspects: Vec<Suspect>,
     trees: Vec<Tree>,
-    steps: u32,
+    /// How many steps we have written.
+    pub steps: u32,
 }
 
 /// One suspect's search.
@@ -91,9 +93,8 @@ impl Search {
         let in_doubt =
             self.suspects.iter().map(|suspect| u64::from(suspect.common.saturating_sub(suspect.base_height)));
         let item = |suspect: &Suspect| (view.prefix(suspect.slot), view.below(lattice, suspect.slot, suspect.common));
-        let expected = (self.suspects.len() as u32 / 16).clamp(1, 64);
-        (in_doubt.sum::<u64>() > FEW_IN_DOUBT)
-            .then(|| Iblt::new(view.salt(), self.suspects.iter().map(item).collect(), expected))
+        (self.suspects.len() > FEW_SUSPECTS || in_doubt.sum::<u64>() > FEW_IN_DOUBT)
+            .then(|| Iblt::new(view.salt(), self.suspects.iter().map(item).collect(), 64))
     }
 
     /// If many of the suspects are forked, the filter costs more than it saves.
@@ -125,16 +126,22 @@ impl Search {
         Ok(self)
     }
 
-    /// Our half of the next step, unless the search is over.
+    /// Our half of the next step. There is none if the search is over, or we have nothing left in any range.
     pub fn write(&mut self) -> Option<Vec<u8>> {
-        if self.steps == MOST_STEPS || self.trees.iter().all(|tree| tree.ranges.is_empty()) {
+        if self.steps == MOST_STEPS {
+            return None;
+        }
+        let is_empty = |tree: &Tree| tree.ranges.iter().all(|range| tree.within(range, &self.findings).is_empty());
+        if self.trees.iter().all(is_empty) {
+            self.decide_all();
             return None;
         }
         self.steps += 1;
         let (mut writer, mut counts) = (Writer::new(), Number::default());
         for tree in &self.trees {
             for (index, range) in tree.ranges.iter().enumerate() {
-                Summary::of(&tree.within(range, &self.findings), index < tree.asked).code(&mut writer, &mut counts);
+                Summary::of(&tree.within(range, &self.findings), tree.listed(index, self.steps))
+                    .code(&mut writer, &mut counts);
             }
         }
         Some(writer.finish())
@@ -146,7 +153,7 @@ impl Search {
         for tree in self.trees.iter_mut().filter(|tree| !tree.ranges.is_empty()) {
             for (index, range) in std::mem::take(&mut tree.ranges).into_iter().enumerate() {
                 let theirs = Summary::NotEmpty.code(&mut reader, &mut counts);
-                if !tree.decide(&range, index < tree.asked, &theirs, &mut self.findings) {
+                if !tree.decide(&range, tree.listed(index, self.steps), &theirs, &mut self.findings) {
                     tree.ranges.push(range);
                 }
             }
@@ -159,6 +166,16 @@ impl Search {
         let (most, parts) = (1 << self.steps.saturating_sub(3), PARTS.min(share));
         self.trees.iter_mut().for_each(|tree| tree.split((share / parts).min(most), parts));
         Ok(())
+    }
+
+    /// One end has nothing left in any range, which decides them all.
+    pub fn decide_all(&mut self) {
+        for tree in &mut self.trees {
+            for range in std::mem::take(&mut tree.ranges) {
+                tree.decide(&range, 0, &Summary::List(Vec::new()), &mut self.findings);
+            }
+            tree.unshare_descendants(&mut self.findings);
+        }
     }
 
     /// Decides or defers every block that is left.
@@ -188,6 +205,17 @@ impl Tree {
         Self { suspect, blocks, asked: ranges.len(), ranges }
     }
 
+    /// How many blocks a range may list in this step, or 0 if it is not asked about.
+    fn listed(&self, range: usize, step: u32) -> usize {
+        if range >= self.asked {
+            0
+        } else if step == 1 {
+            1
+        } else {
+            LISTED
+        }
+    }
+
     fn within(&self, range: &Range<Position>, findings: &Findings) -> Vec<Node> {
         let [start, end] =
             [range.start, range.end].map(|bound| self.blocks.partition_point(|node| node.position < bound));
@@ -195,15 +223,15 @@ impl Tree {
     }
 
     /// Decides a range if the two summaries are enough for both ends to do so.
-    fn decide(&self, range: &Range<Position>, is_asked: bool, theirs: &Summary, findings: &mut Findings) -> bool {
+    fn decide(&self, range: &Range<Position>, listed: usize, theirs: &Summary, findings: &mut Findings) -> bool {
         let nodes = self.within(range, findings);
-        let listed = match (Summary::of(&nodes, is_asked), theirs) {
+        let held = match (Summary::of(&nodes, listed), theirs) {
             (Summary::Sum(ours), Summary::Sum(theirs)) => return ours == *theirs,
             (Summary::List(_), Summary::List(theirs)) => theirs,
             (_, Summary::List(theirs)) if theirs.is_empty() => theirs,
             _ => return nodes.is_empty(),
         };
-        findings.unshare(nodes.iter().filter(|node| !listed.contains(&node.short())).map(|node| node.at));
+        findings.unshare(nodes.iter().filter(|node| !held.contains(&node.short())).map(|node| node.at));
         true
     }
 
@@ -255,12 +283,14 @@ impl Node {
 }
 
 impl Summary {
-    fn of(nodes: &[Node], is_asked: bool) -> Self {
+    fn of(nodes: &[Node], listed: usize) -> Self {
         let shorts = nodes.iter().map(Node::short);
-        match nodes.len() {
-            1.. if !is_asked => Self::NotEmpty,
-            ..=LISTED => Self::List(shorts.collect()),
-            _ => Self::Sum(shorts.fold(0, u32::wrapping_add)),
+        if nodes.len() <= listed {
+            Self::List(shorts.collect())
+        } else if listed > 0 {
+            Self::Sum(shorts.fold(0, u32::wrapping_add))
+        } else {
+            Self::NotEmpty
         }
     }
 

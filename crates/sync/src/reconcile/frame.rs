@@ -38,8 +38,10 @@ pub(super) enum Frame {
     Cells(Vec<Cell>),
     Answer(Vec<u8>),
     Reply(Vec<u8>),
-    Ranges(Vec<u8>),
-    Confirm(Confirm),
+    /// With the number of its step, from 1.
+    Ranges(u32, Vec<u8>),
+    /// With the number of `Ranges` sent before it.
+    Confirm(u32, Confirm),
 }
 
 /// How much an end holds.

@@ -127,13 +127,13 @@ impl Heights {
     }
 
     pub fn answer(&self, view: &View) -> Option<Vec<u8>> {
-        let (mut writer, mut changed, mut growth) = (Writer::new(), Bit::default(), Growth::default());
+        let (mut writer, mut changed, mut growth) = (Writer::new(), Bit::default(), Number::default());
         for slot in self.asks.other().slots(view).map(|slot| &self.slots[slot]) {
             if slot.base == Base::Same && slot.they_changed {
                 changed.code(&mut writer, slot.we_changed);
             }
             if slot.is_suspect() {
-                growth.code(&mut writer, slot, slot.ours);
+                growth.code(&mut writer, (slot.ours - slot.base_height).into());
             }
         }
         (self.asks != Asks::All).then(|| writer.finish())
@@ -141,7 +141,7 @@ impl Heights {
 
     /// Reads the peer's answer, and writes our reply if it needs one.
     pub fn reply(&mut self, view: &View, answer: &[u8]) -> Result<Option<Vec<u8>>, Error> {
-        let (mut reader, mut changed, mut growth) = (Reader::new(answer), Bit::default(), Growth::default());
+        let (mut reader, mut changed, mut growth) = (Reader::new(answer), Bit::default(), Number::default());
         let (mut writer, mut lead) = (None, Lead::default());
         for slot in self.asks.slots(view) {
             let slot = &mut self.slots[slot];
@@ -149,7 +149,7 @@ impl Heights {
                 slot.they_changed = changed.code(&mut reader, false);
             }
             if slot.is_suspect() {
-                slot.theirs = height(growth.code(&mut reader, slot, slot.base_height))?;
+                slot.theirs = height(i128::from(slot.base_height) + i128::from(growth.code(&mut reader, 0)))?;
             }
             if slot.needs_reply(self.asks) {
                 lead.code(writer.get_or_insert_with(Writer::new), slot.base_height, slot.theirs, slot.ours);
@@ -272,18 +272,7 @@ impl Flags {
     }
 }
 
-/// Codes a height by how far it is above the base_height. Accounts that were busy before tend to be busy since.
-#[derive(Default)]
-struct Growth([Number; 8]);
-
-impl Growth {
-    fn code(&mut self, coder: &mut impl Coder, slot: &Slot, height: u32) -> i128 {
-        let model = &mut self.0[(u32::BITS - slot.base_height.leading_zeros()).min(7) as usize];
-        i128::from(slot.base_height) + i128::from(model.code(coder, (height - slot.base_height).into()))
-    }
-}
-
-/// Codes a height by the peer's, or by the base_height if that is nearer: an end that is far behind has hardly moved.
+/// Codes a height by the peer's, or by the base's if that is nearer: an end that is far behind has hardly moved.
 #[derive(Default)]
 struct Lead {
     is_low: Bit,

@@ -106,11 +106,18 @@ impl Context {
                 None if search.is_worth_filtering(iblt.cells()) => State::SuspectCells(search, self.send_cells(iblt)),
                 found => self.search(lattice, search.begin(lattice, &self.view, found)?),
             },
-            (State::Ranges(mut search), Frame::Ranges(ranges)) => {
+            (State::Ranges(mut search), Frame::Ranges(step, ranges)) if step == search.steps => {
                 search.read(&ranges)?;
                 self.search(lattice, search)
             }
-            (State::Confirm(ours, mut outcome), Frame::Confirm(theirs)) => {
+            // An end with nothing left in any range confirms at once, in place of its half of the step.
+            (State::Ranges(mut search), frame @ Frame::Confirm(steps, _)) if steps == search.steps - 1 => {
+                search.decide_all();
+                let state = self.search(lattice, search);
+                self.step(lattice, state, frame)?
+            }
+            (state @ State::Confirm(..), Frame::Ranges(..)) => state,
+            (State::Confirm(ours, mut outcome), Frame::Confirm(_, theirs)) => {
                 ours.check(&theirs, lattice, &self.view, &mut outcome.missing)?;
                 State::Done(outcome)
             }
@@ -195,11 +202,12 @@ impl Context {
 
     fn search(&mut self, lattice: &Lattice<impl BlockStore>, mut search: Search) -> State {
         if let Some(ranges) = search.write() {
-            self.out.push(Frame::Ranges(ranges));
+            self.out.push(Frame::Ranges(search.steps, ranges));
             return State::Ranges(search);
         }
+        let steps = search.steps;
         let (confirm, outcome) = search.finish().conclude(lattice, &self.view, &self.peer);
-        self.out.push(Frame::Confirm(confirm.clone()));
+        self.out.push(Frame::Confirm(steps, confirm.clone()));
         State::Confirm(confirm, outcome)
     }
 }

@@ -223,6 +223,19 @@ fn few_forks_or_many_are_found_among_many_suspects() {
 }
 
 #[test]
+fn forks_that_begin_where_two_valleys_parted_cost_one_step_and_about_fourteen_bytes_each() {
+    let (mut world, past) = town(2000, 10_000);
+    let before = world.accounts.clone();
+    let ends = [(); 2].map(|()| {
+        world.accounts.clone_from(&before);
+        let valley = world.trade(0..200, 3000, 0.0);
+        world.device([&past[..], &valley].concat())
+    });
+    let wire = reconcile(&ends, &mut world.rng, Some(past.len() as u32));
+    assert!(wire.messages == 12 && wire.bytes[0] < 200 * 17, "{} {:?}", wire.messages, wire.bytes);
+}
+
+#[test]
 fn a_fork_deep_in_a_long_chain_takes_few_bytes() {
     let (mut world, past) = town(1, 30_000);
     world.sign(0, true);
