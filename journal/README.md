@@ -20,6 +20,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [difference](difference.md) | Guess where the logs part; rateless and packed heights are its two extremes. |
 | | [coder](coder.md) | Learn habits, communities and prices. |
 | | [bundles](bundles.md) | Name by short guesses, and let the hashes confirm them. |
+| | [short-names](short-names.md) | No short name, sum or cap may keep a block from a peer. A bounded search for forks, and what was deleted. |
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
@@ -27,6 +28,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |
 | **Links** | [pacing](pacing.md) | The rate follows when datagrams arrive, not their loss. |
 | | [link-start](link-start.md) | Proofs inside the handshake; noticing that a link has gone. |
+| | [versions](versions.md) | Versions in the certificate, and golden tests that find every message by themselves. |
 | | [live-path](live-path.md) | Checkpoints carry their blocks, so gossip need only reach a gateway. |
 | | [fetching](fetching.md) | One request for blocks, by whole id when it matters. Short names are only shortcuts. |
 | | [discovery](discovery.md) | mDNS, with one link for a pair. |

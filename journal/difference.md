@@ -4,8 +4,11 @@ Before two devices can pack a bundle, each must know exactly which of its blocks
 that round adds to the time to agree. The plan had two methods: a rateless table when few accounts differ, and packed
 heights when many do. Both were built. A third beats both, and has them as its two extremes.
 
+The search for forks by *rows* has since been replaced: see [short-names](short-names.md). The code now says
+reconciliation for round, IBLT for table, and sketches for ladder.
+
 ## How it was measured
-`crates/sync/examples/difference.rs` builds two lattices from a trace, runs real rounds, and checks every answer against
+`crates/sync/examples/reconcile.rs` builds two lattices from a trace, runs real rounds, and checks every answer against
 a plain difference of sets. The link is modelled: 20,000 B/s each way, 300 ms round trip, no loss and no headers. Work
 takes the time that it really took, on a busy machine, with the shelf on the heap. Traces are full size, seed 4217.
 Each cell is the median of five rounds with fresh keys (three on `halves`): bytes in the busier direction, and seconds.

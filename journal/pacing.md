@@ -63,3 +63,15 @@ from 2.26 to 2.21 s.
 - If the route grows longer, goodput suffers until the old least delay is forgotten: 12.2 KB/s over the next 35 s.
 - Links that share one radio split it about evenly and fill it, but never see its queue empty. With two, the round trip
   crept from 0.46 to 1.06 s in six minutes; with four it stood at 1.3 s. Sharing with TCP was not measured.
+
+## A bad spell took the rate to its floor
+The test that heavy loss ends no link failed about once in forty runs. At 30% loss the estimate of loss sometimes passes
+40%, which is taken for a short queue, and the rate is cut. But the estimate is weighted by bytes, so at a lower rate it
+falls more slowly, and the cuts went on down to 500 B/s. There a datagram takes 3 s, and three lost in a row are the ten
+seconds of silence that end a link. Now each cut lowers the estimate by what it would have saved had the cause been a queue.
+
+| | Before | After |
+|---|---|---|
+| Links that ended, in an hour idle and 300 s of load at 30% loss | 18 of 1,600 | 0 of 2,000 |
+| Goodput on the standard link, and at 30% loss, KB/s | 18.66, 12.89 | 18.66, 12.94 |
+| With a 50 ms queue: goodput, and urgent p95 | 17.70, 1.90 s | 17.66, 2.07 s |

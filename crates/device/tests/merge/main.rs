@@ -29,6 +29,21 @@ fn forks(mesh: &Mesh, phone: usize) -> usize {
 }
 
 #[test]
+fn more_rivals_than_one_reconciliation_can_compare_hold_up_nobody_else_and_all_arrive() {
+    const CHEAT: u64 = PEOPLE - 1;
+    let valleys = [(0..200, 1..20_001), (200..CHEAT, 20_001..40_001)];
+    let valleys = valleys.map(|(people, amounts)| SHARED.rivals(CHEAT, amounts).trade(people, 500));
+    let mut mesh = Mesh::new(&valleys.each_ref().map(Some));
+    mesh.join(0, 1, FAST);
+    let honest: Vec<_> = valleys.iter().flat_map(|valley| &valley.heads).filter(|(who, _)| **who != CHEAT).collect();
+    mesh.until(|mesh| mesh.phones.iter().all(|phone| honest.iter().all(|(_, id)| phone.lattice().find(id).is_some())));
+    let all = (SHARED.blocks.len() + 40_000 + 2000) as u32;
+    assert!(mesh.phones[0].lattice().len() < all - 5000, "they came with the first of the rivals");
+    mesh.until(|mesh| mesh.agrees());
+    assert_eq!(mesh.phones[0].lattice().len(), all);
+}
+
+#[test]
 fn valleys_merge_while_people_pay_and_forks_show_first() {
     let [a, b] = VALLEYS.each_ref().map(Some);
     let mut mesh = Mesh::new(&[a, b, a, b]);

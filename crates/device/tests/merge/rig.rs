@@ -51,6 +51,13 @@ impl History {
         history
     }
 
+    /// Goes on with rivals for one person's next place, which differ in their amounts.
+    pub fn rivals(&self, who: u64, amounts: std::ops::Range<u64>) -> Self {
+        let (mut history, prev) = (self.clone(), self.heads[&who]);
+        amounts.for_each(|cents| _ = history.push(who, Block::after(&prev, send(prev.account, cents))));
+        history
+    }
+
     fn share(&self, who: u64, id: &BlockId, keys: &[SecretKey]) -> Option<BlsSignature> {
         let garbled = self.garbled.as_ref().filter(|_| self.heads[&who] == *id)?;
         keys[if garbled.contains(&who) { 0 } else { who as usize }].sign_block(id).bls
