@@ -60,7 +60,7 @@ Wrong guesses:
 | Special case | Without it | |
 |---|---|---|
 | Eight models of growth, by an account's height | Within 0.1 KB on `trickle`, `ridge`, `halves` and `forks` | Deleted |
-| Models of a prefix, by its length | 192 bytes more on `ridge` (0.01%), and at most 0.4% on small bundles | Deleted |
+| Models of a prefix, by its length | Only 192 bytes more on `ridge`, so we deleted them; but then 11 KB more on `halves` | Put back |
 | Fresh models for each purpose of pointer | At most 1 byte in seven bundles | Deleted |
 | A brief cut | A round trip more on `trickle` | Kept |
 | Cuts between the powers of two | 1.5 round trips more when blocks come up to 500 places late | Kept |
@@ -69,6 +69,6 @@ Wrong guesses:
 | Giving up the filter when many are forked | 544 KB for 312 on `forks` | Kept |
 | "The same account as the last source" | No trace has sources outside its bundles. It should save 17 bits for each grant claimed. | Kept, unmeasured |
 
-A bundle of `ridge` was 1,722,446 bytes, and is 1,722,682. Packing and unpacking `halves` at scale 0.003 took 108.6 million
+A bundle of `ridge` was 1,722,446 bytes and is 1,722,490; one of `halves` was 6,821,260 and is 6,821,150. Packing and unpacking `halves` at scale 0.003 took 108.6 million
 instructions in our own code, and takes 107.6 (callgrind). The two modules are no shorter than they were: what went was
 replaced by the bounds above, and by serving peers from the archive.

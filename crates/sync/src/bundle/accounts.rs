@@ -62,9 +62,11 @@ struct Prefixes {
     usual_len: i64,
     last: Option<Prefix>,
     /// Two close neighbours need the same length, and the first of them ends in 0.
-    lens: [Number; 2],
-    gaps: [Number; 2],
+    lens: [[Number; 2]; CLASSES],
+    gaps: [[Number; 2]; CLASSES],
 }
+
+const CLASSES: usize = 7;
 
 impl Prefixes {
     fn new(coder: &mut impl Coder, given: &[Prefix]) -> Self {
@@ -74,9 +76,13 @@ impl Prefixes {
         Self { config, usual_len, last: None, lens: Default::default(), gaps: Default::default() }
     }
 
+    fn class(&self, len: u32) -> usize {
+        (i64::from(len) - self.usual_len + 2).clamp(0, CLASSES as i64 - 1) as usize
+    }
+
     fn code(&mut self, coder: &mut impl Coder, prefix: &mut Prefix) -> Result<(), Error> {
         let last = self.last.unwrap_or_default();
-        let lens = &mut self.lens[last.bits as usize & 1];
+        let lens = &mut self.lens[self.class(last.len)][last.bits as usize & 1];
         let len = lens.code_signed(coder, i64::from(prefix.len) - self.usual_len).saturating_add(self.usual_len);
         let len = u32::try_from(len).ok().filter(|len| (1..=64).contains(len)).ok_or(Error::Corrupt)?;
 
@@ -84,7 +90,7 @@ impl Prefixes {
         let gap = u128::from(prefix.bits).saturating_sub(lowest) as u64;
         let noise = len.saturating_sub(self.config + 2);
         let may_be_twin = last.len == len && last.bits & 1 == 0;
-        let gaps = &mut self.gaps[usize::from(may_be_twin)];
+        let gaps = &mut self.gaps[self.class(len)][usize::from(may_be_twin)];
         let high = gaps.code(coder, (gap >> noise).wrapping_add(u64::from(gap > 0)));
         let gap = match high.checked_sub(1) {
             None => 0,
