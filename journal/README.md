@@ -5,7 +5,9 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 
 | | Entry | The decision |
 |---|---|---|
-| **The core** | [rule](rule.md) | Rewind accounts and play them forward in causal order. |
+| **The core** | [rule](rule.md) | The first rule: rewind accounts and play them forward in causal order. |
+| | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
+| | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |

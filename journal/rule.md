@@ -1,4 +1,6 @@
-# Keeping the rule up to date
+# Keeping the first rule up to date
+
+This is the rule of `aa378f8`. [The second rule](second-rule.md) replaced it, and kept the rewinding but not the causal order.
 
 ## The problem
 A verdict is a pure function of the set of blocks, and a phone holds five million. One new block can flip a fork, and
