@@ -348,6 +348,8 @@ if __name__ == "__main__":
     cli.add_argument("--shares", type=int, help="the backlog's gateways are on so many machines, which run gateways.py")
     cli.add_argument("--coordinator", default=f"{rig.HOST}:0", metavar="IP:PORT", help="where those find this one")
     args = cli.parse_args()
+    if "valleys" in args.cases and args.gateways < economy.VALLEYS:
+        cli.error(f"each of the {economy.VALLEYS} valleys needs a gateway")
     args.accounts = max(240, int(RESIDENTS * args.scale))
     for case in args.cases:
         with tempfile.TemporaryDirectory() as scratch:
