@@ -5,6 +5,7 @@
 
 Sides a and b of the trace are valleys. Phones a0 and b0 are joined by the slow link, and a1 and b1 each have one
 neighbour: their valley's end of that link. Give `plain` first; the other cases' bytes are then compared with its.
+The difference must be large enough to cross in pieces, as that of `halves` is from a scale of about 0.04.
 
 plain     nothing goes wrong; afterwards a third phone of valley b catches up from b0
 kill-a    a0, which dials, is killed half way and started again

@@ -32,7 +32,7 @@ class Coordinator(http.server.ThreadingHTTPServer):
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def all(self, field):
-        """Each share's last word on this, once all have had one."""
+        """Each share's last report of this, once all have had one."""
         values = [self.reports.get(share, {}).get(field) for share in range(self.plan["shares"])]
         return all(value is not None for value in values) and values
 

@@ -35,7 +35,7 @@ struct Share {
     run: String,
     start: u64,
     is_new: bool,
-    /// The driver's last word, once it has recorded this start.
+    /// The driver's last message, once it has recorded this start.
     tick: watch::Sender<Option<Tick>>,
     outbox: Mutex<Outbox>,
 }
