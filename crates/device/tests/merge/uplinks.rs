@@ -157,6 +157,26 @@ fn on_a_busy_uplink_a_session_starts_only_when_a_block_does_not_become_final() {
 }
 
 #[test]
+fn an_uplink_that_looks_level_and_never_lasts_still_has_its_periodic_session() {
+    let (mut mesh, frames) = (Mesh::new(&[Some(&*SHARED); 2]), Rc::new(Cell::new(0)));
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    let counter = frames.clone();
+    mesh.meddler = Box::new(move |_, message| {
+        counter.set(counter.get() + usize::from(matches!(message, Message::Session(session::Message::Frame(..)))));
+        vec![message]
+    });
+    let took = mesh.until(|mesh| {
+        if mesh.now.as_millis() % 40_000 == 0 {
+            mesh.cut_off(1);
+            mesh.join(LEDGER, 1, SLOW);
+        }
+        frames.get() > 0
+    });
+    assert!((500.0..640.0).contains(&took), "{took} s");
+}
+
+#[test]
 fn many_checkpoints_for_blocks_that_all_gateways_hold_are_packed_once() {
     let mut mesh = Mesh::new(&[Some(&SHARED.trade(0..400, 10_000)); 5]);
     mesh.make_ledger(LEDGER);
