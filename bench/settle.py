@@ -294,9 +294,13 @@ class Run:
 
 def await_signing(ledger):
     """A copied ledger waits for the gateways that it knew, whose links are still down. We know that it is not behind."""
-    rig.wait_for(lambda: (ledger.status() or {}).get("settlement") in ("listening", "signing"), 600, "ledger")
-    subprocess.run([ledger.binary, "settlement", "overrule", "--data", ledger.data], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    rig.wait_for(lambda: (ledger.status() or {}).get("settlement") == "signing", 600, "signing ledger")
+    def signs():
+        state = (ledger.status() or {}).get("settlement")
+        if state == "listening":  # It may not know yet whom it waits for, so once is not always enough.
+            subprocess.run([ledger.binary, "settlement", "overrule", "--data", ledger.data], capture_output=True)
+        return state == "signing"
+
+    rig.wait_for(signs, 600, "signing ledger")
 
 
 def pay_all(began, orders):

@@ -26,6 +26,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
+| | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
 | | [time-to-agree](time-to-agree.md) | Every case, against the baseline and negentropy. |
 | **Links** | [pacing](pacing.md) | The rate follows when datagrams arrive, not their loss. |
