@@ -79,6 +79,6 @@ whole length, the ledger's queue of gateways (it now counts the uploads that wai
   link's timers had run out before it was used. The shell now gives the time first.
 
 ## What was missed
-The aim was about 14,000 lines in `lattice`, `sync`, `store` and `device`. They have about 20,000, as they did. Taking out
+The aim was about 14,000 lines in `lattice`, `sync`, `store` and `device`. They have over 20,000, against 19,900. Taking out
 pruning and `Merge` was offset by the second rule, the archive, and fetching by whole id. The sessions are 2,000 lines, and the
 transfers 1,600. A takeover, four links and sixty uplinks each need their share of those.
