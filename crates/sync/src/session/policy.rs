@@ -51,7 +51,7 @@ impl<D: PieceStore> Sessions<D> {
             Origin::Transfer(id, _) => self.transfers.holders(*id),
         };
         let is_permit_wanted = || self.transfers.complete() > 1 || self.links.values().any(Link::awaits_permit);
-        for incoming in self.repairs.poll(cx, holders, is_permit_wanted) {
+        for incoming in self.repairs.poll(cx, holders, is_permit_wanted, || self.transfers.has_waiting()) {
             self.refused(cx, incoming, Error::Unproved);
         }
     }

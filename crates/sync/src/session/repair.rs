@@ -53,12 +53,14 @@ impl Repairs {
 
     /// Asks those who hold each bundle's blocks, one at a time. Returns the bundles that are given up.
     ///
-    /// A large one has the job permit, so it gives way sooner when `is_permit_wanted`.
+    /// A large one has the job permit, so it gives way sooner when `is_permit_wanted`. With nobody to ask it waits for
+    /// a later contact, unless `is_duplicate_waiting`: another bundle with its blocks is not fetched while it is here.
     pub fn poll<S: BlockStore>(
         &mut self,
         cx: &mut Context<S>,
         holders: impl Fn(&Origin) -> Vec<Peer>,
         is_permit_wanted: impl Fn() -> bool,
+        is_duplicate_waiting: impl Fn() -> bool,
     ) -> Vec<Incoming> {
         let is_hopeless = |number: &u32, case: &mut Case| {
             let (holders, is_small) =
@@ -81,6 +83,7 @@ impl Repairs {
                 None if !holders.is_empty() => Timer::RepairRequest,
                 _ if is_small || is_permit_wanted() => Timer::ShortRepair,
                 Some(_) => Timer::LongRepair,
+                None if is_duplicate_waiting() => Timer::ShortRepair,
                 None => {
                     case.since = None;
                     return false;

@@ -92,6 +92,11 @@ impl<D: PieceStore> Transfers<D> {
         self.swarms.values().filter(|swarm| swarm.interest.needs() && swarm.file.is_complete()).count()
     }
 
+    /// Whether some bundle is left unfetched because another has the same blocks.
+    pub fn has_waiting(&self) -> bool {
+        self.swarms.values().any(|swarm| swarm.interest == Interest::Wait)
+    }
+
     /// How the fetching is going, if there is any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         let mut progress = Progress::default();
