@@ -8,7 +8,8 @@ power cut between two particular writes. Every crate's own tests passed when thi
 ## What it is
 `testing/deterministic-sim` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
 virtual time. A seed draws 2 to 8 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
-and the faults. A storm of 6 to 30 s is checked after every flush. Then the calm has 300 s to agree and settle.
+and the faults. A fault phase of 6 to 30 s is checked after every flush. Then all is healed, and the liveness phase has
+300 s to agree and settle. A device is woken only when it has asked to be, and half of the seeds archive in tiny segments.
 
     cargo run -p kestrel-deterministic-sim -- sweep --seeds 10000     # prints what happened, and the seeds that failed
     cargo run -p kestrel-deterministic-sim -- replay 123              # the whole story of one
@@ -23,11 +24,60 @@ The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a ki
   but through `flush`, so discarding that flush is the same as dying there. The product has no hooks.
 - **The forger is a real device that was fed forgeries.** It packs, seals and signs them by every path, also by paths
   written later. Its bundles and pieces are spoiled on their way out too.
-- **Small sizes, not large histories.** `sync::Scale` lets a seed send 60 blocks through the swarm, under seals, in slices.
+- **Small sizes, not large histories.** `sync::Config` lets a seed send 60 blocks in pieces, under aggregate signatures, in slices.
 - **Real cryptography.** It is about half of the 60 to 90 ms that a seed takes. A release build was no faster than the
   test profile (60 seeds: 3.95 s against 3.82 s), and printed the same counts.
 
-## The count
+## Under the second rule
+The first rule had a hole, and the simulation excused it: a wallet whose receive named a send that no disk held could
+never pay again. That excuse is gone. A run now ends only when every block is final, but for receives whose source never came.
+
+| Check | What it requires | File in `check/` |
+|---|---|---|
+| Promise 6 | A decided verdict or amount changes, or differs between two devices, only if that block's own past has a fork that honest hosts have seen, or a forced send. | `cheating.rs` |
+| Promise 7 | In every state with a rejected block: no balance exceeds a counterfactual in which the cheats' sends move their whole amounts, and the others' losses sum to at most what those sends failed to move. | `bounces.rs` |
+| The ledger's policy | Anchoring changes no verdict, but for one forced send a checkpoint, whose owner is a proven cheat or whose deadline has passed. A loser for whose sake a send was rejected is never anchored. | `policy.rs` |
+| Postings | Each has the right change and late credit. No late credit follows a rejected send, unless that was forced. | `postings.rs` |
+| Liveness | Every payment ends final. The ledger's clock is moved past the deadline once for an honest send, and never for a cheat's. | `liveness.rs` |
+
+Cheats now have accomplices, who never provably cheat, and planned attacks (`attacks.rs`). They grind real 32-bit
+collisions, in about 80,000 hashes. Gossip's names are salted, so there the network supplies the collision instead.
+
+Promise 7 does not hold exactly as the design words it: see [where it stops](../docs/promises.md#where-promise-7-stops).
+The alternative is to give a proven cheat's send the same deadline as any other. That would close the first exception, but
+his payees would wait 14 days for an answer.
+
+10,000 fresh seeds (from 100,000) passed on "Restore old backups of the ledger in the simulation...", in about seven minutes
+on six threads of a very busy machine. So did 3,000 (from 300,000) on d6ad5e9.
+
+| In those 10,000 seeds | |
+|---|---|
+| payments saved; power losses; old backups of the ledger restored | 141,512; 106,253; 2,752 |
+| one-cent attacks; ground collisions; made-up pasts; branches of 4,097 blocks | 1,872; 1,857; 995; 83 |
+| sources withheld, and invented, to the end | 1,335; 3,066 |
+| honest receives whose source no disk holds, in wallets that went on paying (the old hole) | 215 |
+| states with losses that promise 7 bounds | 407,767 |
+| sends forced: proven cheats', accomplices', honest ones | 2,969; 3,461; 207 |
+| ... whose money came afterwards and stayed with the payer: proven cheats', others' | 925; 215 |
+| states in which a payer shows money that the ledger has written off | 233 |
+
+| | What went wrong | How often |
+|---|---|---|
+| 22 | **A loser was never final** if its rival was a receive of an invented source, since the ledger anchored a waiting receive only before something decided. In a forked account it now anchors that too. | 3 of 600 |
+| 23 | Two ledger processes [mixed their clocks](ledger-recovery.md#the-deadlines-clock), and forced a send early. | 2 of 2,000 |
+| 24 | **A loser won again at the ledger.** A process that learned a checkpoint from a gateway never read that entry's evidence. | about 1 in 4,000 |
+| 25 | A bundle with an aggregate signature that nobody could repair kept the job permit, and its duplicate waited behind it. The phone counted no more checkpoints. Only that seed has tested the fix. | seen once |
+
+## Planted bugs
+They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
+that is in `crates/`. All go into one build, each behind a switch, so the 29 take about five minutes. A seed counts only if it
+passes with the switch off.
+
+At 742a2e6 each of them was caught, 25 within the first 200 seeds. Three change the rule in its plain recomputation too, so
+that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at seed 5,133. Read what each failure says: a
+switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
+
+## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
 receipt for a block that cannot be passed on...", and 70,000 on "Judge what a peer knew when it was asked...". Four
 failed. Three were faults of the simulation, and one was bug 16. All are below.
@@ -58,7 +108,7 @@ were caught, some on the first of these commits and some on d46a2ba.
 
 ## Bugs found, and fixed
 A seed means something else after any change to the protocol, so it is a poor regression test. The worst of these are
-kept as planted patches or as small tests instead.
+kept as planted bugs or as small tests instead.
 
 | | What went wrong | How often |
 |---|---|---|
@@ -88,32 +138,13 @@ One more was found by reading: in the middle of a sliced bundle, a witness could
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
 `node/tests/witness.rs` tests it directly.
 
-## Planted bugs
-Each is a patch in `testing/deterministic-sim/planted`, applied to a scratch copy. The seeds are for "Journal merging".
-
-| Bug | First seed | Caught as |
-|---|---|---|
-| a receipt before fsync | 0 | a receipt for a block that is not durable |
-| a hash outranks an anchor | 0 | the rule's own assertion (in an earlier run, a final verdict that changed) |
-| signing before comparing with a peer | 0 | just that |
-| a checkpoint released though its commit failed | 1 | held before it is safe in the books |
-| a checkpoint released before the mirror has it | 4 | the same |
-| recovery ignores the CRC | 0 | the log's parity check stops the node |
-| a bundle's signatures are not checked | 23 | a block that its owner never signed |
-| bug 1 | 51 | a balance that is not the sum of its blocks |
-| bug 2 | 1 | two payments for one key |
-| bug 3 | 282 | a block out before its past is durable |
-| bug 4 | 947 | a wallet that may never sign |
-| bug 6 | 173 | an honest fork |
-
 ## Still open
-- **Stranded wallets** (2,948). A wallet's receive names a send that no disk holds any more, so all its later blocks
-  wait, and it signs no more. That takes two destroyed disks, or one if a cheat made the send. It is
-  [a hole in the rule](../docs/promises.md#a-hole-in-the-rule). The count includes wallets that were shown a later block
-  of their own which two faults then destroyed. Those wait only until their next start.
-- A ledger that is still reading its books tells a wallet that it is caught up.
-- Not simulated: QUIC, HTTP, PostgreSQL, a crash inside SQLite, a bit that flips under a running process, floods, and
-  the length of a wallet's wait after its start, which four starts in five skip.
+- **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
+  chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
+- A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
+- Not simulated: a ledger's equivocation and its new key, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
+  inside SQLite, a bit that flips under a running process, floods, and the length of a wallet's wait after its start, which
+  four starts in five skip.
 
 ## Wrong guesses
 - I expected the rule to be the safest part. It had the worst bug.
@@ -127,3 +158,5 @@ Each is a patch in `testing/deterministic-sim/planted`, applied to a scratch cop
   of its own that two faults have destroyed. A peer knows better only if it could prove that when it was asked (seeds
   14158 and 29141). A disk that fails as the storm ends still crashes its host (seed 19671). A dead ledger's commit does
   not land in books that were swapped since.
+- Once a retry after a lost disk was refused as perhaps paid, planted bug 2 got away: it no longer paid twice. The check now
+  requires that only a lost disk loses an idempotency key.
