@@ -107,9 +107,11 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
     for round in 0..BUNDLES {
         let mut steps = Steps::default();
         let (missing, talked) = reconcile(lattice, &peer, [round; 16], &mut steps);
+        let reconciling = std::mem::take(&mut steps.longest);
         let mut extraction = steps.time(|| Extraction::new(lattice, missing));
         let slice = 8 * Config::DEFAULT.slice_blocks;
         let draft = std::iter::repeat_with(|| steps.time(|| extraction.advance(lattice, slice))).flatten().next();
+        let copying = std::mem::take(&mut steps.longest);
         steps.time(|| Sketch::of(lattice, extraction.blocks(), None));
         let bytes = draft.unwrap().encode();
         let checked = Decoded::decode(&bytes).unwrap().resolve(&peer).unwrap().verify().unwrap();
@@ -119,7 +121,7 @@ fn serve(lattice: &Lattice<impl BlockStore>, fixture: &Fixture, accounts: u32, f
         assert!(new.blocks > 0 && peer.provisional() == 0);
         println!(
             "served {} blocks and {} checkpoints in {} bytes, after {talked} to reconcile; the node was busy for \
-             {:.1?}, at most {:.1?} at once; both had {} MB of heap",
+             {:.1?}, at most {reconciling:.1?}, {copying:.1?} and {:.1?} at once to reconcile, copy and sketch; both had {} MB of heap",
             new.blocks,
             new.checkpoints,
             bytes.len(),

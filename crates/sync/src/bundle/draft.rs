@@ -8,6 +8,9 @@ use super::names::Mentioned;
 use super::{MOST_BLOCKS, aggregation, format, heap, thinning};
 use crate::MissingSet;
 
+/// An archived block takes as long to copy as this many others, since its hash has to be recomputed.
+const READS_AN_ARCHIVED_BLOCK: usize = 16;
+
 /// A bundle that is not coded yet.
 #[derive(Debug)]
 pub struct Draft {
@@ -80,6 +83,9 @@ impl Extraction {
         if lattice.store().compactions() != self.compactions {
             *self =
                 Self::within(lattice, std::mem::take(&mut self.missing), self.aim, self.most_blocks, self.is_subset);
+        }
+        if self.missing.blocks.first().is_some_and(|at| at.0 < lattice.store().archived()) {
+            slice = slice.div_ceil(READS_AN_ARCHIVED_BLOCK);
         }
         while slice > 0 {
             let mut packer = Packer::new(lattice, &self.missing, &mut self.mentioned, &mut self.copied);
