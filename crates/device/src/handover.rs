@@ -21,7 +21,8 @@ impl Alarm {
 impl<D: Disk> Device<D> {
     /// Begins every link, so that a peer knows the new key before it meets anything that the key has signed.
     pub(super) fn tell_handover(&mut self, peer: Peer) {
-        if let Some(carrier) = self.lattice.network().handover().cloned() {
+        let network = self.light_wallet().map_or(self.lattice.network(), |light| light.held().network());
+        if let Some(carrier) = network.handover().cloned() {
             self.send(peer, Message::Gossip(gossip::Message::Checkpoints(vec![carrier])));
         }
     }
@@ -39,8 +40,7 @@ impl<D: Disk> Device<D> {
             tracing::warn!(ledger = %self.lattice.network().ledger().address(), "the agency has named a new ledger key");
             self.roots.reset(&self.lattice);
             // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
-            let peers: Vec<Peer> = self.neighbours.keys().copied().collect();
-            peers.into_iter().for_each(|peer| self.hang_up(peer));
+            self.hang_up_all();
         }
     }
 }

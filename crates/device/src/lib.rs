@@ -7,6 +7,7 @@
 mod compaction;
 mod handover;
 mod issuing;
+mod leaves;
 mod light;
 mod links;
 mod message;
@@ -60,6 +61,7 @@ pub struct Device<D: Disk> {
     neighbours: BTreeMap<Peer, Neighbour>,
     roots: roots::Roots<D::File>,
     serving: serving::Serving,
+    leaves: leaves::Leaves,
     /// How often each key has linked up lately.
     link_ups: Meter,
     refused: versions::Refused,
@@ -153,6 +155,7 @@ impl<D: Disk> Device<D> {
             gossip: Gossip::new(role, &seed),
             roots: roots::Roots::open(&mut disk, &lattice)?,
             serving: serving::Serving::new(seed),
+            leaves: leaves::Leaves::default(),
             light: None,
             alarm: handover::Alarm::new(&lattice),
             identity,
@@ -187,10 +190,10 @@ impl<D: Disk> Device<D> {
         }
         let (recall, witness, payer) = Default::default();
         self.neighbours.insert(peer, Neighbour { key, recall, witness, payer, heard_at: None });
+        self.tell_handover(peer);
         if let Some(light) = &mut self.light {
             return light.wallet.link_up(peer, key.address());
         }
-        self.tell_handover(peer);
         self.gossip.link_up(&self.clock, peer, key.address(), Role::of(self.lattice.network(), &key.address()));
         self.feed.link_up(peer);
         self.sessions.link_up(&self.clock, &self.lattice, peer, key.address());
@@ -203,6 +206,7 @@ impl<D: Disk> Device<D> {
         self.light.iter_mut().for_each(|light| light.wallet.link_down(peer));
         self.serving.exchange.link_down(peer);
         self.roots.link_down(peer);
+        self.leaves.link_down(peer);
         self.gossip.link_down(peer);
         self.feed.link_down(peer);
         self.sessions.link_down(&self.clock, peer);
@@ -264,6 +268,7 @@ impl<D: Disk> Device<D> {
         self.update_state_tree();
         self.pass_on_root();
         self.poll_light_peers();
+        self.poll_leaves();
         self.log_uncounted();
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::io;
 use kestrel_lattice::BlockId;
 use kestrel_light::{LightWallet, Record};
 use kestrel_store::{Disk, Error, RecordLog, WalletLog};
-use kestrel_sync::Peer;
+use kestrel_sync::{Peer, gossip};
 use kestrel_wallet::{LogEntry, Order, Receipt, Refusal};
 
 use super::{Action, Device, Message, Offence};
@@ -23,7 +23,7 @@ pub(super) struct Light<F> {
 impl<D: Disk> Device<D> {
     /// Goes on as a light wallet, and ends its links. It must have an owner. `seed` is secret, and fresh at each start.
     pub fn become_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
-        self.neighbours.keys().copied().collect::<Vec<_>>().into_iter().for_each(|peer| self.hang_up(peer));
+        self.hang_up_all();
         self.owner.take().expect("only a wallet can be a light one").wallet_log.sync()?;
         let (address, enrolment) = (self.identity.address(), self.identity.enrolment.clone().expect("it has an owner"));
         let (wallet_log, entries) = WalletLog::open(&mut self.disk, &address)?;
@@ -57,6 +57,13 @@ impl<D: Disk> Device<D> {
         match message {
             Message::Light(_) if !light.unwritten.is_empty() => {}
             Message::Light(message) => light.wallet.receive(&self.clock, peer, message, bytes)?,
+            Message::Gossip(gossip::Message::Checkpoints(checkpoints))
+                if checkpoints.first().is_some_and(|carrier| light.wallet.follow_handover(carrier)) =>
+            {
+                tracing::warn!("the agency has named a new ledger key");
+                // All that was said of leaves on each link is out of date.
+                self.hang_up_all();
+            }
             // The signature covers only the hash, so the rest of the id must be that of a payment of ours.
             Message::Receipt(receipt) if light.wallet.owner().is_saved(&receipt.id) == Some(false) => {
                 let entry = receipt

@@ -37,6 +37,10 @@ impl<D: Disk> Device<D> {
         self.actions.push(Action::Close(peer));
     }
 
+    pub(super) fn hang_up_all(&mut self) {
+        self.neighbours.keys().copied().collect::<Vec<_>>().into_iter().for_each(|peer| self.hang_up(peer));
+    }
+
     fn links_of(&self, key: &PublicKey) -> Vec<Peer> {
         self.neighbours.iter().filter(|(_, neighbour)| neighbour.key == *key).map(|(peer, _)| *peer).collect()
     }

@@ -113,7 +113,9 @@ impl<D: Disk> Device<D> {
                 self.serving.exchange.link_up(peer, address);
                 self.serving.exchange.consider(peer, self.owner.is_some().then(|| self.identity.address().prefix()));
             }
+            kestrel_light::Message::WatchLeaves(accounts) => self.watch_leaves(peer, accounts),
             kestrel_light::Message::Update(update) => {
+                self.relay_leaves(peer, &update.evidence);
                 self.take_evidence(peer, std::mem::take(&mut update.evidence))?;
                 if let Purpose::Keep(id) = update.purpose {
                     (id.account == address).then(|| self.note_request(peer, id)).ok_or(Offence::NotItsOwn)?;
@@ -203,6 +205,7 @@ impl<D: Disk> Device<D> {
             let last = insert(lattice, run).filter(|last| last.0 >= known);
             last.into_iter().for_each(|last| self.gossip.announce(last, None));
         }
+        self.relay_blocks(verified.evidence());
         Ok(())
     }
 }

@@ -120,8 +120,8 @@ impl<'a, S: BlockStore> HandoverPlan<'a, S> {
     }
 }
 
-/// Writes all the checkpoints that `merged` counts into the new key's empty database.
-pub fn record_handover(
+/// Writes all the checkpoints that `merged` counts into an empty database.
+pub fn record_checkpoints(
     merged: &Lattice<impl BlockStore>,
     key: &SecretKey,
     database: &mut dyn Database,

@@ -28,7 +28,7 @@ pub use database::{
 };
 pub use driver::run;
 pub use entry::Entry;
-pub use handover::{Change, HandoverPlan, record_handover};
+pub use handover::{Change, HandoverPlan, record_checkpoints};
 pub use kestrel_node::SettlementState as State;
 pub use request::{Request, Response, catch_up};
 pub use settings::Settings;

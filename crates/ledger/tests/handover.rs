@@ -78,7 +78,7 @@ fn hand_over(economy: &Economy, sides: &[Node], key: &SecretKey) -> Node {
         }
     }
     let mut database = Sqlite::create(Path::new(":memory:"), merged.network()).unwrap();
-    record_handover(&merged, key, &mut database).unwrap();
+    record_checkpoints(&merged, key, &mut database).unwrap();
     let mut rebuilt = Lattice::new(database.network().clone(), MemoryStore::default());
     while catch_up(&mut database, &mut rebuilt, 7).unwrap() {}
     assert_eq!(rebuilt.last_checkpoint(), merged.last_checkpoint(), "the new database needs nothing else");

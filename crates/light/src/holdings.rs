@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint};
 use kestrel_proof::{Builder, PartialLattice, Prover, StateRoot, Verified};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub enum Record {
     Memory(BlockId, u64),
     /// The neighbours who may have seen the owner's latest blocks.
     Neighbours(BTreeSet<Address>),
+    /// The checkpoint by which the agency has named a new ledger key. The records before it may be of the old one.
+    Handover(Checkpoint),
 }
 
 pub(crate) struct Holdings {

@@ -24,6 +24,9 @@ pub enum Message {
     },
     /// Prove this. The answer is one update.
     Want(Request),
+    /// From a gateway that is far behind, to the ledger: send me these accounts' leaves too, whenever their heads
+    /// advance. Each goes by the first eight bytes of its address. An empty list ends that for all.
+    WatchLeaves(Vec<[u8; 8]>),
 }
 
 /// Who the sender is.

@@ -180,6 +180,14 @@ impl Owner {
         }
     }
 
+    /// The ledger's checkpoints after this number are void, so her open payments are judged again.
+    pub(crate) fn reopen_after(&mut self, number: u64) {
+        for send in &self.open {
+            self.entries.entry(*send).and_modify(|entry| entry.judgement.is_final = false);
+        }
+        self.remembers_since = self.remembers_since.max(number + 1);
+    }
+
     /// Takes back an entry that was kept.
     pub(crate) fn restore(&mut self, send: BlockId, entry: Entry) {
         self.next_number = self.next_number.max(entry.number + 1);

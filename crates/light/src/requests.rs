@@ -66,7 +66,7 @@ impl Wants {
 
     /// Whether a proof of funds is on its way.
     pub fn is_asking(&self) -> bool {
-        self.links.values().any(|link| !link.open.is_empty())
+        self.links.values().any(|link| link.has_more || !link.open.is_empty())
     }
 
     /// Notes a message whose evidence has been taken.
@@ -145,7 +145,7 @@ impl Wants {
             self.links.entry(*peer).or_default();
         }
         for (peer, link) in &mut self.links {
-            link.open.expired(clock);
+            link.has_more &= link.open.expired(clock).is_empty();
             if !link.open.is_empty() {
                 continue;
             }
@@ -155,8 +155,8 @@ impl Wants {
             let mut waiting = owner.open_entries().filter(|(_, entry)| entry.judgement.verdict == Verdict::Waiting);
             let own = waiting.clone().map(|(send, _)| *send).filter(|send| send.account == owner.address()).last();
             let has_room = held.heap() < if own.is_some() { OWN_HEAP } else { PREFETCH_HEAP };
-            let has_more = link.has_more && has_room && (waiting.next().is_some() || !relayed.is_empty());
-            if sources.contains(peer) && link.asked.len() < MOST_REMEMBERED && !has_more {
+            link.has_more &= has_room && (waiting.next().is_some() || !relayed.is_empty());
+            if sources.contains(peer) && link.asked.len() < MOST_REMEMBERED && !link.has_more {
                 let incoming = owner.open_entries().filter(|(send, entry)| {
                     let is_wanted = has_room || entry.claim.is_none() || held.is_cheat(&send.account);
                     entry.judgement.verdict == Verdict::Waiting && send.account != owner.address() && is_wanted
@@ -165,7 +165,7 @@ impl Wants {
                 let wanted = own.into_iter().chain(incoming.map(|(send, _)| *send)).chain(relayed);
                 page.extend(wanted.filter(|send| link.asked.insert(*send)).take(PAGE - page.len()));
             }
-            if has_more || !page.is_empty() {
+            if link.has_more || !page.is_empty() {
                 link.open.ask(clock, ());
                 let continues = std::mem::replace(&mut link.continues, true);
                 self.out.push((*peer, Message::Want(Request::Payments { sends: page, head: owner.head, continues })));

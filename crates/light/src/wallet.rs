@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Enrolment, Network, SecretKey, Verdict};
+use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Network, SecretKey, Verdict};
 use kestrel_proof::{Forged, PartialLattice, Prover, StateRoot};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::{LogEntry, Order, Refusal};
@@ -198,16 +198,21 @@ impl LightWallet {
         let (kilobytes, mut spoken_of) = (bytes.div_ceil(1 << 10) as u64, Vec::new());
         let is_hello = matches!(message, Message::Hello(_));
         match &mut message {
-            Message::Root(root) if self.root.is_none_or(|known| root.number > known.number) => {
-                let root = root.is_authentic(self.held().network()).then_some(*root).ok_or(Forged::Root)?;
-                self.root = Some(root);
-                self.records.push(Record::Root(root));
+            Message::Root(root)
+                if self.root.is_none_or(|known| root.number > known.number)
+                    && root.is_authentic(self.held().network()) =>
+            {
+                self.root = Some(*root);
+                self.records.push(Record::Root(*root));
             }
             Message::Update(update) => {
                 if self.heard.left(clock.now(), &from) > 0 {
                     self.heard.spend(clock.now(), from, kilobytes);
-                    let evidence = self.holdings.held.verify(std::mem::take(&mut update.evidence))?;
-                    self.take(evidence);
+                    match self.holdings.held.verify(std::mem::take(&mut update.evidence)) {
+                        // It may be that of a ledger key that only one end knows.
+                        Err(Forged::Root) => return Ok(()),
+                        verified => self.take(verified?),
+                    }
                 }
                 match update.purpose {
                     Purpose::Keep(id) if id.account == from => _ = self.to_witness.insert(peer, id),
@@ -233,6 +238,18 @@ impl LightWallet {
             self.links.keys().for_each(|peer| self.exchange.consider(*peer, [prefix]));
         }
         Ok(())
+    }
+
+    /// Follows the agency to a new ledger key, if this checkpoint names one. The owner's leaf may be void with the old
+    /// key's last checkpoints, so she signs nothing more until a full node has answered for her account.
+    pub fn follow_handover(&mut self, carrier: &Checkpoint) -> bool {
+        let network = self.held().network();
+        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        if is_news {
+            self.replay(Record::Handover(carrier.clone()));
+            self.records.push(Record::Handover(carrier.clone()));
+        }
+        is_news
     }
 
     /// Proposes the send for an order that is not paid already. Its caller makes the note durable, and then lets the
@@ -338,7 +355,8 @@ impl LightWallet {
         let is_fetching = self.wants.is_asking() && self.held().heap() < MOST_HEAP / 2 && written < MOST_HEAP / 2;
         (self.holdings.is_overgrown(written) && !is_fetching).then(|| {
             self.review();
-            let mut records = self.holdings.compact(&self.owner);
+            let mut records = Vec::from_iter(self.held().network().handover().cloned().map(Record::Handover));
+            records.extend(self.holdings.compact(&self.owner));
             records.extend(self.owner.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
             records.extend(self.root.map(Record::Root));
             records.extend(self.recall.is_restored.then_some(Record::Restored));
@@ -363,6 +381,12 @@ impl LightWallet {
                 (self.owner.head, self.owner.remembers_since) = (head, since.max(self.owner.remembers_since))
             }
             Record::Neighbours(neighbours) => self.recall.neighbours = neighbours,
+            Record::Handover(carrier) => {
+                self.holdings.held.follow(self.held().network().with_handover(Some(&carrier)));
+                self.root.take_if(|root| root.number >= carrier.number);
+                self.owner.reopen_after(carrier.number - 1);
+                (self.recall, self.has_changed) = (Recall::default(), true);
+            }
         }
     }
 

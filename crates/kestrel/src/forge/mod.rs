@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, SecretKey, StoredProof};
+use kestrel_ledger::Sqlite;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_proof::{State, StateRoot};
 use kestrel_store::{Folder, Log, MappedFile, RecordLog};
@@ -77,7 +78,11 @@ pub fn run(args: &Args) -> Result<()> {
         forge.extend(&mut shared, AGENCY, Body::Mint { amount });
     }
     let heads = forge.play(shared, &trace.shared)?;
-    forge.ledger.take_if(|_| args.settled_all);
+    if let Some(key) = forge.ledger.take_if(|_| args.settled_all) {
+        let (shared, mut database) =
+            (forge.open(&dir.join("all"), Vec::new())?, Sqlite::in_folder(&dir.join("ledger"))?);
+        kestrel_ledger::record_checkpoints(&shared.lattice, key, &mut database)?;
+    }
     trace.sides.par_iter().try_for_each(|(side, rows)| {
         folder::copy(&dir.join("all"), &dir.join(side))?;
         forge.play(forge.open(&dir.join(side), heads.clone())?, rows).map(drop)

@@ -70,7 +70,7 @@ pub fn run(Args { dir, side, network, agency, lock, database, even_if_incomplete
         None => kestrel_ledger::create(&data, merged.network())?,
     }
     let mut database = super::read(Some(&data), database.as_deref())?;
-    busy("writing the database", || Ok(kestrel_ledger::record_handover(&merged, &key, &mut *database)?))?;
+    busy("writing the database", || Ok(kestrel_ledger::record_checkpoints(&merged, &key, &mut *database)?))?;
     let changes = plan.changes(&merged);
     fs::write(dir.join("conflicts.csv"), conflicts_csv(&changes))?;
     // Last, so that an unfinished ledger cannot be started.

@@ -191,6 +191,7 @@ impl Exchange {
                 link.theirs = Some(Hello { distance: hello.distance, ..link.theirs.unwrap_or(hello) })
             }
             Message::Root(root) => link.root.0 = link.root.0.max(root.number),
+            Message::WatchLeaves(_) => {}
             Message::Next => link.is_paging = false,
             Message::Offer { cheats, .. } => self.cheats.hear(peer, cheats),
             Message::Want(request) => link.requests.extend((link.requests.len() < MOST_REQUESTS).then_some(request)),
