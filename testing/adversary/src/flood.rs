@@ -1,6 +1,6 @@
 //! A cheat with one enrolled key, who sends as fast as its links will carry.
 //!
-//! It runs a real device, which learns the cluster's blocks and takes part in rounds, and sends its flood beside that.
+//! It runs a real device, which learns the cluster's blocks and takes part in sessions, and sends its flood beside that.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -42,11 +42,11 @@ pub enum Flood {
     Reconnects,
     /// Messages of the largest size, which take far more memory once read.
     Bloat,
-    /// Rivals of one block, by rounds and bundles.
+    /// Rivals of one block, by sessions and bundles.
     BundledForks,
-    /// Claims of sends that do not exist, by rounds and bundles.
+    /// Claims of sends that do not exist, by sessions and bundles.
     BundledOrphans,
-    /// Payments of one cent, a million at a time, by rounds and bundles.
+    /// Payments of one cent, a million at a time, by sessions and bundles.
     BundledDust,
     /// [`Flood::Dust`] of an accomplice's, as live news.
     RelayedDust,
@@ -93,7 +93,7 @@ struct Cheat {
     head: Option<BlockId>,
     serial: u32,
     stockpile_at: Duration,
-    /// A new link is the quickest way to a round.
+    /// A new link is the quickest way to a session.
     relinks: bool,
 }
 

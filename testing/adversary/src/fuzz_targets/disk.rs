@@ -9,7 +9,7 @@ use crate::input::Input;
 use crate::world::{VICTIM, WITNESS, WORLD};
 
 thread_local! {
-    /// A phone that has merged and paid: its log, its wallet log, and a bundle in its depot.
+    /// A phone that has merged and paid: its log, its wallet log, and a bundle in its piece store.
     static USED: MemoryDisk = {
         let disk = MemoryDisk::default();
         let mut pair = Pair::new(disk.clone(), WITNESS);

@@ -20,7 +20,7 @@ pub const TARGETS: [Target; 9] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
-    Target { name: "round", run: wire::round, seeds: scripts },
+    Target { name: "reconcile", run: wire::reconcile, seeds: scripts },
     Target { name: "bundle", run: wire::bundle, seeds: wire::bundle_seeds },
     Target { name: "coder", run: wire::coder, seeds: wire::coder_seeds },
     Target { name: "folder", run: disk::folder, seeds: scripts },

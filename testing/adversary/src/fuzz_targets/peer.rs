@@ -6,6 +6,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, Proof, Ref, StoredProof};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::MemoryDisk;
+use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_sync::{Peer, Run, session};
 use kestrel_wallet::Order;
 
@@ -121,7 +122,28 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         pair.run(20);
         [0, 1].into_iter().for_each(|device| pair.pay(device, request));
     }
-    pair.heard
+    pair.heard.into_iter().chain(rare_messages().iter().map(Message::encode)).collect()
+}
+
+/// What two honest devices seldom say, with ordinary numbers and with the largest.
+fn rare_messages() -> Vec<Message> {
+    let (lattice, checkpoints) = (WORLD.lattice(usize::MAX), WORLD.checkpoints.iter().map(|(_, it)| it.clone()));
+    let mut gossip = vec![gossip::Message::Checkpoints(checkpoints.collect())];
+    for (at, number) in [(WORLD.shared - 1, 1), (WORLD.blocks.len() - 2, u64::MAX)] {
+        let (at, from) = (Ref(at as u32), number as u32);
+        let names = [Name::Whole(lattice.id(at)), Name::short(&BlockId { seq: from, ..lattice.id(at) }, 0)];
+        let orphan = Run::ending_at(&lattice, at, u32::MAX);
+        let answers =
+            [Answer::Full(Run { proof: None, ..orphan.clone() }), Answer::Full(orphan), Answer::Again, Answer::Nothing];
+        gossip.extend([
+            gossip::Message::Have(names.map(|name| (name, number as u8)).into()),
+            gossip::Message::Want(names.map(|name| Want { name, from, form: Form::Trusted }).into()),
+            gossip::Message::Runs(names.into_iter().cycle().zip(answers).collect()),
+            gossip::Message::Tip { number, hash: [0; 4] },
+            gossip::Message::WantCheckpoints { from: number, most_heads: u32::MAX },
+        ]);
+    }
+    gossip.into_iter().map(Message::Gossip).collect()
 }
 
 /// The cheat runs a real device, so that it is always in step with the victim, and the input says how it strays.

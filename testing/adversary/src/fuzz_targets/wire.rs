@@ -54,22 +54,22 @@ pub fn link_seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-/// A round between two real ends, with some frames mutated on the way. Whatever it concludes is then packed.
-pub fn round(bytes: &[u8]) {
+/// A reconciliation between two real ends, with some frames mutated on the way. Whatever it concludes is then packed.
+pub fn reconcile(bytes: &[u8]) {
     let mut input = Input(bytes);
     let lattices = [0; 2].map(|_| WORLD.lattice(WORLD.blocks.len() - input.below(WORLD.blocks.len())));
     let (leader, first) = match input.byte() {
         cut @ 0..100 => Reconciliation::lead_at(&lattices[0], [1; 16], cut.into()),
         key => Reconciliation::lead(&lattices[0], lattices[0].len(), [key; 16], Asker::Both),
     };
-    let mut rounds = [leader, Reconciliation::follow(lattices[1].len())];
+    let mut sides = [leader, Reconciliation::follow(lattices[1].len())];
     let mut flying: VecDeque<_> = first.into_iter().map(|message| (1, message)).collect();
     while let Some((to, message)) = flying.pop_front() {
         let (ends, mut frame): (bool, Vec<u8>) = postcard::from_bytes(&postcard::to_stdvec(&message).unwrap()).unwrap();
         (4..input.below(8)).for_each(|_| input.mutate(&mut frame));
         let message = postcard::from_bytes(&postcard::to_stdvec(&(ends, frame)).unwrap()).unwrap();
-        flying.extend(rounds[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
-        if let Some(outcome) = rounds[to].take_outcome() {
+        flying.extend(sides[to].receive(&lattices[to], message).into_iter().flatten().map(|reply| (1 - to, reply)));
+        if let Some(outcome) = sides[to].take_outcome() {
             Draft::extract(&lattices[to], &outcome.missing);
         }
     }
