@@ -62,3 +62,18 @@ test for a choked link, the count of turns for far blocks, and the retries of wi
   now has one such request open for an account, and long answers take the slowest lane.
 - **That a source missing for 6 s is lost.** At a peak it is often still on its way with its checkpoint. The wait is now 20 to
   40 s while checkpoints flow, and a stalled checkpoint is given 10 s and not 5.
+- **That blocks from a small bundle are near.** They were announced with no hops, and so flooded a wide mesh again. On one
+  seed at 110 payments a second, calling them far took all links from 1.35 to 1.12 times the old binary's bytes.
+
+## Against `aa378f8`
+`kestrel sim steady` for 30 s, both binaries at once on one seed, one run each. The load was 125 to 150 on 32 cores, so
+the times are noisy. The new binary also has the second rule and the new sessions. Cells are old → new.
+
+| Phones, gateways, payments a second | Bytes a payment, all links | Copies | Saved p50, p99, s | Final p50, p99, s |
+|---|---|---|---|---|
+| 20, 2, 23 | 12,802 → 13,469 | 1.22 → 1.26 | 0.11, 0.20 → 0.11, 0.20 | 9.9, 14.6 → 9.9, 18.1 |
+| 128, 8, 23 (the first version) | 33,685 → 33,905 | 1.49 → 1.49 | 0.13, 0.34 → 0.13, 0.50 | 4.5, 7.6 → 4.7, 7.8 |
+| 128, 7, 110 | 16,736 → 18,823 | 1.29 → 1.53 | 0.34, 1.32 → 0.39, 1.88 | 7.1, 12.1 → 8.2, 15.8 |
+
+The first row is from before the last wrong guess was put right. **Under overload the new code is worse** in every pair that
+we ran, by 10% or more in bytes. Sessions bring 3 to 7 bytes a payment there, and once 21, against 1 to 3. We did not find out why they do.
