@@ -97,7 +97,8 @@ impl Gossip {
     /// Tells every peer, but the one that it came from, of a new block that has a proof.
     pub fn announce(&mut self, at: Ref, from: Option<Peer>) {
         // What a peer has brought in some other way is old news, and may have come any distance.
-        self.announcer.add(News { at, hops: if from.is_some() { u8::MAX } else { 0 }, holders: from.into_iter().collect() });
+        let hops = if from.is_some() { u8::MAX } else { 0 };
+        self.announcer.add(News { at, hops, holders: from.into_iter().collect() });
     }
 
     /// Asks a peer for a block by its whole id, and for all that it takes to check and hold it.
