@@ -2,6 +2,53 @@
 
 [The promises](../docs/promises.md) say what each run checks.
 
+# Under the second rule
+`bench/promises.py` at `70a2006`, on a machine of 32 cores with a load of 65 to 130. All nodes were full nodes.
+
+| Command | Payments saved | Crashes | Disks lost | Took | Result |
+|---|---|---|---|---|---|
+| `kestrel sim ledger-backup --seed 4243511720` | 2564 | 2 | 4 | 127 s | held |
+| `kestrel sim walker --seed 4031662966` | 747 | 0 | 0 | 177 s | held |
+| `kestrel sim failover --seed 3063840277` | 30326 | 0 | 0 | 207 s | held |
+| `kestrel sim far --seed 1735171226` | 4781 | 29 | 5 | 125 s | held |
+| `kestrel sim drain --seed 1503170219` | 3626 | 20 | 1 | 258 s | held |
+| `kestrel sim far-bulk --seed 2680444032` | 5261 | 34 | 5 | 262 s | held |
+| `kestrel sim failover-bulk --seed 562411346` | 5722 | 29 | 5 | 264 s | held |
+| `kestrel sim far-archive --seed 2722782187` | 4426 | 28 | 5 | 124 s | held |
+| `kestrel sim flood --seed 4170267560` | 631 | 0 | 0 | 102 s | held |
+| `cargo run -qp kestrel-deterministic-sim -- sweep --from 1236356351 --seeds 800 --threads 4` |  |  |  | 317 s | held |
+| `kestrel sim returning-valley --seed 4135054986` | 3228 | 2 | 2 | 64 s | held |
+| `kestrel sim chaos-far --seed 2533634243` | 2472 | 21 | 3 | 93 s | held |
+| `kestrel sim merge --seed 3382295141` | 1295 | 7 | 0 | 88 s | held |
+| `kestrel sim ledger-disks --seed 3600090895` | 553 | 5 | 4 | 38 s | held |
+| `kestrel sim grants --seed 1798731301` | 407 | 4 | 2 | 57 s | held |
+| `kestrel sim chaos --seed 2551915601` | 405 | 10 | 1 | 50 s | held |
+| `kestrel sim merge-wipe --seed 2788491358` | 1551 | 4 | 1 | 111 s | held |
+| `kestrel sim forgetful --seed 3953999602` | 575 | 5 | 5 | 36 s | held |
+| `kestrel sim gateway-storm --seed 3089720838` | 163 | 68 | 10 | 35 s | held |
+| `kestrel sim steady --seed 3180963171` | 753 | 0 | 0 | 77 s | held |
+| `kestrel sim hasty --seed 242250053` | 309 | 1 | 1 | 32 s | held |
+| `kestrel sim higher-hash --seed 1792360548` | 244 | 0 | 0 | 21 s | held |
+| `kestrel sim hasty-old --seed 866082316` | 282 | 1 | 1 | 27 s | held |
+| `kestrel sim alone --seed 1557611021` | 222 | 1 | 0 | 21 s | held |
+| `kestrel sim lost-witness --seed 881955033` | 208 | 2 | 1 | 26 s | held |
+| `kestrel sim lost-sender --seed 3732797613` | 220 | 2 | 1 | 28 s | held |
+| `kestrel sim hasty-lossy --seed 582753406` | 41 | 1 | 1 | 57 s | held |
+| `kestrel sim story --seed 4237899202` | 0 | 0 | 0 | 35 s | held |
+
+These failed on the way.
+
+| Run | What broke | What was done |
+|---|---|---|
+| `far-bulk`, seed 2141725984, at `d36d2c6` and again at `987a8b1` | A new phone on a slow link had not caught up after 300 s. Requests for blocks by id were each answered with the same long run, which starved the merge. | The system was fixed (`742a2e6`), and the seed held. |
+| The sweep from 812624370, at `9608307` | Five seeds panicked while an archive was replayed. | The system was fixed, and they held. |
+| `failover`, seed 3450730218 | Settlement resumed 30.1 s after a freeze, and the limit is 30 s. | After a change to the system the freeze took 25.1 s, but one kill took 31.0 s, at a load of 130. **This is open.** Three runs on fresh seeds held. |
+| `far-bulk`, seed 3307347099 | A strike found no moment, because no node was struck while any other recovered from a lost disk. | The driver now spares only that node's neighbours. |
+| `ledger-backup`, seed 2928290752 | The ledger signed a checkpoint while all uplinks were cut, and the fault destroyed its only copies. No other node had seen it. | The scenario was wrong. It now lets one gateway hear everything first, and the checker is unchanged. The seed held, and the scenario's second fault still makes `aa378f8` sign a number twice. |
+
+`power-cuts-bulk` has run once, on two loopback hosts that were killed six times with SIGKILL, and held. That was before it
+drew its targets afresh at each start. No true power cut has been tried under this rule.
+
 # Under the first rule
 These runs had pruning, and a second fault driver, `bench/storm.py`. Both are gone: [one-fault-driver](one-fault-driver.md) says
 where each case went. Commit `aa378f8` has all that the commands below name.
