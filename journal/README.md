@@ -40,6 +40,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [fault-runs](fault-runs.md) | The results of past runs, on one machine and on many. |
 | | [deterministic-simulation](deterministic-simulation.md) | Real code on virtual time, and planted bugs. |
 | | [attacks](attacks.md) | What an audit's cheats did to finality, and the tests that they became. |
+| | [second-audit](second-audit.md) | What a second audit tried against the second rule, and what it fixed. |
 | | [spam](spam.md) | Budgets at the door, never on relays. |
 | | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |

@@ -20,7 +20,7 @@ pub struct Losses {
     pub claims: Vec<Loss>,
 }
 
-/// One place where an account signed twice, and all the payments that fell with it.
+/// One place where an account signed twice, or where a cheat kept the money of a forced send, and all the payments that fell with it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DoubleSpend {
     /// Who signed twice.
@@ -158,7 +158,7 @@ impl Replay {
         }
         // By double spend: the oldest flow that the send drew on, and how much of that double spend's money it had.
         let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
-        let mut short = send.cents - send.recovered;
+        let mut short = send.cents - send.recovered - send.exposed;
         while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
             let lost = &mut self.spends[fork].flows[parent].lost;
             let part = short.min(*lost);

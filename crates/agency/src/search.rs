@@ -35,7 +35,7 @@ pub(crate) struct Found {
 }
 
 pub(crate) enum Step {
-    /// A send that moved less than its amount.
+    /// A send that moved less than its amount. What it says is `exposed` has been explained already.
     Unfunded(Flow),
     /// A receive of a rejected send.
     Claim { source: BlockId, is_final: bool },
@@ -107,7 +107,7 @@ impl LossSearch {
             Verdict::Lost => return self.read_loser(lattice, at, &record),
             Verdict::Waiting if lattice.winner(record.account, record.seq) != Some(at) => return,
             Verdict::Waiting | Verdict::Applied => None,
-            Verdict::Unfunded => self.payment(lattice, at).map(Step::Unfunded),
+            Verdict::Unfunded => self.read_unfunded(lattice, at).map(Step::Unfunded),
             Verdict::BadSource => {
                 lattice.block(at).source_id().map(|source| Step::Claim { source, is_final: status.is_final })
             }
@@ -134,6 +134,20 @@ impl LossSearch {
             flows: Vec::new(),
         });
         fork.flows.extend(payment);
+    }
+
+    /// The ledger forces a cheat's waiting send at once, and he keeps the money for it that comes later. He has then
+    /// spent that twice with no rival, so it is listed as a double spend at the send's own place.
+    fn read_unfunded(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Flow> {
+        let payment = self.payment(lattice, at)?;
+        let BlockId { account, seq, .. } = payment.id;
+        let kept = payment.cents.min(self.walk.believed).min(self.walk.settled).saturating_sub(payment.recovered);
+        if kept == 0 || !payment.is_final || !self.found.caps.contains_key(&account) {
+            return Some(payment);
+        }
+        let spend = DoubleSpend { account, seq, is_final: true, flows: Vec::new() };
+        self.found.forks.entry((account, seq)).or_insert(spend).flows.push(payment.exposed_to(kept));
+        Some(payment.exposed_to(kept))
     }
 
     /// If this is a send: its flow, as yet uncovered. Its payee will be read too.

@@ -13,6 +13,11 @@ use super::{Action, Device, Message, Offence};
 
 /// An owner is offered so many of her latest unclaimed payments at a time.
 const MOST_OFFERED: usize = 256;
+/// So many signatures of one update are checked: of vouchers, of runs, and in aggregates. An honest page has fewer, and
+/// a full message would hold the device's thread for many seconds.
+const MOST_OPENS: usize = 128;
+const MOST_RUNS: usize = 2048;
+const MOST_PAIRINGS: usize = 512;
 
 pub(super) struct Serving {
     pub exchange: Exchange,
@@ -193,6 +198,14 @@ impl<D: Disk> Device<D> {
         evidence.roots.clear();
         evidence.bases.retain(is_new);
         evidence.runs.retain(|run| run.proof.is_some() && (has_budget || run.after.account != sender));
+        evidence.bases.truncate(MOST_OPENS);
+        evidence.runs.truncate(MOST_RUNS);
+        let mut pairings = 0;
+        evidence.runs.retain(|run| {
+            let Some(RunProof::Aggregated(_, keys)) = &run.proof else { return true };
+            pairings += keys.len() + 1;
+            pairings <= MOST_PAIRINGS
+        });
         let verified = evidence.verify(&network, |account| lattice.key(lattice.account(account)?), |_| false)?;
         for base in &verified.evidence().bases {
             if let Base::Open(enrolment) = base {

@@ -3,10 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Instant;
+
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
-use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Hash};
+use kestrel_adversary::drip::Drip;
+use kestrel_lattice::{Address, Aggregate, BlockId, Body, Checkpoint, Hash};
+use kestrel_light::{Hello, Interest, Position, Purpose, Update};
 use kestrel_node::Message;
+use kestrel_proof::{Evidence, Leaf, MerkleProof, RunProof};
 use kestrel_sync::Run;
 use kestrel_sync::gossip::{self, Name};
 use kestrel_sync::session::{self, Frame};
@@ -304,4 +310,131 @@ fn a_checkpoint_that_cannot_be_counted_shows_in_the_status_the_metrics_and_the_l
     cheat.give(&neighbour, [withheld]);
     eventually("both count it", || [&phone, &neighbour].iter().all(|node| node.status()["checkpoint"] == 1));
     assert!(phone.status()["uncounted_checkpoint"].is_null() && phone.status()["caught_up"] == true);
+}
+
+/// The branch is longer than a segment of a bundle may be, and all its signatures are on side branches of one block.
+#[test]
+fn stubs_a_long_dead_branch_with_no_signature_of_its_own_keeps_no_new_node_out() {
+    let cluster = cluster();
+    let (neighbour, gateway) = (cluster.start(2, &[]), cluster.start(1, &[2]));
+    eventually("it has caught up", || gateway.status()["may_sign"] == true);
+    drop(neighbour);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let (me, mut trunk) = (cheat.head.account, cheat.open());
+    let sign = |_| {
+        let (start, mut bodies) = (trunk, vec![send(me, 1, 0); 4095]);
+        trunk = bodies.iter().fold(start, |at, body| cheat.id(&at, body));
+        let next = cheat.id(&trunk, &bodies[0]);
+        bodies.extend((1..).map(|n| send(me, 1, n)).find(|stub| cheat.id(&trunk, stub).hash > next.hash));
+        let (stub, run) = cheat.sign(&start, bodies);
+        Message::Gossip(gossip::Message::Runs(vec![(Name::Whole(stub), gossip::Answer::Full(run))]))
+    };
+    let messages: Vec<Message> = (0..=Run::LONGEST_STRETCH / 4095).map(sign).collect();
+    for batch in messages.chunks(8) {
+        let due = blocks(&gateway) + 4096 * batch.len() as u64;
+        mule.say(&gateway, batch, || blocks(&gateway) >= due);
+    }
+
+    let newcomer = cluster.start(3, &[1]);
+    agree(&[&gateway, &newcomer]);
+    eventually("it may sign", || newcomer.status()["may_sign"] == true);
+}
+
+/// The ledger forces one send a checkpoint, and a proven cheat's are all overdue at once.
+#[test]
+fn queue_a_cheat_s_waiting_sends_do_not_hold_up_one_that_the_agency_forces() {
+    let cluster = cluster();
+    let [ledger, gateway, phone] = mainland(&cluster);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let uncovered = send(cluster.addresses[BYSTANDER], 2 * GRANT, 0);
+    let bodies = [vec![invented(&cheat); 2], vec![uncovered.clone(); 4000]].concat();
+    cheat.give(&ledger, [cheat.sign(&cheat.head, bodies).1]);
+    let (id, run) = mule.sign(&mule.head, vec![invented(&mule), uncovered]);
+    mule.give(&ledger, [run]);
+    cluster.command(&["settlement", "force", &id.to_string(), "--data", "ledger"]);
+    eventually("it is forced", || ledger.get(&format!("payments/{id}")).1["final"] == true);
+    finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
+}
+
+/// A gateway has a backlog. The cheat tells the ledger that he is sending just those blocks, and sends a byte a second.
+/// First the gateway's gossip and sessions wait for that, and then its own bundle does.
+#[test]
+fn drip_a_false_bundle_that_never_ends_does_not_cut_the_ledger_off() {
+    let cluster = cluster();
+    let (ledger, neighbour) = (cluster.start(0, &[]), cluster.start(2, &[0]));
+    settle(&[&ledger, &neighbour]);
+    drop(neighbour);
+    let (gateway, mut mule) = (cluster.start(1, &[]), Cheat::new(&cluster, MULE));
+    let payment = |n: usize| send(cluster.addresses[n * n % 139], 1, (n * n * n) as u32);
+    let (paid, backlog) = mule.sign(&mule.head, (0..LONG).map(payment).collect());
+    mule.hold(&backlog);
+    mule.synchronise(&gateway, Some, || gateway.get(&format!("payments/{paid}")).0 == 200);
+    drop(gateway);
+
+    let (mut drip, sent) = (Drip::new(&cluster.member(CHEAT), mule.sketch()), AtomicU32::new(0));
+    let rumour = drip.rumour();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let tamper = |due| {
+                sent.store(drip.sent(), Ordering::Relaxed);
+                drip.tamper(due)
+            };
+            let is_settled = || ledger.get(&format!("payments/{paid}")).1["final"] == true;
+            Cheat::new(&cluster, CHEAT).converse(&ledger, tamper, is_settled);
+        });
+        eventually("it is ahead of any other bundle", || sent.load(Ordering::Relaxed) > 8);
+        let gateway = cluster.start(1, &[0]);
+        mule.tell(&gateway, &rumour);
+        is_applied_for_good(&[&ledger, &gateway], &paid.to_string());
+    });
+}
+
+/// What a light wallet says first, and then an update.
+fn as_light_wallet(evidence: Evidence, positions: Vec<Position>) -> [Message; 2] {
+    let hello = Hello { is_light: true, distance: None, salt: 0, cheats: [0; 16] };
+    let update = Update { purpose: Purpose::Owners, evidence, positions };
+    [kestrel_light::Message::Hello(hello), kestrel_light::Message::Update(update.into())].map(Message::Light)
+}
+
+/// The cheat says that he has his own leaf, under the highest root there can be. A sum once overflowed on that.
+#[test]
+fn future_a_leaf_from_the_last_possible_root_crashes_no_node() {
+    let cluster = cluster();
+    let [ledger, gateway, phone] = mainland(&cluster);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (unclaimed, waiting, rejected) = (MerkleProof::Empty, MerkleProof::Empty, MerkleProof::Empty);
+    let digest = Leaf { head: cheat.head, balance: GRANT, unclaimed, waiting, rejected }.digest();
+    let tag = *blake3::hash(&[&[0; 8][..], &digest.0].concat()).as_bytes().first_chunk().unwrap();
+    let (account, base) = (cheat.head.account.prefix().to_be_bytes(), Some((u64::MAX, cheat.head.seq, tag)));
+    let position = Position { account, interest: Interest::Owner, base, ..Position::default() };
+    let messages = as_light_wallet(Evidence::default(), vec![position]);
+    for node in [&ledger, &gateway] {
+        let began = Instant::now();
+        cheat.say(node, &messages, || node.status().is_object() && began.elapsed().as_secs() >= 3);
+    }
+    finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
+}
+
+/// Each block has an aggregate signature of its own. The ledger once checked them all in one turn of its only thread.
+#[test]
+fn pairings_one_update_of_a_light_wallet_is_checked_only_as_far_as_an_honest_one_goes() {
+    const RUNS: u64 = 2000;
+    let cluster = cluster();
+    let [ledger, gateway, phone] = mainland(&cluster);
+    let (cheat, key) = (Cheat::new(&cluster, CHEAT), cluster.member(CHEAT).identity.key);
+    let mut head = cheat.head;
+    let sign = |_| {
+        let (after, body) = (head, send(head.account, 1, 0));
+        head = cheat.id(&after, &body);
+        let aggregate = Aggregate { heads: vec![head], sum: key.sign_block(&head).bls.unwrap() };
+        kestrel_proof::Run {
+            after,
+            bodies: vec![body],
+            proof: Some(RunProof::Aggregated(aggregate, vec![key.public()])),
+        }
+    };
+    let (evidence, before) = (Evidence { runs: (0..RUNS).map(sign).collect(), ..Evidence::default() }, blocks(&ledger));
+    cheat.say(&ledger, &as_light_wallet(evidence, Vec::new()), || blocks(&ledger) > before);
+    assert!(blocks(&ledger) - before < RUNS / 4);
+    finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
 }

@@ -130,3 +130,48 @@ fn one_grant_cannot_be_farmed_into_payable_losses() {
     settle(&[&ledger, &gateway]);
     assert_eq!(audited_losses(&cluster), [(friend.head.account.to_string(), GRANT, 400 * GRANT)]);
 }
+
+/// The payer shows the ledger his payment without the send that funds it, and has it forced. Only then does he show
+/// both to a stall that is cut off. Returns the payer's account at the ledger, and the file of losses.
+fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) -> (Value, Vec<(String, u64, u64)>) {
+    let cluster = cluster();
+    let (ledger, gateway) = (cluster.start_with(0, &[], ledger_flags), cluster.start(1, &[0]));
+    let (neighbour, stall) = (cluster.start(4, &[1]), cluster.start(STALL, &[4]));
+    settle(&[&ledger, &gateway, &stall]);
+    drop(neighbour);
+    let neighbour = cluster.start(4, &[]);
+    let (cheat, friend) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, FRIEND));
+    let (source, funds) = friend.sign(&friend.head, vec![send(cheat.head.account, GRANT, minute())]);
+    let (own_grant, goods) = (send(friend.head.account, GRANT, 0), send(cluster.addresses[STALL], GRANT, minute()));
+    let (paid, payment) = cheat.sign(&cheat.head, vec![own_grant, Body::Receive { source }, goods]);
+    let second_receive = is_proven.then(|| cheat.sign(&paid, vec![Body::Receive { source }]).1);
+    cheat.give(&gateway, [payment.clone()].into_iter().chain(second_receive));
+    eventually("it is forced", || ledger.get(&format!("payments/{paid}")).1["final"] == true);
+
+    friend.give(&stall, [funds]);
+    cheat.give(&stall, [payment]);
+    eventually("she has claimed it", || her_money(&stall)["balance"] == 2 * GRANT);
+    assert_eq!(on_her_page(&stall, &paid)["advice"], "accept");
+    drop(neighbour);
+    let _neighbour = cluster.start(4, &[1]);
+    eventually("it is final", || on_her_page(&stall, &paid)["can_flip"] == false);
+    eventually("the ledger has her claim", || ledger.status()["blocks"] == stall.status()["blocks"]);
+    settle(&[&ledger, &gateway, &stall]);
+    assert_eq!(her_money(&stall)["lost"], GRANT);
+    let losses = audited_losses(&cluster);
+    assert!(losses.iter().all(|(victim, ..)| *victim == cluster.addresses[STALL].to_string()));
+    (ledger.get(&format!("accounts/{}", cheat.head.account)).1, losses)
+}
+
+#[test]
+fn the_victim_of_a_cheat_s_forced_send_is_in_the_file_of_losses() {
+    let (_, losses) = spend_a_forced_send("", true);
+    assert!(matches!(losses[..], [(_, GRANT, GRANT)]), "{losses:?}");
+}
+
+/// This records a hole in the rule, which `docs/threat-model.md` lists. It will fail when that is closed.
+#[test]
+fn a_payer_who_waits_out_the_deadline_keeps_the_money_and_is_no_proven_cheat() {
+    let (payer, losses) = spend_a_forced_send("--deadline 3", false);
+    assert_eq!((&payer["final_balance"], &payer["cheat"], losses.len()), (&GRANT.into(), &false.into(), 0));
+}

@@ -188,6 +188,8 @@ timers! {
     SteadyPiece = 2_000,
     /// with this much to spare.
     SteadySlack = 10_000,
+    /// A peer's gossip and sessions wait this long for a bundle that others are supplying. It may be a cheat's.
+    OthersBundle = 60_000,
     /// A peer takes this long to learn of a bundle, and to say what that is to it.
     Introduction = 3_000,
     /// A neighbour has this long to show that it can copy a bundle quickly.

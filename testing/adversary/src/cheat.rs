@@ -8,6 +8,7 @@ use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer};
+use kestrel_sync::transfer::Sketch;
 use kestrel_sync::{Peer, Run};
 
 use crate::cluster::{Cluster, Member, PATIENCE, Process};
@@ -124,11 +125,30 @@ impl Cheat {
         });
     }
 
+    /// The sketch of a bundle of all that it has put there.
+    pub fn sketch(&self) -> Sketch {
+        let lattice = self.device.lattice();
+        let first = lattice
+            .refs(0..lattice.len())
+            .find(|at| lattice.id(*at).account == self.head.account && lattice.id(*at).seq > self.head.seq);
+        Sketch::of(lattice, &Vec::from_iter(lattice.refs(first.unwrap().0..lattice.len())), None)
+    }
+
     /// Runs its own device on a link to a node until `is_done`, and sends what `tamper` makes of each message.
     pub fn synchronise(
         &mut self,
         node: &Process,
         tamper: fn(Message) -> Option<Message>,
+        is_done: impl FnMut() -> bool,
+    ) {
+        self.converse(node, |messages| messages.into_iter().filter_map(tamper).collect(), is_done);
+    }
+
+    /// The same, but `tamper` is called a hundred times a second with all that is due, and can add to it.
+    pub fn converse(
+        &mut self,
+        node: &Process,
+        mut tamper: impl FnMut(Vec<Message>) -> Vec<Message>,
         mut is_done: impl FnMut() -> bool,
     ) {
         let (device, began) = (&mut self.device, Instant::now());
@@ -139,13 +159,9 @@ impl Cheat {
                 while let Ok(Event::Message { bytes, .. }) = events.try_recv() {
                     device.receive(peer, &bytes, began.elapsed());
                 }
-                for action in device.flush(began.elapsed()).unwrap() {
-                    if let Action::Send(_, message) = action
-                        && let Some(message) = tamper(message)
-                    {
-                        transmit(links, link, &message);
-                    }
-                }
+                let actions = device.flush(began.elapsed()).unwrap().into_iter();
+                let due = actions.filter_map(|it| if let Action::Send(_, message) = it { Some(message) } else { None });
+                tamper(due.collect()).iter().for_each(|message| transmit(links, link, message));
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             device.link_down(peer);

@@ -7,6 +7,7 @@
 //! | `cheat` | an enrolled key that signs what it likes, and sends that to a process |
 //! | `flood`, `flood_test` | a cheat that sends as fast as it can, and honest payments while it does |
 //! | `bomb` | the false bundles that take most memory |
+//! | `drip` | a false bundle that never finishes arriving |
 //! | `fuzz_targets` | every reader of other people's bytes, as a function for a fuzzer |
 //! | `world`, `input` | the small network that those read against, and how a fuzzer's bytes become choices |
 #![allow(clippy::unwrap_used, reason = "all of it is a test")]
@@ -14,6 +15,7 @@
 pub mod bomb;
 pub mod cheat;
 pub mod cluster;
+pub mod drip;
 pub mod flood;
 pub mod flood_test;
 pub mod fuzz_targets;

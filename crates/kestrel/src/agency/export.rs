@@ -79,7 +79,7 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
         println!("{name:<12}{:>15}", money(cents));
     }
     for spend in &audit.losses.double_spends {
-        println!("{} signed block {} twice; others lost {}", spend.account, spend.seq, money(spend.lost()));
+        println!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.lost()));
     }
     print_caps(&audit);
     for Decision { victim, cents, cheat, by, reason, time } in decisions {

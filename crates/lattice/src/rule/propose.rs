@@ -82,8 +82,9 @@ impl<S: BlockStore> Lattice<S> {
         self.anchored(account) + unanchored.iter().rposition(is_due).map_or(0, |last| last as u32 + 1)
     }
 
-    /// The oldest overdue send that is the first to wait in its account. But if it waits for another such send, that
-    /// one is forced first, whichever arrived first, since what it moves may cover this one.
+    /// An overdue send that is the first to wait in its account. Accounts take turns, or a cheat with a hundred
+    /// thousand such sends would hold up everybody else's. But one that waits for another such send is passed over,
+    /// since what that one moves may cover it.
     fn next_to_force(&self, is_overdue: impl Fn(Ref) -> bool) -> Option<Ref> {
         let mut first_waiting: BTreeMap<Acct, Ref> = BTreeMap::new();
         for send in self.waiting_sends() {
@@ -91,26 +92,33 @@ impl<S: BlockStore> Lattice<S> {
             let first = first_waiting.entry(record.account).or_insert(send);
             *first = if record.seq < self.record(*first).seq { send } else { *first };
         }
-        let mut oldest = first_waiting.values().copied().filter(|send| is_overdue(*send)).min()?;
+        let overdue = first_waiting.iter().filter(|(_, send)| is_overdue(**send));
+        let turns: BTreeSet<(u32, Ref)> =
+            overdue.map(|(account, send)| (self.of(*account).anchored_by, *send)).collect();
 
-        let (mut queue, mut seen) = (vec![oldest], BTreeSet::from([oldest]));
-        while let Some(send) = queue.pop() {
-            let (account, seq) = (self.record(send).account, self.record(send).seq);
-            let unanchored = (self.anchored(account)..seq).filter_map(|seq| self.winner(account, seq));
-            let receives = self.unsettled_receives(account).chain(unanchored);
-            let waiting = receives.filter(|at| self.status(*at).verdict == Verdict::Waiting);
-            let sources = waiting.filter_map(|at| self.claimed_send(at));
-            let causes = sources.filter(|source| self.is_winner(*source));
-            let causes: Vec<Ref> = causes
-                .map(|source| first_waiting[&self.record(source).account])
-                .filter(|it| seen.insert(*it))
-                .collect();
-            match causes.iter().copied().filter(|cause| is_overdue(*cause)).min() {
-                Some(cause) => (oldest, queue, seen) = (cause, vec![cause], BTreeSet::from([cause])),
-                None => queue.extend(causes),
+        let waits_for_another = |send: &Ref| {
+            let (mut queue, mut seen) = (vec![*send], BTreeSet::from([*send]));
+            while let Some(send) = queue.pop() {
+                let causes = self.waiting_sources(send).map(|source| first_waiting[&self.record(source).account]);
+                for cause in causes.filter(|cause| seen.insert(*cause)) {
+                    if is_overdue(cause) {
+                        return true;
+                    }
+                    queue.push(cause);
+                }
             }
-        }
-        Some(oldest)
+            false
+        };
+        turns.into_iter().map(|(_, send)| send).find(|send| !waits_for_another(send))
+    }
+
+    /// The winning sends whose money the receives before this send are waiting for.
+    fn waiting_sources(&self, send: Ref) -> impl Iterator<Item = Ref> {
+        let (account, seq) = (self.record(send).account, self.record(send).seq);
+        let unanchored = (self.anchored(account)..seq).filter_map(move |seq| self.winner(account, seq));
+        let receives = self.unsettled_receives(account).chain(unanchored);
+        let waiting = receives.filter(|at| self.status(*at).verdict == Verdict::Waiting);
+        waiting.filter_map(|at| self.claimed_send(at)).filter(|source| self.is_winner(*source))
     }
 
     /// An account's balance just before one of its winners.

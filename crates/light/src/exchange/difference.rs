@@ -202,7 +202,8 @@ impl Watched {
         let (number, seq, digest) = theirs.base.max(self.sent_base).unwrap_or_default();
         let is_owner = theirs.interest == Interest::Owner;
         let covers_more = base.head.seq > seq && theirs.heads.iter().any(|(head, _)| *head > seq);
-        let is_due = covers_more || is_owner && (ours.2 != digest || base.number >= number + REFRESH_AFTER);
+        let is_due =
+            covers_more || is_owner && (ours.2 != digest || base.number.saturating_sub(number) >= REFRESH_AFTER);
         if base.number <= number || !is_due {
             return;
         }

@@ -39,8 +39,8 @@ impl Pass {
 pub(super) struct Copied {
     /// The heads that checkpoints name and that are held here, each with its checkpoint.
     named: Vec<(u32, Ref)>,
-    /// For each block, whether some proof covers it, and the block that goes on with its segment.
-    proved: Vec<bool>,
+    /// For each block, how far it is to a proof that covers it or else [`NONE`], and the block that goes on with its segment.
+    to_proof: Vec<u32>,
     heirs: Vec<u32>,
     /// For each block its segment, and later its entry. [`NONE`] for an `open`, and for a block that nothing proves.
     entries: Vec<u32>,
@@ -140,35 +140,41 @@ impl<'a, S: BlockStore> Packer<'a, S> {
         self.copied.contents.checkpoints.truncate(closed.0);
         self.copied.named.truncate(closed.1);
         let blocks = self.missing.blocks.len();
-        let mut proved = vec![false; blocks];
-        self.copied.named.iter().filter_map(|(_, at)| self.index(*at)).for_each(|index| proved[index] = true);
-        (self.copied.proved, self.copied.heirs, self.copied.entries) = (proved, vec![NONE; blocks], vec![NONE; blocks]);
+        let mut to_proof = vec![NONE; blocks];
+        self.copied.named.iter().filter_map(|(_, at)| self.index(*at)).for_each(|index| to_proof[index] = 0);
+        (self.copied.to_proof, self.copied.heirs, self.copied.entries) =
+            (to_proof, vec![NONE; blocks], vec![NONE; blocks]);
     }
 
-    /// At a fork, the segment goes on with the lowest hash.
+    /// At a fork, the segment goes on towards the nearest proof, and then with the lowest hash. A cheat can put all his
+    /// signatures on side branches, and a segment that passed them by would be too long for any reader.
     fn offer_as_heir(&mut self, index: usize) {
         let (lattice, blocks) = (self.lattice, &self.missing.blocks);
         let record = lattice.fields(blocks[index]);
         let Some(prev) = record.prev else {
-            self.copied.proved[index] = false;
+            self.copied.to_proof[index] = NONE;
             self.names.account(record.account);
             return;
         };
         let parent = self.index(prev);
-        let Copied { proved, heirs, .. } = self.copied;
-        proved[index] = proved[index] || lattice.stored_proof(blocks[index]).is_some();
-        if let Some(parent) = parent.filter(|_| proved[index] && record.seq > 1) {
-            proved[parent] = true;
-            let hash = |index: usize| lattice.record(blocks[index]).hash;
-            if heirs[parent] == NONE || hash(index) < hash(heirs[parent] as usize) {
+        let Copied { to_proof, heirs, .. } = self.copied;
+        // Reading a proof is slow, and the exact distance matters only at a fork.
+        let is_needed = to_proof[index] == NONE || lattice.is_forked(record.account);
+        if is_needed && lattice.stored_proof(blocks[index]).is_some() {
+            to_proof[index] = 0;
+        }
+        if let Some(parent) = parent.filter(|_| to_proof[index] != NONE && record.seq > 1) {
+            to_proof[parent] = to_proof[parent].min(to_proof[index] + 1);
+            let rank = |index: usize| (to_proof[index], lattice.record(blocks[index]).hash);
+            if heirs[parent] == NONE || rank(index) < rank(heirs[parent] as usize) {
                 heirs[parent] = index as u32;
             }
         }
     }
 
     fn join_segment(&mut self, index: usize) {
-        let Copied { proved, heirs, entries: segment_of, segments, .. } = self.copied;
-        if !proved[index] {
+        let Copied { to_proof, heirs, entries: segment_of, segments, .. } = self.copied;
+        if to_proof[index] == NONE {
             return;
         }
         if segment_of[index] == NONE {
@@ -208,8 +214,8 @@ impl<'a, S: BlockStore> Packer<'a, S> {
 
     /// Sorts the segments, and gives each block its entry.
     fn number_entries(&mut self) {
-        let Copied { proved, heirs, entries, segments, order, contents, .. } = self.copied;
-        (*proved, *heirs) = Default::default();
+        let Copied { to_proof, heirs, entries, segments, order, contents, .. } = self.copied;
+        (*to_proof, *heirs) = Default::default();
         let mut order = std::mem::take(order);
         order.sort_unstable();
         let (mut next_entry, mut total) = (vec![0; segments.len()], 0);

@@ -415,6 +415,7 @@ impl<D: PieceStore> Sessions<D> {
         match session.finish_download(cx, blocks) {
             Some(Ending::Complete { caught_up }) => {
                 cx.out.extend(caught_up.then_some(Output::CaughtUp));
+                self.transfers.caught_up_with(cx.clock, peer);
                 if was_small {
                     (trigger.pause_gossip, trigger.failures) = (false, 0);
                 }

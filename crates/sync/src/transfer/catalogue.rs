@@ -134,11 +134,12 @@ impl<D: PieceStore> Transfers<D> {
             let is_due = interest.needs() || swarm.file.memo.is_due && swarm.file.is_complete();
             swarm.file.remember(&mut self.store, Memo { is_due, ..swarm.file.memo });
             swarm.interest = interest;
+            swarm.waiting_since = swarm.waiting_since.or((interest == Interest::Wait).then(|| clock.now()));
         }
         self.advance(clock);
     }
 
-    /// Whether other things may wait for this bundle. A liar can make that so only by delivering.
+    /// Whether other things may wait for this bundle. A liar can make that so, so every such wait has a limit.
     pub(super) fn is_relied_on(&self, clock: &Clock, swarm: &Swarm) -> bool {
         let is_recent =
             |failure: &Failure| failure.packer == swarm.packer && !clock.expired(Timer::BundleKept, failure.at);
@@ -159,7 +160,7 @@ impl<D: PieceStore> Transfers<D> {
         };
         (ours.sketch.covers(&theirs.sketch) || self.role.shuns_overlap() && ours.sketch.overlaps(&theirs.sketch))
             && ours.size / 4 <= theirs.size
-            && (self.is_relied_on(clock, better) || shares_links())
+            && (self.is_relied_on(clock, better) && !other.has_waited_enough(clock) || shares_links())
     }
 }
 

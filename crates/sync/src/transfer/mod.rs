@@ -68,6 +68,8 @@ struct Link {
     /// When it came up, if we were then part of the way through a bundle that the peer may be able to go on with.
     introduced_at: Option<Duration>,
     manifests: Requests<BundleId>,
+    /// Since when it has been waiting for bundles that others supply. See [`Transfers::is_bringing`].
+    waiting_since: Option<Duration>,
 }
 
 /// Judging every bundle against the lattice is too dear for every poll, so it is done only when something has changed.
@@ -111,7 +113,7 @@ impl<D: PieceStore> Transfers<D> {
     pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
         let is_fetching = self.swarms.values().any(|it| it.interest == Interest::Fetch && it.file.held.count() > 1);
         let (introduced_at, manifests) = (is_fetching.then(|| clock.now()), Requests::new(Timer::Introduction));
-        self.links.insert(peer, Link { address, introduced_at, manifests });
+        self.links.insert(peer, Link { address, introduced_at, manifests, waiting_since: None });
         self.swarms.values_mut().for_each(|swarm| swarm.link_up(peer));
         self.advance(clock);
     }
@@ -164,6 +166,11 @@ impl<D: PieceStore> Transfers<D> {
     /// Does what is due, and returns the messages to send.
     pub fn poll<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>) -> Vec<(Peer, Message)> {
         self.links.values_mut().for_each(|link| _ = link.manifests.expired(clock));
+        let waiting: Vec<Peer> =
+            self.links.keys().copied().filter(|peer| self.is_brought_by_others(clock, *peer)).collect();
+        for peer in waiting {
+            self.links.entry(peer).and_modify(|link| _ = link.waiting_since.get_or_insert(clock.now()));
+        }
         let Review { at, blocks, next_timer, is_stale } = self.review;
         let is_due = || is_stale || blocks != lattice.len() || next_timer.is_some_and(|at| clock.reached(at));
         if !self.swarms.is_empty() && is_due() && clock.expired(Timer::TransferReview, at) {
@@ -253,6 +260,13 @@ impl<D: PieceStore> Transfers<D> {
             None => {}
         }
         self.choose(clock, lattice);
+    }
+
+    /// A session has brought all that this peer had, so it may be made to wait for another bundle.
+    pub fn caught_up_with(&mut self, clock: &Clock, peer: Peer) {
+        if !self.is_brought_by_others(clock, peer) {
+            self.links.entry(peer).and_modify(|link| link.waiting_since = None);
+        }
     }
 
     /// The bundles that have been admitted need not be unpacked again after a crash.

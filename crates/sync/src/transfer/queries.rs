@@ -41,11 +41,22 @@ impl<D: PieceStore> Transfers<D> {
 
     /// Whether much of what this peer has and we lack is already on its way, so that reconciling would be wasted.
     ///
-    /// A peer can make this true of its own link at will. Of another link, only by delivering steadily.
+    /// A peer can make this true of its own link at will. Of another link, a false bundle that never ends can make it
+    /// true, so that counts only for a while. A session then shows what the peer really has.
     pub fn is_bringing(&self, clock: &Clock, peer: Peer) -> bool {
-        let needed = self.swarms.values().filter(|swarm| swarm.interest.needs());
-        let mut theirs = needed.filter(|swarm| swarm.interest_of(peer) == Some(Interest::Serve));
-        theirs.any(|swarm| swarm.is_whole_at(peer) || self.is_relied_on(clock, swarm))
+        let waiting_since = self.links.get(&peer).and_then(|link| link.waiting_since);
+        self.needed_from(peer).any(|swarm| swarm.is_whole_at(peer))
+            || self.is_brought_by_others(clock, peer)
+                && waiting_since.is_none_or(|since| !clock.expired(Timer::OthersBundle, since))
+    }
+
+    pub(super) fn is_brought_by_others(&self, clock: &Clock, peer: Peer) -> bool {
+        self.needed_from(peer).any(|swarm| !swarm.is_whole_at(peer) && self.is_relied_on(clock, swarm))
+    }
+
+    /// The needed bundles whose blocks this peer believes that it holds.
+    fn needed_from(&self, peer: Peer) -> impl Iterator<Item = &Swarm> {
+        self.swarms.values().filter(move |it| it.interest.needs() && it.interest_of(peer) == Some(Interest::Serve))
     }
 
     /// Whether it is too soon to tell that, because one end has spoken of a bundle that the other does not know yet.

@@ -27,6 +27,8 @@ pub(super) struct Swarm {
     pub steady_until: Duration,
     /// When a piece last came or went, or else when the bundle was first heard of.
     pub moved_at: Duration,
+    /// When it first waited for another bundle of the same blocks.
+    pub waiting_since: Option<Duration>,
     pub members: BTreeMap<Peer, Member>,
     /// When we first heard that a piece was on its way to a neighbour, and from whom.
     pub coming: BTreeMap<u32, (Duration, Peer)>,
@@ -73,6 +75,7 @@ impl Swarm {
             admitted: None,
             steady_until: clock.now() + Timer::SteadySlack.period(),
             moved_at: clock.now(),
+            waiting_since: None,
             members: BTreeMap::new(),
             coming: BTreeMap::new(),
             spare: None,
@@ -132,6 +135,12 @@ impl Swarm {
     /// Whether pieces are arriving fast enough for other things to wait for them.
     pub fn is_steady(&self, clock: &Clock) -> bool {
         self.interest == Interest::Fetch && (self.file.is_complete() || !clock.reached(self.steady_until))
+    }
+
+    /// Whether it has waited for others for as long as it would itself take at the slowest steady rate.
+    pub fn has_waited_enough(&self, clock: &Clock) -> bool {
+        let longest = Timer::SteadySlack.period() + Timer::SteadyPiece.period() * self.file.manifest.pieces();
+        self.waiting_since.is_some_and(|since| clock.reached(since + longest))
     }
 
     /// Whether it has been begun, here or next door, or a copy is near. If not, a neighbour had better pack another.
