@@ -19,11 +19,11 @@ The first five are tests in `crates/kestrel/tests/attacks.rs`, under these names
 **Why `drip` has time limits.** Counting bytes rather than pieces would have raised its price to 8 KB/s, and no more: a cheat
 who really delivers looks like an honest packer until the last piece, and he can start another bundle before that. So a link
 now waits one minute for a bundle that others supply, and then has a session of its own. The cheat can copy the sketch of that
-session's bundle, so a bundle in turn waits no longer than it would take at the slowest steady rate. The price is one more
+session's bundle, so a bundle in turn waits no longer than it would take at the slowest steady rate. Each limit has a test that fails without it. The price is one more
 reconciliation on each link that only relays a merge of over a minute, which was not measured.
 
 ## What worked, and is not fixed
-Both follow from the rule and the ledger's policy. The threat model lists them.
+The first two follow from the rule and the ledger's policy. The threat model lists all three.
 
 **Waiting out the deadline needs no fork.** The smallest case has a payer with nothing, a friend with 50.00, and a stall.
 1. The friend signs a send of 50.00 to the payer, and shows nobody.
@@ -40,6 +40,11 @@ to the payees of the sends that were forced for want of it. `fraud.rs` records t
 that cent, a receive of clean money, and a payment of that to a stall. She is told that it is clean. When the cent flips, the
 earlier send waits, and so does hers, until the deadline or the agency's word. Meanwhile it counts against her limit as lost.
 
+**A known cheat can use up a stall's limit for nothing.** Her wallet leaves his own provisional sends alone, but claims what his mule
+passes on, though it calls that *risky*. Each flip then counts as lost. After four such payments of 50.00 her page showed 150.00
+lost, and called an honest cent risky. That errs on the safe side, and it lasts until the flips are final and she sets her limit
+again. A cure would be to trace a payment before it is claimed or counted.
+
 ## What did not work
 - **Extreme values.** Amounts up to 2^63-1, minutes and sources' sequence numbers at both ends of their range, all-zero
   addresses, receives of opens and of receives, a dead branch that pays such sums on, and aggregates with invented heads. They
@@ -49,8 +54,6 @@ earlier send waits, and so does hers, until the deadline or the agency's word. M
 ## Read, and not tried
 - Twin accounts whose addresses share 64 bits. The code provides for them, and grinding a pair takes 2^32 keys.
 - A false bundle of which an honest neighbour holds a whole copy. Its link is then paused until all of it has crossed.
-- A known cheat's money that a mule passes on is claimed, though the advice is *risky*. When it flips it counts as lost, so he
-  can probably use up any stall's limit.
 - One key's twelve links may keep the ledger `crowded`, which would delay sessions but not gossip.
 - Whether two receives of a dead id that is not held prove a cheat depends on the order of arrival. No verdict does.
 - Handovers and a restored ledger, which no enrolled key can bring about.

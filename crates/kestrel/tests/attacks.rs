@@ -16,6 +16,7 @@ use kestrel_proof::{Evidence, Leaf, MerkleProof, RunProof};
 use kestrel_sync::Run;
 use kestrel_sync::gossip::{self, Name};
 use kestrel_sync::session::{self, Frame};
+use kestrel_sync::transfer::Sketch;
 
 /// Accounts that no node runs.
 const CHEAT: usize = 10;
@@ -356,10 +357,42 @@ fn queue_a_cheat_s_waiting_sends_do_not_hold_up_one_that_the_agency_forces() {
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
 }
 
-/// A gateway has a backlog. The cheat tells the ledger that he is sending just those blocks, and sends a byte a second.
-/// First the gateway's gossip and sessions wait for that, and then its own bundle does.
+/// Runs `attack`, with a rumour of the bundle, while a cheat sends the ledger a byte of it a second until `paid` is final.
+fn while_dripping(cluster: &Cluster, ledger: &Process, sketch: Sketch, paid: BlockId, attack: impl FnOnce(Message)) {
+    let (mut drip, sent) = (Drip::new(&cluster.member(CHEAT), sketch), AtomicU32::new(0));
+    let rumour = drip.rumour();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let tamper = |due| {
+                sent.store(drip.sent(), Ordering::Relaxed);
+                drip.tamper(due)
+            };
+            let is_settled = || ledger.get(&format!("payments/{paid}")).1["final"] == true;
+            Cheat::new(cluster, CHEAT).converse(ledger, tamper, is_settled);
+        });
+        eventually("it is ahead of any other bundle", || sent.load(Ordering::Relaxed) > 8);
+        attack(rumour);
+    });
+}
+
+/// The bundle's sketch is empty, so the gateway tells the ledger that it holds those blocks, and the ledger pauses it.
 #[test]
 fn drip_a_false_bundle_that_never_ends_does_not_cut_the_ledger_off() {
+    let cluster = cluster();
+    let [ledger, gateway, phone] = mainland(&cluster);
+    let (mule, payer) = (Cheat::new(&cluster, MULE), Cheat::new(&cluster, BYSTANDER));
+    let (paid, payment) = payer.sign(&payer.head, vec![send(cluster.addresses[2], 1, minute())]);
+    while_dripping(&cluster, &ledger, Sketch::default(), paid, |rumour| {
+        let began = Instant::now();
+        mule.say(&gateway, &[rumour], || began.elapsed().as_secs() >= 5);
+        payer.give(&phone, [payment]);
+        is_applied_for_good(&[&ledger, &gateway, &phone], &paid.to_string());
+    });
+}
+
+/// The cheat copies the sketch of a gateway's backlog, so that the gateway's own bundle waits for his.
+#[test]
+fn drip_nor_does_it_keep_a_backlog_out() {
     let cluster = cluster();
     let (ledger, neighbour) = (cluster.start(0, &[]), cluster.start(2, &[0]));
     settle(&[&ledger, &neighbour]);
@@ -371,21 +404,8 @@ fn drip_a_false_bundle_that_never_ends_does_not_cut_the_ledger_off() {
     mule.synchronise(&gateway, Some, || gateway.get(&format!("payments/{paid}")).0 == 200);
     drop(gateway);
 
-    let (mut drip, sent) = (Drip::new(&cluster.member(CHEAT), mule.sketch()), AtomicU32::new(0));
-    let rumour = drip.rumour();
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let tamper = |due| {
-                sent.store(drip.sent(), Ordering::Relaxed);
-                drip.tamper(due)
-            };
-            let is_settled = || ledger.get(&format!("payments/{paid}")).1["final"] == true;
-            Cheat::new(&cluster, CHEAT).converse(&ledger, tamper, is_settled);
-        });
-        eventually("it is ahead of any other bundle", || sent.load(Ordering::Relaxed) > 8);
-        let gateway = cluster.start(1, &[0]);
-        mule.tell(&gateway, &rumour);
-        is_applied_for_good(&[&ledger, &gateway], &paid.to_string());
+    while_dripping(&cluster, &ledger, mule.sketch(), paid, |_| {
+        is_applied_for_good(&[&ledger, &cluster.start(1, &[0])], &paid.to_string())
     });
 }
 
