@@ -27,13 +27,31 @@ impl<D: Disk> Device<D> {
         }
     }
 
+    /// The number that the ledger is known to have signed twice, until the agency names a new key.
+    pub fn equivocation(&self) -> Option<u64> {
+        self.light_wallet().map_or(self.lattice.equivocation(), |light| light.equivocation().map(|(number, _)| *number))
+    }
+
+    /// Passes on the proof of that, where one end is a light wallet. Between full nodes gossip does so.
+    pub(super) fn tell_equivocation(&mut self, peer: Peer) {
+        let proof = match self.light_wallet() {
+            Some(light) => light.equivocation().map(|(_, proof)| proof.clone()).unwrap_or_default(),
+            None if self.is_light_peer(peer) => gossip::rival_checkpoints(&self.lattice).take(3).flatten().collect(),
+            None => Vec::new(),
+        };
+        if !proof.is_empty() {
+            self.send(peer, Message::Gossip(gossip::Message::Checkpoints(proof)));
+        }
+    }
+
     pub(super) fn watch_ledger(&mut self) {
-        let equivocation = self.lattice.equivocation();
+        let equivocation = self.equivocation();
         if let Some(number) = equivocation.filter(|_| !self.alarm.is_raised) {
             tracing::error!(
                 number,
                 "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
             );
+            Vec::from_iter(self.neighbours.keys().copied()).into_iter().for_each(|peer| self.tell_equivocation(peer));
         }
         self.alarm.is_raised = equivocation.is_some();
         if std::mem::replace(&mut self.alarm.resets, self.lattice.resets()) != self.lattice.resets() {

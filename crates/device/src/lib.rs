@@ -191,6 +191,7 @@ impl<D: Disk> Device<D> {
         let (recall, witness, payer) = Default::default();
         self.neighbours.insert(peer, Neighbour { key, recall, witness, payer, heard_at: None });
         self.tell_handover(peer);
+        self.tell_equivocation(peer);
         if let Some(light) = &mut self.light {
             return light.wallet.link_up(peer, key.address());
         }
@@ -236,13 +237,13 @@ impl<D: Disk> Device<D> {
     /// and at [`Device::wake_at`]. After an error the device must not be used again.
     pub fn flush(&mut self, now: Duration) -> io::Result<Vec<Action>> {
         self.wake(now);
+        self.watch_ledger();
         if self.light.is_some() { self.flush_light() } else { self.flush_full() }?;
         self.fall_asleep();
         Ok(std::mem::take(&mut self.actions))
     }
 
     fn flush_full(&mut self) -> io::Result<()> {
-        self.watch_ledger();
         self.poll_sessions();
         self.recall();
         self.claim();

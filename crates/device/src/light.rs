@@ -64,6 +64,7 @@ impl<D: Disk> Device<D> {
                 // All that was said of leaves on each link is out of date.
                 self.hang_up_all();
             }
+            Message::Gossip(gossip::Message::Checkpoints(rivals)) if light.wallet.note_equivocation(&rivals) => {}
             // The signature covers only the hash, so the rest of the id must be that of a payment of ours.
             Message::Receipt(receipt) if light.wallet.owner().is_saved(&receipt.id) == Some(false) => {
                 let entry = receipt

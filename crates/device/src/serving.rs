@@ -116,6 +116,7 @@ impl<D: Disk> Device<D> {
                 self.feed.link_down(peer);
                 self.sessions.link_down(&self.clock, peer);
                 self.serving.exchange.link_up(peer, address);
+                self.tell_equivocation(peer);
                 self.serving.exchange.consider(peer, self.owner.is_some().then(|| self.identity.address().prefix()));
             }
             kestrel_light::Message::WatchLeaves(accounts) => self.watch_leaves(peer, accounts),

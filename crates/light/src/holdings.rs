@@ -43,6 +43,8 @@ pub enum Record {
     Neighbours(BTreeSet<Address>),
     /// The checkpoint by which the agency has named a new ledger key. The records before it may be of the old one.
     Handover(Checkpoint),
+    /// The ledger has signed this number twice, as these checkpoints prove.
+    Equivocation(u64, Vec<Checkpoint>),
 }
 
 pub(crate) struct Holdings {

@@ -27,7 +27,7 @@ pub struct Entry {
     pub claim: Option<BlockId>,
     /// For a payment to her, the most of it that she has had reason to count on.
     pub relied_on: u64,
-    /// Once nothing more can happen to it: the number of her newest leaf's root by then.
+    /// Once nothing more can happen to it: the number of the newest root that its verdict may rest on.
     pub closed_at: Option<u64>,
 }
 
@@ -180,10 +180,12 @@ impl Owner {
         }
     }
 
-    /// The ledger's checkpoints after this number are void, so her open payments are judged again.
+    /// The ledger's checkpoints after this number are void, so the payments that may rest on them are judged again.
     pub(crate) fn reopen_after(&mut self, number: u64) {
-        for send in &self.open {
-            self.entries.entry(*send).and_modify(|entry| entry.judgement.is_final = false);
+        for (send, entry) in self.entries.iter_mut().filter(|(_, it)| it.closed_at.is_none_or(|at| at > number)) {
+            (entry.judgement, entry.closed_at) = (Judgement::WAITING, None);
+            self.closed.remove(&entry.number);
+            self.open.insert(*send);
         }
         self.remembers_since = self.remembers_since.max(number + 1);
     }
@@ -277,7 +279,7 @@ impl Owner {
             true => leaf.is_some_and(|proof| is_in_leaf(&proof.leaf)) && (judgement.is_final || payment.is_none()),
             false => judgement.is_final,
         };
-        let closed_at = is_over.then(|| leaf.map_or(0, |proof| proof.number));
+        let closed_at = is_over.then(|| held.last_root());
         Entry { payment, judgement, claim, relied_on, closed_at, ..old }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Network, SecretKey, Verdict};
+use kestrel_lattice::{Address, BlockId, Chain, Checkpoint, Enrolment, Network, SecretKey, Verdict};
 use kestrel_proof::{Forged, PartialLattice, Prover, StateRoot};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::{LogEntry, Order, Refusal};
@@ -41,6 +41,7 @@ pub struct LightWallet {
     links: BTreeMap<Peer, Address>,
     distance: Option<u8>,
     root: Option<StateRoot>,
+    equivocation: Option<(u64, Vec<Checkpoint>)>,
     carried: Meter,
     heard: Meter,
     /// The blocks that neighbours have asked it to keep.
@@ -98,6 +99,7 @@ impl LightWallet {
             links: BTreeMap::new(),
             distance: None,
             root: None,
+            equivocation: None,
             carried: Meter::new(CARRIED_KB.0, Duration::from_hours(24) / CARRIED_KB.1),
             heard: Meter::new(HEARD_KB.0, Duration::from_secs(1) / HEARD_KB.1),
             to_witness: BTreeMap::new(),
@@ -252,6 +254,28 @@ impl LightWallet {
         is_news
     }
 
+    /// Takes note if these checkpoints prove that the ledger has signed one number twice. Returns whether that is news.
+    pub fn note_equivocation(&mut self, checkpoints: &[Checkpoint]) -> bool {
+        let network = self.held().network();
+        let is_sound = |it: &Checkpoint| it.is_well_formed() && !it.is_forged(network);
+        if self.equivocation.is_some() || !checkpoints.iter().all(is_sound) {
+            return false;
+        }
+        // A checkpoint also says what the one before it was. A key that has been replaced can raise no alarm.
+        let said = checkpoints.iter().flat_map(|it| [(it.number - 1, it.prev), (it.number, it.hash(network))]);
+        let (first, mut hashes) = (network.handover().map_or(1, |carrier| carrier.number), BTreeMap::new());
+        let twice = said.filter(|(number, hash)| *number >= first && *hashes.entry(*number).or_insert(*hash) != *hash);
+        let number = twice.map(|(number, _)| number).min().filter(|_| Chain::uncovered(network, checkpoints).is_none());
+        self.equivocation = number.map(|number| (number, checkpoints.to_vec()));
+        self.records.extend(number.map(|number| Record::Equivocation(number, checkpoints.to_vec())));
+        number.is_some()
+    }
+
+    /// The number that the ledger has signed twice, and the proof. Not even a final verdict is sure then.
+    pub fn equivocation(&self) -> Option<&(u64, Vec<Checkpoint>)> {
+        self.equivocation.as_ref()
+    }
+
     /// Proposes the send for an order that is not paid already. Its caller makes the note durable, and then lets the
     /// wallet [`LightWallet::record`] it.
     pub fn pay(&mut self, clock: &Clock, order: &Order) -> Result<LogEntry, Refusal> {
@@ -359,6 +383,7 @@ impl LightWallet {
             records.extend(self.holdings.compact(&self.owner));
             records.extend(self.owner.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
             records.extend(self.root.map(Record::Root));
+            records.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
             records.extend(self.recall.is_restored.then_some(Record::Restored));
             records.push(Record::Memory(self.owner.head, self.owner.remembers_since));
             records.push(Record::Neighbours(self.recall.neighbours.clone()));
@@ -385,8 +410,9 @@ impl LightWallet {
                 self.holdings.held.follow(self.held().network().with_handover(Some(&carrier)));
                 self.root.take_if(|root| root.number >= carrier.number);
                 self.owner.reopen_after(carrier.number - 1);
-                (self.recall, self.has_changed) = (Recall::default(), true);
+                (self.recall, self.equivocation, self.has_changed) = (Recall::default(), None, true);
             }
+            Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
         }
     }
 

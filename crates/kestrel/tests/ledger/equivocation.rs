@@ -123,9 +123,53 @@ fn the_agency_names_a_new_key_and_what_was_final_on_either_side_stays_so_unless_
     assert!(losses.lines().count() == 2 && losses.contains(&format!("{},1000,", valley.address(7))), "{losses}");
 }
 
-fn pay(phone: &Node, to: &str) {
+#[test]
+fn light_wallets_hear_the_alarm_and_judge_their_final_payments_again_under_the_new_key() {
+    let valley = Valley::of(&format!("{TRACE_HEADER}{TWO_SIDES}"), "0,1,2,7,10");
+    let light = |account: u16, peer: u16| {
+        let line = format!("node --light --peer {}:{}", valley.host, 9000 + peer);
+        valley.start(&line, &account.to_string(), &format!("light{account}"), 9000 + account)
+    };
+    let ends = |wallets: &[&Node], id: &str, verdict: &str| {
+        let has_ended = |payment: Value| payment["verdict"] == verdict && payment["final"] == true;
+        let get = format!("GET /v1/payments/{id}");
+        wallets.iter().for_each(|wallet| PATIENCE.until(|| wallet.call(&get, "").is_some_and(has_ended)));
+    };
+    valley.copy("net/ledger", "old");
+    settled(&[&valley.ledger(""), &valley.gateway(1)]);
+    valley.copy("old", "net/ledger");
+
+    // Account 10 is two hops from a full node. It is paid honestly, and with money that was spent on both sides.
+    let (ledger, far, payer, payee) = (valley.ledger(""), valley.gateway(2), light(7, 2), light(10, 7));
+    settled(&[&ledger, &far]);
+    let [honest, doomed] = [&far, &payer].map(|wallet| pay(wallet, &valley.address(10)));
+    ends(&[&payee], &honest, "applied");
+    ends(&[&payer, &payee], &doomed, "applied");
+    let balance = |wallet: &Node| wallet.call(&format!("GET /v1/accounts/{}", valley.address(10)), "");
+    PATIENCE.until(|| balance(&payee).is_some_and(|account| account["final_balance"] == 10));
+
+    let near = valley.gateway(1);
+    PATIENCE.until(|| payee.status().is_some_and(|status| status["equivocation"].is_u64()));
+    drop((ledger, near, far, payer, payee));
+    let payee = light(10, 7);
+    assert!(PATIENCE.wait_for(|| payee.status())["equivocation"].is_u64());
+
+    let replace = "replace-ledger new --network net/network.json --side net/s1 --side net/ledger --key net/keys/0.key";
+    valley.output(replace).unwrap();
+    fs::copy(valley.path("new/ledger.key"), valley.path("net/keys/new.key")).unwrap();
+    let (_ledger, _far) = (valley.start("ledger", "new", "new/ledger", 9000), valley.gateway(2));
+    let payer = light(7, 2);
+    ends(&[&payer, &payee], &doomed, "unfunded");
+    ends(&[&payee], &honest, "applied");
+    PATIENCE.until(|| balance(&payee).is_some_and(|account| account["final_balance"] == 5));
+    assert!(PATIENCE.wait_for(|| payee.status())["equivocation"].is_null());
+}
+
+/// Returns the payment's id.
+fn pay(phone: &Node, to: &str) -> String {
     let order = json!({ "to": to, "amount": 5 }).to_string();
-    PATIENCE.until(|| phone.call("POST /v1/payments", &order).is_some_and(|payment| payment["saved"] == true));
+    let saved = || phone.call("POST /v1/payments", &order).filter(|payment| payment["saved"] == true);
+    PATIENCE.wait_for(saved)["id"].as_str().unwrap().into()
 }
 
 /// Each block's verdict, whether it is final, and what it moved.

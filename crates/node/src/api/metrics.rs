@@ -58,7 +58,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ),
             ("may_sign", "1 while the wallet may sign", device.may_sign().into()),
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
-            ("equivocation", "1 if the ledger has signed one number twice", lattice.equivocation().is_some().into()),
+            ("equivocation", "1 if the ledger has signed one number twice", device.equivocation().is_some().into()),
         ];
         let of_ledger = device.settlement().map(|report| {
             [

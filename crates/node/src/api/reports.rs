@@ -150,7 +150,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             dropped_bytes: lattice.store().dropped(),
             repaired_files: lattice.store().repaired(),
             archived: lattice.store().archived(),
-            equivocation: lattice.equivocation(),
+            equivocation: device.equivocation(),
             ledger: lattice.network().ledger().address().to_string(),
             switching_ledger: lattice.is_switching(),
             heard_bytes: device.heard().clone(),

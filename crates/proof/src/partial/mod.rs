@@ -34,7 +34,6 @@ pub struct PartialLattice {
     sends: BTreeSet<(Address, BlockId)>,
     cheats: BTreeMap<Address, [BlockId; 2]>,
     heap: usize,
-    is_disputed: bool,
     cache: RefCell<judge::Cache>,
 }
 
@@ -67,7 +66,7 @@ impl PartialLattice {
     /// One that holds nothing.
     pub fn new(network: Network, owner: Option<Address>) -> Self {
         let (roots, accounts, claims, sends, cheats, cache) = Default::default();
-        Self { network, owner, roots, accounts, claims, sends, cheats, heap: 0, is_disputed: false, cache }
+        Self { network, owner, roots, accounts, claims, sends, cheats, heap: 0, cache }
     }
 
     /// The network.
@@ -79,13 +78,8 @@ impl PartialLattice {
     pub fn follow(&mut self, network: Network) {
         self.roots.retain(|_, root| root.is_authentic(&network));
         self.accounts.values_mut().for_each(|it| it.leaves.retain(|number, _| self.roots.contains_key(number)));
-        (self.network, self.is_disputed) = (network, false);
+        self.network = network;
         self.cache.take();
-    }
-
-    /// Whether it has been shown two state roots with one number. Not even a final verdict is sure then.
-    pub fn is_disputed(&self) -> bool {
-        self.is_disputed
     }
 
     /// Checks a peer's evidence, with the help of the keys and leaves held here.
@@ -112,7 +106,6 @@ impl PartialLattice {
         // Two roots with one number mean that the ledger has equivocated. The first stands here.
         let is_known = |root: &&StateRoot| self.roots.entry(root.number).or_insert(**root).hash == root.hash;
         let numbers: BTreeSet<u64> = evidence.roots.iter().filter(is_known).map(|root| root.number).collect();
-        self.is_disputed |= numbers.len() < evidence.roots.len();
         for base in &evidence.bases {
             let is_usable = !matches!(base, Base::Leaf(_, proof) if !numbers.contains(&proof.number));
             changed.extend((is_usable && self.insert_base(base)).then(|| base.key().address()));
@@ -181,6 +174,11 @@ impl PartialLattice {
     /// A state root that some leaf here has.
     pub fn root(&self, number: u64) -> Option<StateRoot> {
         self.roots.get(&number).copied()
+    }
+
+    /// The highest number among those roots, or 0.
+    pub fn last_root(&self) -> u64 {
+        self.roots.keys().next_back().copied().unwrap_or(0)
     }
 
     /// An account's leaves, the newest first.

@@ -130,10 +130,8 @@ impl Checkpoints {
             if link.told.replace(counted) != Some(counted) {
                 out.push((peer, Message::Tip { number: counted, hash: short(&hash) }));
             }
-            if let Some(number) = lattice.equivocation().filter(|number| link.shown.replace(*number) != Some(*number)) {
-                let rivals = (number..=number + 1).flat_map(|number| lattice.checkpoints_numbered(number).take(2));
-                let proofs = rivals.filter_map(|rival| with_signature(lattice, rival));
-                out.extend(proofs.map(|chain| (peer, Message::Checkpoints(chain))));
+            if lattice.equivocation().is_some_and(|number| link.shown.replace(number) != Some(number)) {
+                out.extend(rival_checkpoints(lattice).map(|chain| (peer, Message::Checkpoints(chain))));
             }
         }
         let is_pending = lattice.pending_checkpoints().next().is_some();
@@ -194,6 +192,13 @@ fn with_signature(lattice: &Lattice<impl BlockStore>, first: Checkpoint) -> Opti
         chain.push(next.find(|next| next.prev == hash && next.heads.len() <= Chain::FEW_HEADS)?);
     }
     Some(chain)
+}
+
+/// The checkpoints that prove an equivocation, each with those that lead from it to a signature. Three are enough.
+pub fn rival_checkpoints(lattice: &Lattice<impl BlockStore>) -> impl Iterator<Item = Vec<Checkpoint>> {
+    let numbers = lattice.equivocation().into_iter().flat_map(|number| number..=number + 1);
+    let rivals = numbers.flat_map(|number| lattice.checkpoints_numbered(number).take(2));
+    rivals.filter_map(|rival| with_signature(lattice, rival))
 }
 
 /// Asks a peer for the missing heads of the checkpoints that could count next.

@@ -29,7 +29,7 @@ use std::collections::BTreeSet;
 use admit::Admission;
 use announce::{Announcer, News};
 use checkpoints::Checkpoints;
-pub use checkpoints::MOST_HEADS;
+pub use checkpoints::{MOST_HEADS, rival_checkpoints};
 pub use compact::CompactRun;
 use fetch::Fetcher;
 use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, Ref};
