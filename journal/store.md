@@ -1,5 +1,7 @@
 # The store
 
+The log has since been divided into segments, and old ones are compacted: see [archive](archive.md).
+
 ## The problem
 A phone must hold six million blocks in 250 MB of heap and restart in two seconds. Their hashes alone are 192 MB.
 It must recover from a crash at any byte, and never believe a corrupt file.

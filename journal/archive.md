@@ -1,0 +1,91 @@
+# A full node for a month
+
+**The problem.** A full node never prunes. At the target load that is 120 million blocks in a month, of which the last 12
+million are not settled. Kept as they arrive, each with its signatures and a place in a checkpoint, they would take about 32 GB of disk and over a
+gigabyte of heap, and a start would replay them all. The limits were 4 GB of disk, 600 MB of heap, 1.5 GB written a day,
+and a start in 5 s. So a block may take 33 bytes, which is one more than its hash.
+[The disk format](../docs/disk-format.md) describes what was built.
+
+## Embedded stores
+We measured three, as the archive (block number to a row of 19 random bytes) and as its index (account and sequence
+number to block number). Each had 12 million entries, put in sorted batches of a million, with a cache of 64 MB and
+otherwise its default settings. fjall was given its bulk ingestion. The machine was busy, so trust the bytes more than the times.
+
+| Store | Archive: bytes a block | Look-up | Index: bytes a block | Written on day 3 | Look-up |
+|---|---|---|---|---|---|
+| SQLite (rusqlite 0.44) | 29.1 | 2.9 µs | 17.6 | 1,406 MB | 4.9 µs |
+| redb 5.0 | 31.5 | 4.7 µs | 44.7 | 2,020 MB | 9.5 µs |
+| fjall 3.1 | 27.4 | 166 µs | 23.1 | 170 MB | 3,095 µs |
+
+Each adds 8 to 12 bytes to a row, which is a gigabyte in a month. The best pair takes 45 bytes a block, or 4.8 GB before
+the unsettled days. A B-tree index is rewritten whole by every batch, since every account has new blocks. fjall's look-ups
+are so slow that we must have used it badly, but its bytes already ruled it out. Packing many rows into one value would save the
+overhead, and would leave the store nothing to do but find a page by its number. None runs on the simulation's disk as it is.
+
+So the archive is our own, and **has no index on disk.** Each block names the one before it, and every sixteenth winner
+stays on the heap. That is a quarter of a byte a block, and at most 15 reads.
+
+## Which hashes to store
+A hash can be recomputed from the one before it and the source's. We store it when that would take too many hashes. These
+are from a simulation of 2 million payments, 70% of them to one account in twenty. Even traffic differed by 0.2 bytes at most.
+
+| Limit for a send, and for a receive | Bytes of hashes a block | Hashes to recompute one, on average |
+|---|---|---|
+| Store every send's | 16 and more | about 1 |
+| 8 and 8 | 8.0 | 3.2 |
+| 16 and 16 | 6.3 | 6.2 |
+| 8 and 16 | 5.5 | 5.1 |
+| **12 and 24** | **4.7** | **7.5** |
+| 32 and 64 | 3.6 | 18.6 |
+
+The first row is arithmetic. A lower limit for sends wins, because two blocks build on a send and only one on a receive.
+
+## The other decisions
+These were weighed on paper.
+
+- **Two stages.** Three unsettled days as they arrive are 2.5 GB. So a segment is rewritten when it closes, without
+  superseded signatures, and again when it is settled. Both stages have one format and one piece of code.
+- **Numbers never change, and the archive holds no verdicts.** So gossip and the rule do not know of it, and a new ledger
+  key needs only a replay. What it costs is that nothing after a lost segment can be read.
+- **A snapshot of the whole lattice,** not of the settled state alone. That would be half the size, but each start would
+  replay 12 million unsettled blocks, and restoring it would be a second copy of the rule.
+- **A parity chunk for each file,** in the place of finding one flipped bit by its CRC. It is less code, and flash loses pages.
+- **Far-behind peers are served by checkpoints.** A bundle used to end at a moment when every head had its signature. An
+  archive has no such moments, since a block's checkpoint arrives three days after it.
+
+## The month
+`crates/node/examples/month` is one real `Device` on the real disk: 400,000 accounts, two million payments a day, a
+checkpoint each second, and settlement three days behind. Blocks, hashes, checkpoints and the ledger's signatures are real.
+Residents' keys and signatures are filler of the true size, and blocks are inserted directly, with no links and no verifying.
+Stalls get 70% of the payments, a quarter are claimed late, and a few bounce, are never claimed, or get a rival at a settled
+place. Each day every height, balance and settled balance is compared with plain accounts.
+
+(The figures of the month follow when its run has ended.)
+
+## What went wrong
+- We reckoned a settled block at 22 bytes, and worried about the disk. It is under 20, and it was the writes that had no room.
+- Segments were a million blocks at first. That wrote 1,556 MB on day 5, against 1,445 now.
+- The first start after a crash took 10.6 s on day 7. Leaving eviction until after the start, fetching accounts from memory
+  together, and giving restored chains room to grow halved that (`385ca08`).
+- Anchoring by a checkpoint's stored block numbers assumed that those blocks had been replayed. Compaction also numbers
+  heads that came after their checkpoint. The deterministic simulation found the panic in about one seed of a hundred.
+- A reconciliation kept a byte for every block ever held, and listed all that a peer lacked. Evicted blocks are now only counted.
+
+## How it is tested
+`store/tests/archive` compares every answer with a lattice in memory: after a power cut at each disk operation, on a full
+disk, and after each kind of damage to each file. The lattice's property test evicts and takes snapshots at random.
+Half of the deterministic simulation's seeds have segments of 2 to 31 blocks; 2,000 fresh seeds passed. `kestrel/tests/ledger/archive.rs`
+kills and damages real processes. `KESTREL_SEGMENT_BLOCKS=50 kestrel sim chaos` held, and so did `power-cuts`.
+But that took 518 s to settle after its peak, on an overloaded machine, and we did not run it without the archive to compare.
+
+## Known limits
+- **Damage that parity cannot repair loses every later segment too.** Peers give it all back, at about 3 bytes a block.
+  Witnessed blocks that no peer has are lost with it, as they are from a damaged log.
+- A start reads every file, to check it. On slow flash that alone would be over 5 s.
+- Without a snapshot, or after a new ledger key, the whole month is replayed in one go. We have not timed that.
+- A peer that is far behind needs a reconciliation for each million blocks, and its longest step is not sliced.
+  One that claims to have forked over 4 million archived blocks is refused, and so would an honest peer be that had.
+- A block that is not anchored when its segment settles keeps its hash and signature for good, and so a node whose blocks
+  settle far out of their order of arrival needs more disk. So does each receive that came before its send: about 170 bytes.
+- "Written" counts the bytes given to the file system. A sync rewrites the log's last page, which the month leaves out.
+- Only a full node was measured. The ledger archives too, but its database and the agency's audit still read all history.
