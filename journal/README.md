@@ -9,7 +9,7 @@ Figures are those of the day. [Time to agree](time-to-agree.md) has the latest f
 | | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
-| | [archive](archive.md) | Settled history takes under 20 bytes a block, and leaves the heap. A whole month, measured. |
+| | [archive](archive.md) | Settled history takes about 20 bytes a block, and leaves the heap. A whole month, measured. |
 | | [half-admitted](half-admitted.md) | A start finishes the bundle that a crash cut short. |
 | | [recall](recall.md) | A wallet listens for seconds after each start before it signs. |
 | | [ledger](ledger.md) | Prepare, commit, release; SQLite with a mirror, or PostgreSQL. |

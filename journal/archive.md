@@ -60,10 +60,46 @@ Residents' keys and signatures are filler of the true size, and blocks are inser
 Stalls get 70% of the payments, a quarter are claimed late, and a few bounce, are never claimed, or get a rival at a settled
 place. Each day every height, balance and settled balance is compared with plain accounts.
 
-(The figures of the month follow when its run has ended.)
+This is one run, with seed 7036, of the code of `d1be6e0`. The machine's load was 40 to 190 on 32 cores, and the run had
+a raised priority. Sizes are in MB. The heap includes the generator's own. Day 1 includes enrolment, and day 4 archives that.
+
+| Day | Blocks | Most on disk | Most heap | Written | Longest flush |
+|---|---|---|---|---|---|
+| 1 | 5.2 M | 802 | 130 | 1,784 | 0.28 s |
+| 3 | 13.2 M | 1,428 | 232 | 1,285 | 0.23 s |
+| 4 | 17.2 M | 1,599 | 311 | 1,621 | 0.46 s |
+| 5 | 21.2 M | 1,683 | 327 | 1,445 | 0.22 s |
+| 10 | 41.2 M | 2,077 | 348 | 1,483 | 0.37 s |
+| 20 | 81.2 M | 2,873 | 379 | 1,528 | 0.31 s |
+| 30 | 121.2 M | **3,692** | **412** | **1,577** | 0.40 s |
+
+The disk and the heap are within their limits. **The writes are not:** they pass 1.5 GB on day 15, and end 5% over. Of a
+late day's, about 830 MB are the log, 310 the first rewrite, 80 the second, and 340 three snapshots. A snapshot grows by
+1.4 MB a day, to 113. Taking half as many would write about 1,410 MB, and nearly double the start after a crash. We kept the start.
+
+The same folder was then checked with `d7b8ae7`, at a load of 65 to 115. The crash is at the worst moment, just before a snapshot.
+
+| Start | Files cached | Not cached |
+|---|---|---|
+| After a clean stop, which took 1.7 s | 1.7 s | 4.7 s |
+| After a crash | **6.2 s** | **11.5 s** |
+
+So **the start after a crash misses its limit.** Most of it is the replay of 1.3 million blocks and as many anchors.
+
+| Task | Takes |
+|---|---|
+| Find one of 7,111 sampled payments by its id, rebuild it, hash it and find its claim | 68 µs |
+| Read 4 million archived blocks in order, as a dump does | 6.2 µs each |
+| Serve a peer that is a month behind its first 1,048,592 blocks, which it verified and settled | 3.46 MB, after 0.42 MB to reconcile |
+
+That bundle kept the node busy for 40 s, and **one step of its reconciliation held the node for 10.7 s.** We believe that
+is recomputing an old hash for each of 400,000 accounts, but have not profiled it. Copying went in slices of at most 0.14 s, and the
+bundle's sketch took 2.6 s in one. The whole month would take over a hundred such bundles, and we did not send them all.
+With 100,000 accounts and 12 million blocks, four in a row each took 7 to 10 s, with steps of up to 2.1 s, and an old fork
+and a second claim of an old send were judged in 66 µs.
 
 ## What went wrong
-- We reckoned a settled block at 22 bytes, and worried about the disk. It is under 20, and it was the writes that had no room.
+- We reckoned a settled block at 22 bytes, and worried about the disk. It is 20, and it was the writes that had no room.
 - Segments were a million blocks at first. That wrote 1,556 MB on day 5, against 1,445 now.
 - The first start after a crash took 10.6 s on day 7. Leaving eviction until after the start, fetching accounts from memory
   together, and giving restored chains room to grow halved that (`385ca08`).
