@@ -18,6 +18,8 @@ pub(super) struct Light<F> {
     unwritten: Vec<Record>,
     /// Whether a block has been signed since the wallet log was last synced.
     has_signed: bool,
+    /// The owner's revision when her history was last made durable for her page.
+    kept_revision: Option<u64>,
 }
 
 impl<D: Disk> Device<D> {
@@ -30,13 +32,29 @@ impl<D: Disk> Device<D> {
         let (log, records) = RecordLog::open(&mut self.disk, format!("light-{address}.log"))?;
         let wallet =
             LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
-        self.light = Some(Light { wallet, log, wallet_log, unwritten: Vec::new(), has_signed: false });
+        self.light =
+            Some(Light { wallet, log, wallet_log, unwritten: Vec::new(), has_signed: false, kept_revision: None });
         Ok(())
     }
 
     /// The light wallet, if it is one.
     pub fn light_wallet(&self) -> Option<&LightWallet> {
         self.light.as_ref().map(|light| &light.wallet)
+    }
+
+    /// Brings a light wallet's history up to date, and makes it durable with its evidence. Says whether that worked.
+    pub fn keep_history(&mut self) -> bool {
+        let Some(light) = &mut self.light else { return self.keep_all() };
+        light.wallet.review();
+        let revision = Some(light.wallet.owner().revision());
+        if light.kept_revision != revision && self.failure.is_none() {
+            self.sleep.has_news = true;
+            self.failure = self.sync_light().err();
+            if self.failure.is_none() && self.light().unwritten.is_empty() {
+                self.light().kept_revision = revision;
+            }
+        }
+        self.light().kept_revision == revision
     }
 
     pub(super) fn pay_light(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {

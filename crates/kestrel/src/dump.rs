@@ -1,14 +1,19 @@
 //! `kestrel dump`: every block of a stopped node, as CSV.
 
+use std::collections::BTreeMap;
 use std::io::{BufWriter, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result};
-use kestrel_lattice::{Acct, BlockId, BlockStore, Body, Lattice, MemoryStore, Ref};
+use anyhow::{Context, Result, bail};
+use kestrel_lattice::{
+    Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Ref,
+};
 use kestrel_ledger::{DatabaseError, Settings};
-use kestrel_store::{Folder, Log};
+use kestrel_light::Record;
+use kestrel_proof::{Judgement, PartialLattice, Prover};
+use kestrel_store::{Disk, Folder, Log, RecordLog};
 
-pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
+pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
     let mut folder = Folder::lock(data).with_context(|| data.display().to_string())?;
     let logged = Log::inspect(&mut folder).map(|(network, log)| {
         if log.dropped() > 0 {
@@ -18,7 +23,19 @@ pub fn run(data: &Path, database: Option<&str>) -> Result<()> {
     });
     let mut database = match crate::ledger::read(Some(data), database) {
         Err(DatabaseError::Missing(_)) if database.is_none() => {
-            return print(&logged.with_context(|| data.display().to_string())?);
+            let logged = logged.with_context(|| data.display().to_string())?;
+            let owner_of = |name: &String| name.strip_prefix("light-")?.strip_suffix(".log")?.parse().ok();
+            let owners: Vec<Address> = folder.names()?.iter().filter_map(owner_of).collect();
+            // A light wallet's lattice has only its owner's `open`.
+            return match owners[..] {
+                [owner] if light || logged.len() <= 1 => print_light(&mut folder, logged.network(), owner),
+                _ if light => bail!("{} has {} light wallets' logs, and not one", data.display(), owners.len()),
+                [] => print(&logged),
+                _ => {
+                    eprintln!("kestrel: this is the full node's log; with --light you get the light wallet's");
+                    print(&logged)
+                }
+            };
         }
         database => database?,
     };
@@ -49,13 +66,36 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     // An address's checksum is slow to compute, and each is printed many times.
     let names: Vec<String> = (0..lattice.store().addresses()).map(|n| lattice.address(Acct(n)).to_string()).collect();
     let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());
+    let rows = (0..).map(Ref).zip(anchors).map(|(at, anchor)| {
+        let BlockStatus { verdict, is_final } = lattice.status(at);
+        (lattice.id(at), lattice.block(at), anchor, Judgement { verdict, is_final, moved: lattice.moved(at) })
+    });
+    write(rows, name)
+}
+
+/// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` is always empty.
+fn print_light(folder: &mut Folder, network: &Network, owner: Address) -> Result<()> {
+    let (mut held, mut entries) = (PartialLattice::new(network.clone(), Some(owner)), BTreeMap::new());
+    for record in RecordLog::open(folder, format!("light-{owner}.log"))?.1 {
+        match record {
+            Record::Evidence(evidence) => _ = held.insert(&evidence),
+            Record::Entry(send, entry) => _ = entries.insert(send, entry.judgement),
+            _ => {}
+        }
+    }
+    let ids = held.addresses().flat_map(|account| held.blocks_of(account)).map(|(id, _)| id);
+    let judge = |id| entries.get(&id).copied().unwrap_or_else(|| held.judge_block(&id));
+    write(ids.filter_map(|id| Some((id, held.block(&id)?, 0, judge(id)))), |address| address.to_string())
+}
+
+/// Each row is a block, the number of the checkpoint that anchored it or 0, and its verdict.
+fn write(rows: impl Iterator<Item = (BlockId, Block, u32, Judgement)>, name: impl Fn(Address) -> String) -> Result<()> {
     let text =
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
     writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved")?;
-    for (at, anchor) in (0..).map(Ref).zip(anchors) {
-        let (id, block, status) = (lattice.id(at), lattice.block(at), lattice.status(at));
+    for (id, block, anchor, Judgement { verdict, is_final, moved }) in rows {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
@@ -64,12 +104,10 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
         };
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
-        let (account, seq, is_final) = (name(block.account), block.seq, u8::from(status.is_final));
+        let (account, seq, is_final) = (name(block.account), block.seq, u8::from(is_final));
         writeln!(
             out,
-            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{},{is_final},{}",
-            status.verdict,
-            lattice.moved(at)
+            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved}"
         )?;
     }
     Ok(out.flush()?)

@@ -76,6 +76,9 @@ enum Command {
         /// If it is a ledger whose database is in PostgreSQL, their URL
         #[arg(long, value_name = "URL")]
         database: Option<String>,
+        /// Print the light wallet's blocks, though a full node has run in the folder too
+        #[arg(long, conflicts_with = "database")]
+        light: bool,
     },
     /// Print the text of the QR code in a picture, for the wallet's page
     #[command(name = kestrel_web::wallet::scan::COMMAND, hide = true)]
@@ -115,7 +118,7 @@ fn run(command: Command) -> Result<()> {
         Command::Postings(database) => ledger::postings(&database),
         Command::Sim(args) => sim::run(args),
         Command::Forge(args) => forge::run(&args),
-        Command::Dump { data, database } => dump::run(&data, database.as_deref()),
+        Command::Dump { data, database, light } => dump::run(&data, database.as_deref(), light),
     }
 }
 

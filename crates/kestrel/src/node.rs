@@ -57,6 +57,10 @@ pub fn run(Args { device, peer, ledger, discover, light }: Args) -> Result<()> {
     let config = Options { discover, light, ..device.config([peer, ledger].concat())? };
     ensure!(config.identity.enrolment.is_some(), "that key is not enrolled: a kiosk must enrol it first");
     let has_console = is_gateway || config.identity.is_registrar(&config.network);
+    ensure!(
+        !(light && has_console),
+        "the agency, a kiosk or a gateway cannot be a light wallet, because its work needs every block: leave out --light"
+    );
 
     let node = Node::start(&config)?;
     let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());

@@ -45,6 +45,8 @@ pub enum Record {
     Handover(Checkpoint),
     /// The ledger has signed this number twice, as these checkpoints prove.
     Equivocation(u64, Vec<Checkpoint>),
+    /// What flips took from the owner in the payments that she has forgotten.
+    ForgottenLosses(u64),
 }
 
 pub(crate) struct Holdings {

@@ -45,6 +45,10 @@ pub struct Owner {
     /// The others, by number.
     closed: BTreeMap<u64, BlockId>,
     next_number: u64,
+    /// Grows when an entry changes.
+    revision: u64,
+    /// What flips took from her in the payments that she has forgotten.
+    pub(crate) forgotten_losses: u64,
     /// She remembers every claim that she has signed beyond the leaf of this root.
     pub(crate) remembers_since: u64,
     /// Her last block, as of the last review.
@@ -55,7 +59,21 @@ impl Owner {
     pub(crate) fn new(key: SecretKey, open_id: BlockId) -> Self {
         let (orders, made, unsaved, entries, open, closed) = Default::default();
         let (address, head) = (open_id.account, open_id);
-        Self { key, address, orders, made, unsaved, entries, open, closed, next_number: 0, remembers_since: 0, head }
+        Self {
+            key,
+            address,
+            orders,
+            made,
+            unsaved,
+            entries,
+            open,
+            closed,
+            next_number: 0,
+            revision: 0,
+            forgotten_losses: 0,
+            remembers_since: 0,
+            head,
+        }
     }
 
     /// Her address.
@@ -71,6 +89,16 @@ impl Owner {
     /// All that are remembered, by id.
     pub fn entries(&self) -> impl Iterator<Item = (&BlockId, &Entry)> {
         self.entries.iter()
+    }
+
+    /// The number that the next entry will get.
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    /// Grows when an entry changes.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     /// Those that can still change.
@@ -124,24 +152,27 @@ impl Owner {
         }
     }
 
-    /// The sends that she should claim now. A known cheat's money is left until it is final.
+    /// Whether she can be sure that she has not claimed this send, given that she knows of no claim.
+    pub(crate) fn is_unclaimed(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        let listed = held.leaves(&self.address).next().map(|proof| proof.leaf.unclaimed.get(&Leaf::key_of_send(send)));
+        matches!(listed, Some(Lookup::Present(_))) || self.is_fresh(held, send)
+    }
+
+    /// Whether she should claim this send now. A known cheat's money is left until it is final.
+    pub(crate) fn should_claim(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
+        entry.payment.is_some_and(|payment| payment.to == self.address)
+            && entry.claim.is_none()
+            && entry.judgement.moved > 0
+            && (entry.judgement.is_final || !held.is_cheat(&send.account))
+            && self.is_unclaimed(held, send)
+    }
+
+    /// The sends that she should claim now, in order of arrival.
     pub(crate) fn claimable(&self, held: &PartialLattice) -> Vec<BlockId> {
-        let leaf = held.leaves(&self.address).next().map(|proof| &proof.leaf);
-        let is_listed =
-            |send| leaf.is_some_and(|it| matches!(it.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_)));
-        let is_due = |(send, entry): &(&BlockId, &Entry)| {
-            entry.payment.is_some_and(|payment| payment.to == self.address)
-                && entry.claim.is_none()
-                && entry.judgement.moved > 0
-                && (entry.judgement.is_final || !held.is_cheat(&send.account))
-        };
-        let mut due: Vec<_> = self.open_entries().filter(is_due).collect();
+        let mut due: Vec<_> =
+            self.open_entries().filter(|(send, entry)| self.should_claim(held, send, entry)).collect();
         due.sort_by_key(|(_, entry)| entry.number);
-        due.into_iter()
-            .map(|(send, _)| send)
-            .filter(|send| is_listed(send) || self.is_fresh(held, send))
-            .copied()
-            .collect()
+        due.into_iter().map(|(send, _)| *send).collect()
     }
 
     /// Proposes a receive of one of those.
@@ -193,6 +224,7 @@ impl Owner {
     /// Takes back an entry that was kept.
     pub(crate) fn restore(&mut self, send: BlockId, entry: Entry) {
         self.next_number = self.next_number.max(entry.number + 1);
+        self.revision += 1;
         self.entries.insert(send, entry);
         if entry.closed_at.is_none() {
             self.open.insert(send);
@@ -204,6 +236,8 @@ impl Owner {
             && let Some(oldest) = self.closed.pop_first().and_then(|(_, send)| self.entries.remove(&send))
         {
             self.remembers_since = self.remembers_since.max(oldest.claim.and(oldest.closed_at).unwrap_or(0));
+            let lost = oldest.relied_on.saturating_sub(oldest.judgement.moved);
+            self.forgotten_losses = self.forgotten_losses.saturating_add(lost);
         }
     }
 
@@ -265,7 +299,9 @@ impl Owner {
             Some(_) if is_incoming && claim.is_none() => held.judge_unclaimed(send, self.is_fresh(held, send)),
             _ => held.judge_payment(&payment.map_or(self.address, |payment| payment.to), send),
         };
-        let is_trusted = is_incoming && (claim.is_some() || !held.is_cheat(&send.account));
+        // An old payment that is shown to her again must not use up her limit.
+        let is_new = || !held.is_cheat(&send.account) && self.is_unclaimed(held, send);
+        let is_trusted = is_incoming && (claim.is_some() || judgement.moved > old.relied_on && is_new());
         let relied_on = old.relied_on.max(if is_trusted { judgement.moved } else { 0 });
 
         // A payment to her is over once her leaf has taken in her claim, or shows that there is nothing to claim.

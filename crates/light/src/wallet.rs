@@ -167,9 +167,30 @@ impl LightWallet {
         (promised.fold(proved, |left, payment| left.saturating_sub(payment.amount.cents())), settled)
     }
 
-    /// Whether a full node has lately confirmed that it holds this block, and nothing that beats it.
+    /// Whether a full node has lately confirmed that it holds this block, and no rival of it. The signer's own word does
+    /// not count, and one liar cannot speak for the other full nodes in range.
     pub fn is_checked(&self, id: &BlockId) -> bool {
-        self.exchange.peers().any(|(peer, ..)| self.confirms(peer, id))
+        let vouches = |peer| self.confirms(peer, id) && !self.exchange.hints_at_fork(self.held(), peer, &id.account);
+        let mut checkers = self.checkers(id.account);
+        checkers.clone().any(|(peer, _)| vouches(peer))
+            && checkers.all(|(peer, distance)| distance > 0 || vouches(peer))
+    }
+
+    /// The neighbours through which a full node can check this account's blocks, with their distances from one.
+    pub(crate) fn checkers(&self, account: Address) -> impl Iterator<Item = (Peer, u8)> + Clone {
+        let others = self.exchange.peers().filter(move |(_, address, _)| *address != account);
+        let others = others.filter_map(|(peer, _, hello)| Some((peer, hello.distance?)));
+        others.filter(|(peer, _)| self.direction(*peer) == Some(Direction::Up))
+    }
+
+    /// Whether it has heard, since its start, what its neighbours hold of the owner's chain.
+    pub(crate) fn has_recalled(&self) -> bool {
+        self.recall.is_done
+    }
+
+    /// Whether one of the owner's sends waits for its money. She cannot pay until that is decided.
+    pub fn has_waiting_send(&self) -> bool {
+        self.held().balance_after(&self.owner.head).2
     }
 
     /// Whether it can sign now without a risk of forking that it could have known of.
@@ -387,6 +408,7 @@ impl LightWallet {
             records.extend(self.recall.is_restored.then_some(Record::Restored));
             records.push(Record::Memory(self.owner.head, self.owner.remembers_since));
             records.push(Record::Neighbours(self.recall.neighbours.clone()));
+            records.push(Record::ForgottenLosses(self.owner.forgotten_losses));
             self.records.clear();
             self.wants.forget_pages();
             self.exchange.update_cheats(&self.holdings.held);
@@ -405,6 +427,7 @@ impl LightWallet {
             Record::Memory(head, since) => {
                 (self.owner.head, self.owner.remembers_since) = (head, since.max(self.owner.remembers_since))
             }
+            Record::ForgottenLosses(cents) => self.owner.forgotten_losses = cents,
             Record::Neighbours(neighbours) => self.recall.neighbours = neighbours,
             Record::Handover(carrier) => {
                 self.holdings.held.follow(self.held().network().with_handover(Some(&carrier)));
@@ -435,7 +458,8 @@ impl LightWallet {
         (self.root, self.has_changed) = (newest, true);
     }
 
-    fn review(&mut self) {
+    /// Brings the owner's history up to date with the evidence.
+    pub fn review(&mut self) {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }

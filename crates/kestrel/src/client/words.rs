@@ -40,6 +40,13 @@ pub(super) fn history(payments: &Value) -> String {
             "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
             stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
             stage if payment["origin"] == "cheat" => format!("{stage}, but its money comes from a known cheat"),
+            stage if payment["check"] == "maybe-claimed" => {
+                format!("{stage}, but it may be an old payment shown again")
+            }
+            stage if payment["check"] == "outdated" => {
+                format!("{stage}, but its proof is old and no full node has checked it")
+            }
+            stage if payment["check"] == "unchecked" => format!("{stage}, and no full node has checked it"),
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
@@ -57,18 +64,31 @@ pub(super) fn status(status: &Value) -> String {
             format!("lacks blocks for checkpoint {}, so nothing more is final here", status["uncounted_checkpoint"])
         }
         Some(settlement) => format!("ledger, {settlement}"),
+        None if status["light"].is_object() && status["caught_up"] != true => {
+            "restoring; it signs nothing until a full node has told it of its account".into()
+        }
         None if status["caught_up"] != true && status["may_sign"] == true => "far behind its neighbours".into(),
         None if status["caught_up"] != true => "catching up; it signs nothing until it has".into(),
         None if status["may_sign"] != true => "may not sign until another device confirms its last block".into(),
         None => String::from("ready"),
     };
     let blocks = format!("{} ({} provisional, {} waiting)", status["blocks"], status["provisional"], status["waiting"]);
+    let (kind, progress) = match (status["light"].is_object(), status["light"]["distance"].as_u64()) {
+        (false, _) => ("full node".into(), ("checkpoint", status["checkpoint"].to_string())),
+        (true, distance) => {
+            let reach = distance
+                .map_or("no full node in reach".into(), |links| format!("a full node in reach, at distance {links}"));
+            let root = status["state_root"].as_u64().map_or("none yet".into(), |number| number.to_string());
+            (format!("light wallet, with {reach}"), ("state root", root))
+        }
+    };
     let lines = [
         ("address", text(&status["address"]).into()),
+        ("kind", kind),
         ("state", state),
         ("peers", status["peers"].to_string()),
         ("blocks", blocks),
-        ("checkpoint", status["checkpoint"].to_string()),
+        progress,
     ];
     let awaited = list(&status["awaited_gateways"]).map(|gateway| ("waits for", text(gateway).into()));
     let sends = status["waiting_sends"].as_u64().filter(|sends| *sends > 0);

@@ -14,6 +14,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Registry, Unit};
 use utoipa_axum::router::OpenApiRouter;
 
+use super::reports::Counts;
 use super::{Problem, Site};
 use crate::{Handle, SettlementState};
 
@@ -39,13 +40,14 @@ async fn time(State(timings): State<Timings>, route: MatchedPath, request: Reque
 
 async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<impl IntoResponse, Problem> {
     let gauges = handle.with(|device| {
-        let lattice = device.lattice();
+        let (lattice, light, counts) = (device.lattice(), device.light_wallet(), Counts::of(device));
         let of_node = [
-            ("blocks", "Blocks held, checkpoints aside", i64::from(lattice.len())),
-            ("provisional_blocks", "Blocks that are not final", lattice.provisional().into()),
-            ("waiting_blocks", "Blocks that cannot be decided until more arrive", lattice.waiting().len() as i64),
-            ("known_cheats", "Accounts that are proved to have cheated", lattice.cheats().len() as i64),
-            ("checkpoint", "The number of the last checkpoint that counts", lattice.last_checkpoint().0 as i64),
+            ("blocks", "Blocks held, checkpoints aside", i64::from(counts.blocks)),
+            ("provisional_blocks", "Blocks that are not final", counts.provisional.into()),
+            ("waiting_blocks", "Blocks that cannot be decided until more arrive", counts.waiting as i64),
+            ("known_cheats", "Accounts that are proved to have cheated", counts.cheats as i64),
+            ("light", "1 on a light wallet", light.is_some().into()),
+            ("state_root", "The number of the newest state root", device.state_root().map_or(0, |it| it.number as i64)),
             ("peers", "Links that are up", device.peers().len() as i64),
             ("older_peers", "Peers too old to link to", device.incompatible_peers().older as i64),
             ("newer_peers", "Peers that this node is too old to link to", device.incompatible_peers().newer as i64),
@@ -60,6 +62,17 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             ("storage_full", "1 while the log cannot be written", device.is_storage_full().into()),
             ("equivocation", "1 if the ledger has signed one number twice", device.equivocation().is_some().into()),
         ];
+        let of_kind = match light {
+            None => vec![(
+                "checkpoint",
+                "The number of the last checkpoint that counts",
+                lattice.last_checkpoint().0 as i64,
+            )],
+            Some(light) => vec![
+                ("full_node_in_reach", "1 while there is a path to a full node", light.distance().is_some().into()),
+                ("witnessed_payers", "Payers whose blocks it keeps as a witness", light.witnessed() as i64),
+            ],
+        };
         let of_ledger = device.settlement().map(|report| {
             [
                 ("signing", "1 while the ledger signs", (report.state == SettlementState::Signing).into()),
@@ -68,7 +81,7 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
                 ("longest_wait_seconds", "How long the oldest of those has", report.longest_wait.as_secs() as i64),
             ]
         });
-        of_node.into_iter().chain(of_ledger.into_iter().flatten())
+        of_node.into_iter().chain(of_kind).chain(of_ledger.into_iter().flatten())
     });
     let mut registry = Registry::with_prefix("kestrel");
     for (name, help, value) in gauges.await? {

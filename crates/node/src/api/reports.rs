@@ -6,12 +6,13 @@ use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use kestrel_lattice::{Address, BlockStore, Verdict};
-use kestrel_proof::{Judgement, Prover};
+use kestrel_proof::Prover;
+use kestrel_store::Folder;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Problem;
-use crate::Handle;
+use crate::{Device, Handle};
 
 #[derive(Serialize, ToSchema)]
 pub struct Status {
@@ -112,27 +113,46 @@ pub struct Account {
     cheat: bool,
 }
 
+/// How much a device holds. A light wallet judges only its owner's payments, so it counts only those as provisional
+/// or waiting.
+pub(super) struct Counts {
+    pub blocks: u32,
+    pub provisional: u32,
+    pub waiting: usize,
+    pub cheats: usize,
+}
+
+impl Counts {
+    pub fn of(device: &Device<Folder>) -> Self {
+        let Some(light) = device.light_wallet() else {
+            let lattice = device.lattice();
+            let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
+            return Self { blocks: lattice.len(), provisional: lattice.provisional(), waiting, cheats };
+        };
+        let open = light.owner().open_entries().map(|(_, entry)| entry.judgement);
+        Self {
+            blocks: light.held().blocks() as u32,
+            provisional: open.clone().filter(|it| !it.is_final).count() as u32,
+            waiting: open.filter(|it| it.verdict == Verdict::Waiting).count(),
+            cheats: light.held().cheats().len(),
+        }
+    }
+}
+
 /// What this node holds
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Cheap to poll", body = Status)))]
 pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
     let status = handle.with(|device| {
         let (lattice, light) = (device.lattice(), device.light_wallet());
-        let open =
-            light.map(|light| light.owner().open_entries().map(|(_, entry)| entry.judgement).collect::<Vec<_>>());
-        let count =
-            |is_counted: fn(&&Judgement) -> bool| open.as_ref().map(|open| open.iter().filter(is_counted).count());
+        let counts = Counts::of(device);
         Status {
-            light: light.map(|it| Light {
-                distance: it.distance(),
-                witnessed: it.witnessed(),
-                cheats: it.held().cheats().len(),
-            }),
+            light: light.map(|it| Light { distance: it.distance(), witnessed: it.witnessed(), cheats: counts.cheats }),
             state_root: device.state_root().map(|root| root.number),
             false_state_root: device.false_state_root(),
             address: device.identity().address().to_string(),
-            blocks: light.map_or(lattice.len(), |light| light.held().blocks() as u32),
-            provisional: count(|it| !it.is_final).map_or(lattice.provisional(), |count| count as u32),
-            waiting: count(|it| it.verdict == Verdict::Waiting).unwrap_or(lattice.waiting().len()),
+            blocks: counts.blocks,
+            provisional: counts.provisional,
+            waiting: counts.waiting,
             digest: lattice.digest().to_string(),
             checkpoint: lattice.last_checkpoint().0,
             log_bytes: lattice.store().size(),

@@ -90,6 +90,29 @@ impl PartialLattice {
         }
     }
 
+    /// Whether this is a receive of a send that its account is known to have received before.
+    pub fn is_second_receive(&self, id: &BlockId) -> bool {
+        let Some((held, prev)) = self.held(id).zip(self.prev(id)) else { return false };
+        matches!(&held.body, Body::Receive { source } if self.is_repeat(id, source, self.after(&prev).base))
+    }
+
+    /// The verdict on a held block of any kind.
+    pub fn judge_block(&self, id: &BlockId) -> Judgement {
+        let (judged, is_anchored) = (self.judge_payment(&id.account, id), self.is_anchored(id));
+        match self.held(id).map(|held| &held.body) {
+            _ if judged.verdict == Verdict::Lost => judged,
+            Some(Body::Receive { .. }) if self.is_second_receive(id) => {
+                Judgement::of(Outcome::nothing(Verdict::BadSource), is_anchored)
+            }
+            Some(Body::Receive { source }) => {
+                let is_final = is_anchored && self.judge_payment(&id.account, source).is_final;
+                Judgement::of(self.solve(|| self.claim_step(&id.account, source)), is_final)
+            }
+            Some(Body::Mint { amount }) => Judgement::of(Outcome::of_send(*amount, amount.cents().into()), is_anchored),
+            _ => judged,
+        }
+    }
+
     /// The money that an account is proved to have after this block, and whether more may come or a send is waiting.
     pub fn balance_after(&self, id: &BlockId) -> (u64, bool, bool) {
         let after = self.after(id);

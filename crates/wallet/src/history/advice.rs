@@ -18,6 +18,21 @@ pub enum Advice {
     Refuse,
 }
 
+/// What a light wallet can say of whether a payment replays an old state. A full node sees that for itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    /// A full node holds all the provisional sends that it rests on, and nothing that beats them.
+    Passed,
+    /// A full node is in reach, and has not had long to answer.
+    Pending,
+    /// No full node has said so, but the proof is about as new as the newest state root.
+    Unchecked,
+    /// No full node has said so, and the proof is much older than that.
+    Outdated,
+    /// The owner cannot tell it from an old payment that she has claimed already.
+    MaybeClaimed,
+}
+
 /// What bears on the answer, beside the payment itself.
 #[derive(Debug, Clone, Copy)]
 pub struct AdviceContext {
@@ -33,15 +48,18 @@ pub struct AdviceContext {
 
 impl AdviceContext {
     /// `origin` is that of the payment's money. The answer is never [`Advice::Accept`] for want of knowing better.
-    pub fn advise(&self, payment: &State, origin: Origin) -> Advice {
+    pub fn advise(&self, payment: &State, origin: Origin, check: Check) -> Advice {
         match payment.stage() {
             Stage::Rejected => Advice::Refuse,
-            _ if self.equivocation => Advice::Risky,
+            _ if self.equivocation || check == Check::MaybeClaimed => Advice::Risky,
+            Stage::Final if check == Check::Pending => Advice::Wait,
             Stage::Final => Advice::Accept,
             _ if payment.payer_cheated || origin == Origin::Cheat => Advice::Risky,
             Stage::Sending => Advice::Wait,
             _ if payment.status.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
-            _ if origin == Origin::Untraced || self.at_risk > self.limit => Advice::Risky,
+            _ if self.at_risk > self.limit => Advice::Risky,
+            _ if check == Check::Pending => Advice::Wait,
+            _ if origin == Origin::Untraced || check == Check::Outdated => Advice::Risky,
             Stage::Saved | Stage::Provisional => Advice::Accept,
         }
     }

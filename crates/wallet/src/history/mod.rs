@@ -1,20 +1,17 @@
 //! One account's payments as its owner sees them: those it made, and those made to it, claimed or not.
 //!
-//! The lattice has no index by payee, and a phone that nobody looks at should not pay for one. So a [`History`] is
-//! built on demand, a slice at a time, from her own chain and the sends that nobody has claimed. Afterwards it looks
-//! only at new blocks and at payments that can still change.
+//! A [`History`] orders them, sums them and notes what has changed. It is the same on both kinds of device. A
+//! [`FullHistory`] fills one from a lattice, and a light wallet fills one from what it remembers.
 
 mod advice;
 mod backlog;
+mod full;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-pub use advice::{Advice, AdviceContext};
-use backlog::Backlog;
-use kestrel_lattice::{Acct, BlockStatus, BlockStore, Lattice, LocalBody, Ref, Verdict};
-
-use crate::Wallet;
-use crate::inbox::should_claim;
+pub use advice::{Advice, AdviceContext, Check};
+pub use full::FullHistory;
+use kestrel_lattice::{BlockStatus, Verdict};
 
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,15 +71,11 @@ impl State {
 /// One payment.
 #[derive(Debug, Clone, Copy)]
 pub struct Entry {
-    /// Its send, or mint.
-    pub at: Ref,
     /// Where it falls in the owner's own chain: the sequence number of her send or her receive, or until she claims
     /// it, of her last block when it arrived. That is the same on a restored phone, and trusts nobody's clock.
     pub turn: u32,
     /// Which way it goes.
     pub direction: Direction,
-    /// The account at its other end.
-    pub other: Acct,
     /// How much.
     pub cents: u64,
     /// How it stood at the last review.
@@ -93,6 +86,18 @@ pub struct Entry {
     pub changed: u64,
     /// The version at which it last went from applied to rejected or back, or 0.
     pub flipped: u64,
+}
+
+/// What a device sees of one payment now.
+pub struct Observation {
+    /// How it stands.
+    pub state: State,
+    /// See [`Entry::turn`].
+    pub turn: u32,
+    /// For a payment to the owner, how much of it she has had reason to count on. The history keeps the most.
+    pub relied_on: u64,
+    /// Whether the wallet is about to claim it.
+    pub is_due: bool,
 }
 
 /// The owner's money, in cents.
@@ -113,16 +118,9 @@ pub struct Money {
 }
 
 /// One account's payments, each with a number that counts them in order of arrival.
+#[derive(Default)]
 pub struct History {
-    account: Acct,
-    /// Those of the blocks held at the first look that concern her, until they have been looked at.
-    backlog: Backlog,
-    /// Every other block below this has been looked at. None before the first look.
-    scanned: Option<u32>,
-    /// The owner's highest sequence number among them.
-    height: u32,
-    /// In order of arrival.
-    entries: Vec<Entry>,
+    entries: BTreeMap<u32, Entry>,
     /// The turn and the number of each.
     order: BTreeSet<(u32, u32)>,
     /// The numbers of those that can still change.
@@ -130,8 +128,6 @@ pub struct History {
     money: Money,
     /// What was lost in the payments that are not among those.
     lost_in_closed: u64,
-    /// [`Lattice::resets`]. After a new ledger key, even a final payment may have changed.
-    resets: u32,
     version: u64,
 }
 
@@ -139,88 +135,38 @@ impl History {
     /// Comes after every payment, for [`History::before`].
     pub const END: (u32, u32) = (u32::MAX, u32::MAX);
 
-    /// A history that has looked at no block yet.
-    pub fn new(account: Acct) -> Self {
-        let (entries, order, unsettled) = Default::default();
-        let (backlog, money) = Default::default();
-        Self {
-            account,
-            backlog,
-            scanned: None,
-            height: 0,
-            entries,
-            order,
-            unsettled,
-            money,
-            lost_in_closed: 0,
-            resets: 0,
-            version: 0,
-        }
+    /// Lists a payment under a new number. [`History::review`] is then due.
+    pub fn add(&mut self, number: u32, turn: u32, direction: Direction, cents: u64, status: BlockStatus) {
+        let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
+        let changed = self.version + 1;
+        self.unsettled.push(number);
+        self.order.insert((turn, number));
+        self.entries.insert(number, Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0 });
     }
 
-    /// Looks at up to `most` more blocks, and says whether that was all of them. Then [`History::review`] is due.
-    pub fn scan(&mut self, lattice: &Lattice<impl BlockStore>, most: u32) -> bool {
-        let from = *self.scanned.get_or_insert(lattice.len());
-        if let Some(slice) = self.backlog.next_slice(lattice, self.account, from, most) {
-            self.add(lattice, slice);
-            return false;
+    /// Drops the payments that are not to be kept, and has the next review look at all the others, the final ones too.
+    /// `lost_elsewhere` is what was lost in all the payments that it does not list.
+    pub fn reopen(&mut self, keeps: impl Fn(u32) -> bool, lost_elsewhere: u64) {
+        for (number, entry) in self.entries.extract_if(.., |number, _| !keeps(*number)) {
+            self.order.remove(&(entry.turn, number));
         }
-        let end = lattice.len().min(from.saturating_add(most));
-        self.add(lattice, lattice.refs(from..end));
-        self.scanned = Some(end);
-        end == lattice.len()
+        (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), lost_elsewhere);
     }
 
-    /// Lists those of these blocks that are her payments. They come in order of arrival.
-    fn add(&mut self, lattice: &Lattice<impl BlockStore>, blocks: impl IntoIterator<Item = Ref>) {
-        for at in blocks {
-            let record = lattice.fields(at);
-            let is_own = record.account == self.account;
-            self.height = self.height.max(if is_own { record.seq } else { 0 });
-            let (direction, other, amount, turn) = match record.body {
-                LocalBody::Send { to, amount, .. } if is_own => (Direction::Out, to, amount, record.seq),
-                LocalBody::Mint { amount } if is_own => (Direction::Mint, self.account, amount, record.seq),
-                LocalBody::Send { to, amount, .. } if to == self.account => {
-                    (Direction::In, record.account, amount, self.height)
-                }
-                _ => continue,
-            };
-            let status = lattice.status(at);
-            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
-            let (number, changed, cents) = (self.entries.len() as u32, self.version + 1, amount.cents());
-            self.unsettled.push(number);
-            self.order.insert((turn, number));
-            self.entries.push(Entry { at, turn, direction, other, cents, state, relied_on: 0, changed, flipped: 0 });
-        }
-    }
-
-    /// Brings the payments that can change up to date. Blocks below `durable` are on this device's disk.
-    pub fn review(&mut self, lattice: &Lattice<impl BlockStore>, durable: u32, wallet: &Wallet) {
-        if std::mem::replace(&mut self.resets, lattice.resets()) != lattice.resets() {
-            (self.unsettled, self.lost_in_closed) = ((0..self.entries.len() as u32).collect(), 0);
-        }
+    /// Brings the payments that can change up to date, and with them the parts of the owner's balance.
+    pub fn review(&mut self, balance: u64, mut observe: impl FnMut(u32, &Entry) -> Observation) {
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
-            let entry = &mut self.entries[*number as usize];
-            let claim = lattice.claim(entry.at);
-            let state = entry.observe(lattice, claim, durable, wallet);
-            if entry.direction == Direction::In {
-                // Nearly every payment is fully relied on after its first review, and is then not read again.
-                if let Some(claim) = claim.filter(|_| !entry.state.claimed || entry.relied_on < entry.cents) {
-                    self.order.remove(&(entry.turn, *number));
-                    entry.turn = lattice.record(claim).seq;
-                    self.order.insert((entry.turn, *number));
-                    let credited = wallet.recovered_when_claimed(&lattice.id(entry.at)).unwrap_or(entry.cents);
-                    entry.relied_on = entry.relied_on.max(credited);
-                }
-                if state.status.verdict == Verdict::Applied && !state.payer_cheated {
-                    entry.relied_on = entry.cents;
-                }
+            let Some(entry) = self.entries.get_mut(number) else { return false };
+            let Observation { state, turn, relied_on, is_due } = observe(*number, entry);
+            if turn != entry.turn {
+                self.order.remove(&(entry.turn, *number));
+                self.order.insert((turn, *number));
             }
+            (entry.turn, entry.relied_on) = (turn, relied_on.max(entry.relied_on));
             entry.update(state, next);
             self.version = self.version.max(entry.changed);
 
-            let is_due = entry.direction == Direction::In && claim.is_none() && should_claim(lattice, entry.at);
             let is_open = !state.status.is_final || is_due || state.saved == Some(false);
             if is_open {
                 money.count(entry, is_due);
@@ -229,27 +175,17 @@ impl History {
             }
             is_open
         });
-        self.money = money.complete(lattice.balance(self.account), self.lost_in_closed);
+        self.money = money.complete(balance, self.lost_in_closed);
     }
 
-    /// Whose it is.
-    pub fn account(&self) -> Acct {
-        self.account
+    /// The payments that come before a turn and a number, latest first, with their numbers.
+    pub fn before(&self, end: (u32, u32)) -> impl Iterator<Item = (u32, &Entry)> {
+        self.order.range(..end).rev().map(|(_, number)| (*number, &self.entries[number]))
     }
 
-    /// The numbers of the payments that come before a turn and a number, latest first.
-    pub fn before(&self, end: (u32, u32)) -> impl Iterator<Item = usize> {
-        self.order.range(..end).rev().map(|(_, number)| *number as usize)
-    }
-
-    /// Every payment, in order of arrival. A payment never changes its number.
-    pub fn entries(&self) -> &[Entry] {
+    /// Every payment, by its number, which never changes.
+    pub fn entries(&self) -> &BTreeMap<u32, Entry> {
         &self.entries
-    }
-
-    /// The number of a block, if it is one of the payments.
-    pub fn number_of(&self, at: Ref) -> Option<usize> {
-        self.entries.binary_search_by_key(&at, |entry| entry.at).ok()
     }
 
     /// As of the last review.
@@ -289,23 +225,6 @@ impl Money {
 impl Entry {
     fn lost(&self) -> u64 {
         self.relied_on.saturating_sub(self.state.moved)
-    }
-
-    /// How it stands now.
-    fn observe(&self, lattice: &Lattice<impl BlockStore>, claim: Option<Ref>, durable: u32, wallet: &Wallet) -> State {
-        let status = lattice.status(self.at);
-        let moved = if status.verdict == Verdict::Applied { self.cents } else { lattice.moved(self.at) };
-        let claimed = moved > 0 && (self.direction == Direction::Mint || claim.is_some());
-        let saved = match self.direction {
-            // A block is on its payer's disk before it leaves there.
-            Direction::In => Some(self.at.0 < durable),
-            // The ledger, or a payee that claims, first makes the send durable.
-            _ if status.is_final || claimed && self.other != wallet.account() => Some(true),
-            _ if self.state.saved == Some(false) => wallet.is_saved(&lattice.id(self.at)),
-            _ => self.state.saved,
-        };
-        let payer = if self.direction == Direction::In { self.other } else { wallet.account() };
-        State { status, moved, saved, claimed, payer_cheated: lattice.is_cheat(payer) }
     }
 
     fn update(&mut self, state: State, version: u64) {

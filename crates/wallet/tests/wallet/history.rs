@@ -1,7 +1,7 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor};
-use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
+use kestrel_wallet::history::{Advice, AdviceContext, Check, Entry, FullHistory, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
 use kestrel_wallet::{LogEntry, Receipt, Wallet};
 
@@ -11,47 +11,53 @@ use crate::{claim_all, record, wallet};
 const CONTEXT: AdviceContext = AdviceContext { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
 
 /// Brings a history up to date, and returns its newest payment.
-fn look(town: &Town, history: &mut History, wallet: &Wallet, durable: u32) -> Entry {
+fn look(town: &Town, history: &mut FullHistory, wallet: &Wallet, durable: u32) -> Entry {
     while !history.scan(&town.lattice, 2) {}
     history.review(&town.lattice, durable, wallet);
-    *history.entries().last().unwrap()
+    *history.history().entries().values().last().unwrap()
 }
 
 /// What a page would show that is first opened now.
 fn money(town: &Town, wallet: &Wallet) -> Money {
-    let mut history = History::new(wallet.account());
+    let mut history = FullHistory::new(wallet.account());
     look(town, &mut history, wallet, u32::MAX);
-    history.money()
+    history.history().money()
 }
 
 #[test]
 fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
     let mut town = Town::new(&[0]);
-    let (mut history, mut stall) = (History::new(town.account(1)), wallet(&town, 1));
+    let (mut history, mut stall) = (FullHistory::new(town.account(1)), wallet(&town, 1));
     town.send(0, 1, 60);
     let state = look(&town, &mut history, &stall, 0).state;
-    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean)), (Stage::Sending, Advice::Wait));
+    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean, Check::Passed)), (Stage::Sending, Advice::Wait));
     let state = look(&town, &mut history, &stall, u32::MAX).state;
-    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean)), (Stage::Saved, Advice::Accept));
-    assert_eq!(history.money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
+    assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean, Check::Passed)), (Stage::Saved, Advice::Accept));
+    assert_eq!(history.history().money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
 
     claim_all(&mut town, &mut stall);
     let state = look(&town, &mut history, &stall, u32::MAX).state;
     assert_eq!(state.stage(), Stage::Provisional);
-    assert_eq!(history.money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
-    assert_eq!(AdviceContext { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean), Advice::Risky);
-    assert_eq!(AdviceContext { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean), Advice::Wait);
-    assert_eq!([Origin::Untraced, Origin::Cheat].map(|origin| CONTEXT.advise(&state, origin)), [Advice::Risky; 2]);
+    assert_eq!(history.history().money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(AdviceContext { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed), Advice::Risky);
+    assert_eq!(
+        AdviceContext { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed),
+        Advice::Wait
+    );
+    assert_eq!(
+        [Origin::Untraced, Origin::Cheat].map(|origin| CONTEXT.advise(&state, origin, Check::Passed)),
+        [Advice::Risky; 2]
+    );
 
-    let version = history.version();
+    let version = history.history().version();
     look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!(history.version(), version);
+    assert_eq!(history.history().version(), version);
 }
 
 #[test]
 fn the_owners_payment_is_sending_until_a_witness_has_it() {
     let mut town = Town::new(&[60, 0]);
-    let (mut history, mut owner) = (History::new(town.account(1)), wallet(&town, 1));
+    let (mut history, mut owner) = (FullHistory::new(town.account(1)), wallet(&town, 1));
     let signed = owner.pay(&town.lattice, &order(&town, 1, 2, 60)).unwrap();
     record(&mut town, &mut owner, signed);
     assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Sending);
@@ -59,29 +65,32 @@ fn the_owners_payment_is_sending_until_a_witness_has_it() {
         LogEntry::Saved { witness: town.keys[2].public(), receipt: Receipt::sign(&town.keys[2], town.heads[1]) };
     record(&mut town, &mut owner, signed);
     assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Saved);
-    assert_eq!(look(&town, &mut History::new(town.account(1)), &wallet(&town, 1), u32::MAX).state.saved, None);
+    assert_eq!(look(&town, &mut FullHistory::new(town.account(1)), &wallet(&town, 1), u32::MAX).state.saved, None);
 }
 
 #[test]
 fn a_fork_is_a_warning_and_losing_it_is_a_flip_that_counts_against_her_limit() {
     let mut town = Town::new(&[60, 0]);
-    let (mut history, stall) = (History::new(town.account(2)), wallet(&town, 2));
+    let (mut history, stall) = (FullHistory::new(town.account(2)), wallet(&town, 2));
     let paid = town.pay(1, 2, 60);
     assert_eq!(look(&town, &mut history, &stall, u32::MAX).flipped, 0);
     town.fork(1, &paid, false);
     let entry = look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Risky, 0));
+    assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean, Check::Passed), entry.flipped), (Advice::Risky, 0));
     town.fork(1, &paid, true);
     let entry = look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean), entry.flipped), (Advice::Refuse, history.version()));
-    assert_eq!(history.money(), Money { lost: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(
+        (CONTEXT.advise(&entry.state, Origin::Clean, Check::Passed), entry.flipped),
+        (Advice::Refuse, history.history().version())
+    );
+    assert_eq!(history.history().money(), Money { lost: 60, at_risk: 60, ..Money::default() });
 
     town.anchor();
     for _ in 0..2 {
         look(&town, &mut history, &stall, u32::MAX);
-        assert_eq!(history.money(), Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() });
+        assert_eq!(history.history().money(), Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() });
     }
-    assert_eq!(money(&town, &stall), history.money());
+    assert_eq!(money(&town, &stall), history.history().money());
 }
 
 #[test]
@@ -116,16 +125,16 @@ fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
     town.sign(1, Body::Receive { source: town.fixture.network.id(&grant) });
     town.send(1, 0, 5);
     town.sign(0, grant.body);
-    let mut history = History::new(town.account(1));
+    let mut history = FullHistory::new(town.account(1));
     look(&town, &mut history, &wallet(&town, 1), u32::MAX);
-    let latest_first: Vec<u64> = history.before(History::END).map(|number| history.entries()[number].cents).collect();
+    let latest_first: Vec<u64> = history.history().before(History::END).map(|(_, entry)| entry.cents).collect();
     assert_eq!(latest_first, [5, 60]);
 }
 
 #[test]
 fn a_history_that_is_begun_late_has_the_same_payments() {
     let mut town = Town::new(&[50, 50, 50]);
-    let (mut early, owner) = (History::new(town.account(1)), wallet(&town, 1));
+    let (mut early, owner) = (FullHistory::new(town.account(1)), wallet(&town, 1));
     look(&town, &mut early, &owner, u32::MAX);
     for cents in 1..5 {
         town.pay(2, 1, cents);
@@ -137,10 +146,16 @@ fn a_history_that_is_begun_late_has_the_same_payments() {
     town.pay(2, 1, 8);
     town.fork(3, &unclaimed, true);
     town.fork(1, &own, true);
-    let mut late = History::new(town.account(1));
+    let mut late = FullHistory::new(town.account(1));
     let payments = [&mut early, &mut late].map(|history| {
         look(&town, history, &owner, u32::MAX);
-        history.entries().iter().map(|entry| (entry.at, entry.turn, entry.state)).collect::<Vec<_>>()
+        history
+            .history()
+            .entries()
+            .values()
+            .zip(history.sends())
+            .map(|(entry, send)| (*send, entry.turn, entry.state))
+            .collect::<Vec<_>>()
     });
     assert_eq!((payments[0].len(), &payments[0]), (13, &payments[1]));
 }
@@ -148,7 +163,7 @@ fn a_history_that_is_begun_late_has_the_same_payments() {
 #[test]
 fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again() {
     let mut town = Town::new(&[60, 0, 5]);
-    let (mut history, mut stall) = (History::new(town.account(2)), wallet(&town, 2));
+    let (mut history, mut stall) = (FullHistory::new(town.account(2)), wallet(&town, 2));
     let (after, prev) = town.lattice.last_checkpoint();
     town.send(3, 2, 5);
     claim_all(&mut town, &mut stall);

@@ -54,6 +54,13 @@ export function when(seconds) {
   return time.toLocaleString(locale, { ...(!isToday && { day: "numeric", month: "short" }), hour: "numeric", minute: "2-digit" });
 }
 
+/** Seconds since 1970, as "3 days ago". */
+export function ago(seconds) {
+  const minutes = Math.max(1, (Date.now() / 1000 - seconds) / 60);
+  const [unit, length] = [["day", 24 * 60], ["hour", 60], ["minute", 1]].find(([, length]) => minutes >= length);
+  return new Intl.RelativeTimeFormat(locale).format(-Math.floor(minutes / length), unit);
+}
+
 /** What somebody typed, as cents, or null. Arabic and Persian digits are digits too. */
 export function toCents(typed) {
   const digits = typed.trim().replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) % 16);

@@ -13,11 +13,15 @@ const PAGE = 20;
 const latestFirst = (a, b) => b.turn - a.turn || b.number - a.number;
 
 export function home(_, { watch }) {
-  const [near, balance] = [h("span.row.near"), h("section.stack.balance")];
+  const [near, balance, kind] = [h("span.row.near"), h("section.stack.balance"), h("div.stack.kind")];
   watch(() => {
     const peers = state.trouble ? 0 : state.wallet.peers;
     show(near, icon(peers ? "near" : "alone"), t("phones-near", { count: peers }));
     show(balance, balanceOf(state.wallet));
+    const { light } = state.wallet;
+    const isInReach = light?.full_node_in_reach && !state.trouble;
+    kind.hidden = !light;
+    show(kind, light && note("plain", isInReach ? "near" : "alone", t(isInReach ? "light-in-reach" : "light-cut-off")));
   });
   const order = unanswered();
   return [
@@ -28,6 +32,7 @@ export function home(_, { watch }) {
       h("a.button.main", { href: to("pay") }, icon("scan"), t("pay")),
       h("a.button.main", { href: to("request") }, icon("code"), t("request")),
     ),
+    kind,
     h("div.row", {}, h("h2.grow", {}, t("history")), near),
     history(watch),
   ];
@@ -85,6 +90,7 @@ function history(watch) {
 function row(payment) {
   const { id, direction, amount, moved, time, stage: name } = payment;
   const doubt = direction === "in" && payment.can_flip && (payment.payer_forked ? "check-forked" : payment.origin === "cheat" && "check-origin-cheat");
+  const why = doubt || (payment.check === "maybe-claimed" && "check-maybe-claimed");
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },
@@ -94,7 +100,7 @@ function row(payment) {
         h("div.row.line", {}, stage(name), time !== null && h("time.soft", {}, when(time))),
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
-          : doubt && h("p.why", {}, t(doubt)),
+          : why && h("p.why", {}, t(why)),
       ),
     ),
   );

@@ -42,8 +42,14 @@ function notices() {
     wallet.newer_peers > 0 && note("care", "warning", t("notice-too-old")),
     wallet.older_peers > 0 && note("plain", "alone", t("notice-peer-too-old")),
     wallet.waiting && note("care", "wait", t("notice-waiting")),
-    !wallet.may_sign && note("care", "wait", t(wallet.peers ? "notice-catching-up" : "notice-find-a-phone")),
+    !wallet.may_sign && note("care", "wait", t(whyNotReady(wallet))),
   ];
+}
+
+function whyNotReady({ light, money, peers }) {
+  // A new light wallet can learn of its account only from a full node.
+  if (light && !money && !light.full_node_in_reach) return "notice-find-a-full-node";
+  return peers ? "notice-catching-up" : "notice-find-a-phone";
 }
 
 await loadTexts("wallet");

@@ -3,7 +3,7 @@
 import { call } from "../common/api.js";
 import { h, show } from "../common/dom.js";
 import { icon, note } from "../common/icons.js";
-import { explain, money, t, when } from "../common/text.js";
+import { ago, explain, money, t, when } from "../common/text.js";
 import { heading, person, reason, recovery, stage, to } from "./parts.js";
 import { toConfirm } from "./pay.js";
 import { gauge } from "./request.js";
@@ -23,7 +23,7 @@ export function payment({ id = "", asked }, { watch, left }) {
     try {
       const now = await call(`history/${encodeURIComponent(id)}`);
       if (state.trouble) return;
-      canChange = now.direction === "in" && now.can_flip;
+      canChange = now.direction === "in" && (now.can_flip || now.advice !== "accept");
       show(live, now.direction === "in" ? received(now, asked && Number(asked), opened) : sent(now));
       if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
     } catch (error) {
@@ -57,6 +57,7 @@ function received(payment, asked, opened) {
     check(payment.saved, "check-saved", "check-unsaved"),
     payment.verdict === "waiting" && h("li.care", {}, icon("wait"), t("check-waiting")),
     origin(payment, has),
+    replay(payment),
     payment.can_flip && payment.verdict === "applied" && !payment.payer_forked && cover(payment),
     payment.can_flip && has && h("li.bare", {}, gauge(has, limit)),
   ];
@@ -72,6 +73,18 @@ function origin(payment, isCaughtUp) {
   if (payment.payer_forked) return [warn("check-forked"), payment.can_flip && !payment.claimed && warn("check-held-back", "wait")];
   if (payment.origin !== "clean") return warn(`check-origin-${payment.origin}`);
   return isCaughtUp ? h("li.good", {}, icon("yes"), t("check-never-forked")) : warn("check-behind", "wait");
+}
+
+/** What a light wallet could and could not check. It cannot see for itself that the payer has since spent the money. */
+function replay({ check, proof_time: time, can_flip, verdict, payer_forked }) {
+  const line = (tone, picture, text) => h(`li.${tone}.${check}`, {}, icon(picture), text);
+  if (check === "pending") return line("plain", "wait", t("check-pending"));
+  if (check === "maybe-claimed") return line("care", "warning", t("check-maybe-claimed"));
+  if (!check || !can_flip || verdict !== "applied" || payer_forked) return null;
+  if (check === "passed") return line("good", "yes", t("check-passed"));
+  const age = time === null ? t("check-proof-undated") : t("check-proof-age", { age: ago(time) });
+  const unchecked = line("plain", "unknown", `${t("check-unchecked")} ${age}`);
+  return [check === "outdated" && line("care", "warning", t("check-outdated")), unchecked];
 }
 
 /** How much of it the payer's settled money covers. */
@@ -92,9 +105,11 @@ function sent(payment) {
   // To its payer, a payment that is saved is paid. It must not look like the payee's answer, which she alone can give.
   const headline = { sending: ["wait", "sending", t("stage-sending")], rejected: ["refuse", "no", t("stage-rejected")] };
   const isWaiting = payment.verdict === "waiting";
+  // A light wallet seldom learns whether the payee has collected it.
+  const means = isWaiting ? "waiting" : payment.stage === "saved" && state.wallet.light ? "saved-light" : payment.stage;
   return [
     banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t("paid")])), payment),
-    payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${isWaiting ? "waiting" : payment.stage}`))],
+    payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],
     payment.stage === "rejected" && payment.direction === "out" && payAgain(payment),
   ];
 }

@@ -25,7 +25,10 @@ export function request() {
 /** Shows the code until a payment comes, and then the answer. */
 export function till({ amount, from }, { watch, left }) {
   const [code, others, copy] = [h("div.stack"), h("div.stack", { role: "status" }), h("div.stack")];
+  const wasLight = Boolean(state.wallet.light);
   watch(oneAtATime(async () => {
+    // A phone that changes its kind numbers its payments afresh.
+    if (Boolean(state.wallet.light) !== wasLight) return open(amount);
     if (!code.querySelector(".qr")) await draw(code, copy, amount);
     const { payments } = await call("history?direction=in&limit=20").catch(() => ({ payments: [] }));
     const fresh = payments.filter(({ number }) => number >= Number(from));

@@ -55,10 +55,11 @@ pub async fn stream(State(wallet): State<Arc<Wallet>>) -> Result<impl IntoRespon
 impl Told {
     fn news(&mut self, view: &View<'_>) -> Vec<Event> {
         let (summary, since, mut news) = (view.summary(), self.version, Vec::new());
-        let entries = if view.history.version() > since { view.history.entries() } else { &[] };
-        let changed: Vec<_> =
-            entries.iter().enumerate().filter(|(_, entry)| entry.changed > since).take(MOST_AT_ONCE).collect();
-        let is_reset = self.summary.is_none() || changed.len() == MOST_AT_ONCE;
+        let entries = (view.history().version() > since).then(|| view.history().entries()).into_iter().flatten();
+        let changed: Vec<_> = entries.filter(|(_, entry)| entry.changed > since).take(MOST_AT_ONCE).collect();
+        // A device that changes its kind starts a new history.
+        let is_same = self.summary.as_ref().is_some_and(|told| told.light.is_some() == summary.light.is_some());
+        let is_reset = !is_same || view.history().version() < since || changed.len() == MOST_AT_ONCE;
         if is_reset {
             news.push(event("reset", &()));
         }
@@ -67,10 +68,10 @@ impl Told {
         }
         if !is_reset {
             news.extend(changed.into_iter().map(|(number, entry)| {
-                event(if entry.flipped > since { "flip" } else { "payment" }, &view.payment(number))
+                event(if entry.flipped > since { "flip" } else { "payment" }, &view.payment(*number))
             }));
         }
-        *self = Self { summary: Some(summary), version: view.history.version() };
+        *self = Self { summary: Some(summary), version: view.history().version() };
         news
     }
 }

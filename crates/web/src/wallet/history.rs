@@ -55,15 +55,13 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
     let end = end.ok_or_else(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "`before` must be a page's `next`"))?;
     let limit = filter.limit.unwrap_or(USUAL_PAGE).clamp(1, LARGEST_PAGE);
     let page = wallet.look(move |view| {
-        let with = with.map(|address| view.device.lattice().account(&address));
-        let wanted = |entry: &Entry| {
+        let wanted = |(number, entry): &(u32, &Entry)| {
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
                 && direction.is_none_or(|direction| direction == entry.direction as usize)
-                && with.is_none_or(|with| with == Some(entry.other))
+                && with.is_none_or(|with| with == view.source.other(*number))
         };
-        let entries = view.history.entries();
-        let wanted = view.history.before(end).filter(|number| wanted(&entries[*number]));
-        let mut payments: Vec<Payment> = wanted.take(limit + 1).map(|number| view.payment(number)).collect();
+        let wanted = view.history().before(end).filter(wanted).take(limit + 1);
+        let mut payments: Vec<Payment> = wanted.map(|(number, _)| view.payment(number)).collect();
         let has_more = payments.len() > limit;
         payments.truncate(limit);
         let next = payments.last().filter(|_| has_more).map(|last| format!("{}-{}", last.turn, last.number));
@@ -80,10 +78,7 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = wallet.look(move |view| {
-        let held = view.device.lattice().find(&id).and_then(|at| view.history.number_of(at));
-        held.map(|number| view.payment(number))
-    });
+    let payment = wallet.look(move |view| view.source.number_of(&id).map(|number| view.payment(number)));
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
 }
 
@@ -91,10 +86,10 @@ pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> R
 #[utoipa::path(get, path = "/v1/payees", responses((status = 200, description = "Newest first", body = Vec<Payment>)))]
 pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Payment>>, Problem> {
     let payees = wallet.look(|view| {
-        let (entries, mut seen) = (view.history.entries(), BTreeSet::new());
-        let made = view.history.before(History::END).filter(|number| entries[*number].direction == Direction::Out);
-        let to_each = made.filter(|number| seen.insert(entries[*number].other));
-        to_each.take(PAYEES).map(|number| view.payment(number)).collect()
+        let mut seen = BTreeSet::new();
+        let made = view.history().before(History::END).filter(|(_, entry)| entry.direction == Direction::Out);
+        let to_each = made.filter(|(number, _)| seen.insert(view.source.other(*number)));
+        to_each.take(PAYEES).map(|(number, _)| view.payment(number)).collect()
     });
     payees.await.map(Json)
 }

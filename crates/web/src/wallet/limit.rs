@@ -62,7 +62,7 @@ pub struct NewLimit {
     (status = 507, description = "It could not be written, and the old limit stands"),
 ))]
 pub async fn set(State(wallet): State<Arc<Wallet>>, Json(new): Json<NewLimit>) -> Result<Json<Summary>, Problem> {
-    let written_off = wallet.look(|view| view.history.money().lost_for_good).await?;
+    let written_off = wallet.look(|view| view.history().money().lost_for_good).await?;
     let (limit, writer) = (Limit { cents: new.limit, written_off }, wallet.clone());
     let written = tokio::task::spawn_blocking(move || {
         let path = writer.limit.path.blocking_lock();

@@ -5,6 +5,7 @@ mod history;
 mod limit;
 mod request;
 pub mod scan;
+mod source;
 mod view;
 
 use std::path::Path;
@@ -13,19 +14,16 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{DefaultBodyLimit, State};
 use kestrel_lattice::Address;
+use kestrel_node::Handle;
 use kestrel_node::api::{Problem, Site};
-use kestrel_node::{Device, Handle};
-use kestrel_store::Folder;
-use kestrel_wallet::history::History;
 use limit::{Limit, LimitFile};
 pub use request::Request;
+use source::Kept;
 use tokio::sync::{Mutex, Semaphore};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use view::{Summary, View};
 
-/// The blocks that one turn on the device's thread may look through, so that payments and links get theirs too.
-const SLICE: u32 = 20_000;
 const MOST_STREAMS: usize = 64;
 
 /// The page and its calls, for the node of `owner` that runs in the folder `data`.
@@ -61,16 +59,6 @@ struct Wallet {
     scanner: Semaphore,
 }
 
-/// What is kept from one look to the next.
-#[derive(Default)]
-struct Kept {
-    history: Option<History>,
-    /// The blocks below this are on the disk.
-    durable: u32,
-    /// The lattice's revisions when that was last tried.
-    revisions: u64,
-}
-
 impl Wallet {
     /// Brings the history up to date, and lets `read` see it beside the device.
     async fn look<T, F>(&self, read: F) -> Result<T, Problem>
@@ -82,35 +70,14 @@ impl Wallet {
         loop {
             let limit = self.limit.get();
             let turn = self.handle.with(move |device| match kept.catch_up(device, &owner) {
-                Some(history) => Ok(read(View::new(device, history, limit))),
-                None => Err((kept, read)),
+                true => Ok(read(View::new(device, kept.source(device), limit))),
+                false => Err((kept, read)),
             });
             match turn.await? {
                 Ok(seen) => return Ok(seen),
                 Err(unfinished) => (kept, read) = unfinished,
             }
         }
-    }
-}
-
-impl Kept {
-    /// Does one slice of the work. The history is fit to show only after the last.
-    fn catch_up(&mut self, device: &mut Device<Folder>, owner: &Address) -> Option<&History> {
-        let account = device.lattice().account(owner).expect("a wallet's device holds its open");
-        let history = self.history.get_or_insert_with(|| History::new(account));
-        let is_whole = history.scan(device.lattice(), SLICE);
-        // What came by gossip has been written, but not synced. That may be a new payment, or the money that an old one
-        // was waiting for, and the page must not rely on either before it is on the disk.
-        let lattice = device.lattice();
-        let is_new = history.entries().last().is_some_and(|newest| newest.at.0 >= self.durable);
-        if is_new || self.revisions != lattice.revisions() && self.durable < lattice.len() {
-            self.revisions = lattice.revisions();
-            if device.keep_all() {
-                self.durable = device.lattice().len();
-            }
-        }
-        history.review(device.lattice(), self.durable, device.wallet().expect("only a wallet serves this page"));
-        is_whole.then_some(history)
     }
 }
 

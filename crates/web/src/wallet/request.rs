@@ -93,13 +93,16 @@ pub(super) struct Asked {
 }
 
 /// Read a request or an address, and check its payee
+///
+/// A light wallet checks only the address's checksum here. It asks a full node about the payee when it pays.
 #[utoipa::path(post, path = "/v1/request/read", operation_id = "read_request", responses(
-    (status = 200, description = "The payee is enrolled", body = Asked),
+    (status = 200, description = "The payee can be paid", body = Asked),
     (status = 422, description = "It is no request, or the payee is not known here"),
 ))]
 pub(super) async fn read(State(wallet): State<Arc<Wallet>>, Json(body): Json<Text>) -> Result<Json<Asked>, Problem> {
     let Request { to, amount } = body.text.parse()?;
-    wallet.handle.with(move |device| device.lattice().enrolled(&to)).await?.ok_or(Refusal::UnknownPayee)?;
+    let is_payable = wallet.handle.with(move |it| it.light_wallet().is_some() || it.lattice().enrolled(&to).is_some());
+    is_payable.await?.then_some(()).ok_or(Refusal::UnknownPayee)?;
     Ok(Json(Asked { to: to.to_string(), amount: amount.map(Amount::cents) }))
 }
 

@@ -1,26 +1,20 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use std::cell::RefCell;
-
-use kestrel_lattice::LocalBody;
 use kestrel_node::Device;
-use kestrel_store::{Disk, Folder, Log};
-use kestrel_wallet::history::{Advice, AdviceContext, Direction, Entry, History};
-use kestrel_wallet::provenance::{Horizon, Origin, Provenance};
+use kestrel_store::Folder;
+use kestrel_wallet::history::{Advice, AdviceContext, Check, Direction, Entry, History};
+use kestrel_wallet::provenance::Origin;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::Limit;
-
-/// The blocks that one call may read to find where money comes from. `journal/provenance.md` has what trade needs.
-const TRACE_BUDGET: u32 = 200_000;
+use super::source::Source;
 
 /// A device, and its owner's history as of the same moment.
 pub struct View<'a> {
-    pub device: &'a Device<Folder>,
-    pub history: &'a History,
+    device: &'a Device<Folder>,
+    pub source: Box<dyn Source + 'a>,
     limit: Limit,
-    provenance: RefCell<Provenance<'a, Log<<Folder as Disk>::File>>>,
 }
 
 #[derive(Clone, PartialEq, Serialize, ToSchema)]
@@ -29,12 +23,14 @@ pub struct Summary {
     address: String,
     /// Whose payments are grants.
     agency: String,
+    /// Set on a light wallet.
+    pub light: Option<Light>,
     /// Missing until this device has caught up, since it would be wrong.
     money: Option<Money>,
     /// How much provisional money the owner will hold, in cents.
     limit: u64,
-    /// How many payments the history has.
-    payments: usize,
+    /// The `number` that the next payment will get. On a full node, that is how many the history has.
+    payments: u32,
     /// False after each start, until another device has confirmed the owner's last block.
     may_sign: bool,
     /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
@@ -49,6 +45,13 @@ pub struct Summary {
     storage_full: bool,
     /// Whether the ledger has contradicted itself.
     equivocation: bool,
+}
+
+#[derive(Clone, PartialEq, Serialize, ToSchema)]
+#[schema(as = LightWallet)]
+pub struct Light {
+    /// Whether there is a path to a full node, through other light wallets or not.
+    full_node_in_reach: bool,
 }
 
 /// In cents.
@@ -75,7 +78,7 @@ pub struct Payment {
     /// The id of its send.
     pub id: String,
     /// Counts payments as they reach this device, from 0.
-    pub number: usize,
+    pub number: u32,
     /// Where it falls in the owner's own chain. The history is in the order of this, and then of `number`.
     pub turn: u32,
     /// `in`, `out` or `mint`.
@@ -95,7 +98,7 @@ pub struct Payment {
     can_flip: bool,
     /// Whether it is durable on two devices, this one among them. Unknown if it was made on a phone since lost.
     saved: Option<bool>,
-    /// Whether `moved` is in the payee's balance.
+    /// Whether `moved` is in the payee's balance. A light wallet seldom learns that of its owner's payments to others.
     claimed: bool,
     /// Whether the payer is known to have signed two blocks with one sequence number, or two receives of one send, ever.
     payer_forked: bool,
@@ -105,21 +108,32 @@ pub struct Payment {
     /// through a known cheat; or `untraced`. The payments of one answer share a bound on that search, so if a list says
     /// `untraced`, ask for the one payment.
     origin: Option<&'static str>,
+    /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a full
+    /// node has checked all that it rests on. `pending`: an answer may come within seconds. `unchecked`: none has.
+    /// `outdated`: none has, and its proof is over a day older than the newest state root. `maybe-claimed`: the owner
+    /// cannot tell it from an old payment that she has claimed already.
+    check: Option<&'static str>,
+    /// The date of the oldest proof that it rests on and no full node has checked, in seconds since 1970, if it has one.
+    proof_time: Option<u64>,
     /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
     advice: Option<&'static str>,
 }
 
 impl<'a> View<'a> {
-    pub fn new(device: &'a Device<Folder>, history: &'a History, limit: Limit) -> Self {
-        let provenance = Provenance::new(device.lattice(), Horizon::Checkpoint, TRACE_BUDGET).into();
-        Self { device, history, limit, provenance }
+    pub fn new(device: &'a Device<Folder>, source: Box<dyn Source + 'a>, limit: Limit) -> Self {
+        Self { device, source, limit }
+    }
+
+    pub fn history(&self) -> &History {
+        self.source.history()
     }
 
     pub fn summary(&self) -> Summary {
-        let (lattice, money, context) = (self.device.lattice(), self.history.money(), self.context());
+        let (account, money, context) = (self.source.account(), self.history().money(), self.context());
         Summary {
-            address: lattice.address(self.history.account()).to_string(),
-            agency: lattice.network().agency().address().to_string(),
+            address: self.device.identity().address().to_string(),
+            agency: self.device.lattice().network().agency().address().to_string(),
+            light: self.device.light_wallet().map(|it| Light { full_node_in_reach: it.distance().is_some() }),
             money: context.caught_up.then_some(Money {
                 balance: money.balance,
                 safe: money.balance - money.provisional,
@@ -129,10 +143,10 @@ impl<'a> View<'a> {
                 at_risk: context.at_risk,
             }),
             limit: self.limit.cents,
-            payments: self.history.entries().len(),
+            payments: account.next_number,
             may_sign: self.device.may_sign(),
-            waiting: lattice.has_waiting_send(self.history.account()),
-            forked: lattice.is_forked(self.history.account()),
+            waiting: account.has_waiting_send,
+            forked: account.is_forked,
             peers: self.device.peers().len(),
             older_peers: self.device.incompatible_peers().older,
             newer_peers: self.device.incompatible_peers().newer,
@@ -141,37 +155,43 @@ impl<'a> View<'a> {
         }
     }
 
-    pub fn payment(&self, number: usize) -> Payment {
-        let lattice = self.device.lattice();
-        let Entry { at, turn, direction, other, cents, state, .. } = self.history.entries()[number];
-        let payer = if direction == Direction::In { other } else { self.history.account() };
-        let funds = (direction == Direction::In).then(|| self.provenance.borrow_mut().of(at));
+    pub fn payment(&self, number: u32) -> Payment {
+        let Entry { turn, direction, cents, state, .. } = self.history().entries()[&number];
+        let details = self.source.details(number);
+        let traced = (direction == Direction::In).then(|| self.source.trace(number));
+        let (funds, check) = traced.unzip();
+        let seconds = |minute| u64::from(minute) * 60;
         Payment {
-            id: lattice.id(at).to_string(),
+            id: details.id.to_string(),
             number,
             turn,
             direction: DIRECTIONS[direction as usize],
-            with: lattice.address(other).to_string(),
+            with: self.source.other(number).to_string(),
             amount: cents,
             moved: state.moved,
-            time: match lattice.record(at).body {
-                LocalBody::Send { minute, .. } => Some(u64::from(minute) * 60),
-                _ => None,
-            },
+            time: details.minute.map(seconds),
             stage: STAGES[state.stage() as usize],
             verdict: state.status.verdict.name(),
             can_flip: !state.status.is_final,
             saved: state.saved,
-            // The history stops following a payment once it is final, and these two can change later.
-            claimed: state.claimed || state.moved > 0 && lattice.claim(at).is_some(),
-            payer_forked: lattice.is_cheat(payer),
+            claimed: state.claimed || state.moved > 0 && details.is_claimed,
+            payer_forked: details.payer_cheated,
             covered: funds.map(|funds| funds.settled),
             origin: funds.map(|funds| match funds.origin {
                 Origin::Clean => "clean",
                 Origin::Untraced => "untraced",
                 Origin::Cheat => "cheat",
             }),
-            advice: funds.map(|funds| match self.context().advise(&state, funds.origin) {
+            check: check.filter(|_| self.device.light_wallet().is_some()).map(|check| match check {
+                Check::Passed => "passed",
+                Check::Pending => "pending",
+                Check::Unchecked => "unchecked",
+                Check::Outdated => "outdated",
+                Check::MaybeClaimed => "maybe-claimed",
+            }),
+            // A proof that starts at an `open` may have no date.
+            proof_time: funds.and_then(|funds| funds.unchecked).filter(|it| (1..u32::MAX).contains(it)).map(seconds),
+            advice: traced.map(|(funds, check)| match self.context().advise(&state, funds.origin, check) {
                 Advice::Accept => "accept",
                 Advice::Wait => "wait",
                 Advice::Risky => "risky",
@@ -181,15 +201,14 @@ impl<'a> View<'a> {
     }
 
     fn written_off(&self) -> u64 {
-        self.limit.written_off.min(self.history.money().lost_for_good)
+        self.limit.written_off.min(self.history().money().lost_for_good)
     }
 
     fn context(&self) -> AdviceContext {
-        let lattice = self.device.lattice();
         AdviceContext {
-            caught_up: lattice.store().is_caught_up(),
-            equivocation: lattice.is_disputed(),
-            at_risk: self.history.money().at_risk - self.written_off(),
+            caught_up: self.source.account().caught_up,
+            equivocation: self.device.lattice().is_disputed(),
+            at_risk: self.history().money().at_risk - self.written_off(),
             limit: self.limit.cents,
         }
     }

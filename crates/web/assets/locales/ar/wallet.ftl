@@ -9,6 +9,8 @@ history = الدفعات
 history-empty = لا توجد دفعات بعد
 older = عرض الأقدم
 agency = هيئة الإغاثة
+light-in-reach = هذا الهاتف محفظة خفيفة: يحفظ دفعاتك فقط. يوجد هاتف كامل في النطاق، وهو يتحقق من الدفعات التي تصلك.
+light-cut-off = هذا الهاتف محفظة خفيفة: يحفظ دفعاتك فقط. لا يوجد هاتف كامل في النطاق ليتحقق منها.
 phones-near =
     { $count ->
         [0] لا هاتف قريب
@@ -22,6 +24,7 @@ phones-near =
 ## Notices above every screen
 
 notice-find-a-phone = لا يمكنك الدفع بعد. اقترب من هاتف كيستريل آخر.
+notice-find-a-full-node = لا يمكنك الدفع بعد. اقترب من هاتف كامل، مثل هاتف عامل إغاثة أو كشك الهيئة.
 notice-catching-up = جارٍ التحديث. يمكنك الدفع عند انتهائه.
 notice-waiting = لا يمكنك الدفع بعد. إحدى دفعاتك تنتظر وصول مالها.
 notice-own-fork = حسابك صرف المال نفسه مرتين. استخدمه على هاتف واحد فقط.
@@ -80,6 +83,13 @@ check-forked = هذا الدافع صرف المال نفسه مرتين
 check-held-back = لن تستلمها إلا عندما تصبح نهائية
 check-origin-cheat = هذا المال جاء من شخص صرف المال نفسه مرتين
 check-origin-untraced = لا يمكن معرفة مصدر هذا المال
+check-passed = تحقق منها هاتف كامل
+check-pending = جارٍ التحقق مع هواتف أخرى
+check-unchecked = لم يتحقق أي هاتف كامل من أن هذا المال لم يُصرف.
+check-proof-age = صدر إثباته { $age }.
+check-proof-undated = إثباته بلا تاريخ.
+check-outdated = إثباته قديم: ربما صُرف المال
+check-maybe-claimed = قد تكون هذه دفعة قديمة استلمتها من قبل
 check-covered = مغطّى بمال نهائي: { $covered }
 check-within-limit = ضمن حدّك: { $held } من { $limit }
 check-over-limit = تجاوزت حدّك: { $held } من { $limit }
@@ -97,6 +107,7 @@ pay-again = ادفع مرة أخرى
 pay-rest = ادفع الباقي { $amount }
 means-sending = على هاتفك فقط حتى الآن. ابقَ قرب هاتف آخر وستُرسل تلقائيًا. لا تدفع مرة أخرى.
 means-saved = محفوظ على هاتف آخر أيضًا. لم يُستلم بعد.
+means-saved-light = محفوظ على هاتف آخر أيضًا. يصبح نهائيًا عندما يصل إلى الهيئة.
 means-provisional = يصبح نهائيًا عندما يصل إلى الهيئة.
 means-final = لن يتغير أبدًا.
 means-waiting = تنتظر وصول مال دُفع لك. لا تدفع مرة أخرى.

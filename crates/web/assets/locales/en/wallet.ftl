@@ -9,6 +9,8 @@ history = Payments
 history-empty = No payments yet
 older = Show older
 agency = Relief agency
+light-in-reach = This phone is a light wallet: it keeps only your own payments. A full phone is in reach, and checks the payments that you get.
+light-cut-off = This phone is a light wallet: it keeps only your own payments. No full phone is in reach to check them.
 phones-near =
     { $count ->
         [0] No phone near
@@ -19,6 +21,7 @@ phones-near =
 ## Notices above every screen
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
+notice-find-a-full-node = You cannot pay yet. Go near a full phone, such as an aid worker’s or a kiosk.
 notice-catching-up = Catching up. You can pay when it is done.
 notice-waiting = You cannot pay yet. One of your payments is waiting for its money.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.
@@ -77,6 +80,13 @@ check-forked = This payer has spent money twice
 check-held-back = You get it only when it is final
 check-origin-cheat = This money came from someone who has spent money twice
 check-origin-untraced = Cannot tell where this money came from
+check-passed = Checked by a full phone
+check-pending = Checking with other phones
+check-unchecked = No full phone has checked that this money is still unspent.
+check-proof-age = Its proof is from { $age }.
+check-proof-undated = Its proof has no date.
+check-outdated = Its proof is old: the money may be gone
+check-maybe-claimed = This may be an old payment that you have had already
 check-covered = Backed by final money: { $covered }
 check-within-limit = Within your limit: { $held } of { $limit }
 check-over-limit = Over your limit: { $held } of { $limit }
@@ -94,6 +104,7 @@ pay-again = Pay again
 pay-rest = Pay the missing { $amount }
 means-sending = Only on your phone so far. Stay near another phone: it goes by itself. Do not pay again.
 means-saved = It is kept on another phone too. Not collected yet.
+means-saved-light = It is kept on another phone too. It becomes final when it reaches the agency.
 means-provisional = It becomes final when it reaches the agency.
 means-final = It can never change.
 means-waiting = It is waiting for money that was paid to you. Do not pay again.

@@ -1,0 +1,235 @@
+//! Where a payment's money comes from.
+//!
+//! The question is what a send would still move if the known cheats' sends moved nothing. Money that merely lay in
+//! one account with a cheat's does not count against it: after three days of trade that is nearly all money.
+//!
+//! The search goes backwards. It replays the payer's chain, and follows a receive to its source only when a send needs
+//! that money. It takes the largest first, so that a cent with an endless past, sent to everybody, misleads no search
+//! that can do without it. Each block is replayed once, however many payments rest on it.
+
+mod full;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+
+pub use full::{FullChains, Horizon, Provenance};
+
+/// What is known of the money of one send.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Funds {
+    /// The cents that the payer's settled money covers, after all her earlier sends.
+    pub settled: u64,
+    /// The cents that are shown not to depend on a known cheat.
+    pub clean: u64,
+    /// What holds for the rest.
+    pub origin: Origin,
+    /// If it rests on sends that no full node has checked: the date of the oldest of their proofs, in minutes since 1970.
+    pub unchecked: Option<u32>,
+}
+
+/// Where the money of a send comes from. The worst comes last.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// All of it is clean, and this device could prove every block that it rests on to a peer.
+    Clean,
+    /// Some of it could not be followed within the budget, or rests on blocks whose signature is not held yet.
+    Untraced,
+    /// Some of it has passed through a known cheat.
+    Cheat,
+}
+
+/// The blocks that a search reads: a full node's lattice, or a light wallet's evidence.
+pub trait Chains {
+    /// Names a send.
+    type Send: Copy + Ord;
+    /// Names an account's state from which its later blocks are replayed.
+    type Start: Copy + Ord;
+
+    /// What is known of a send with no replay, or else where its replay starts.
+    fn look_up(&self, send: Self::Send) -> Result<Funds, Self::Start>;
+
+    /// The money that a replay starts with. It has at most `most` late receives.
+    fn opening(&self, start: Self::Start, most: usize) -> Opening<Self::Send>;
+
+    /// What the winner at this place does.
+    fn step(&self, start: Self::Start, seq: u32) -> Step<Self::Send>;
+
+    /// [`Funds::unchecked`] for one replayed send, its sources aside.
+    fn unchecked(&self, _send: Self::Send, _start: Self::Start) -> Option<u32> {
+        None
+    }
+
+    /// Whether all provisional money is clean, wherever it comes from. It is asked when the budget has run out.
+    fn has_nothing_to_find(&self) -> bool {
+        false
+    }
+
+    /// A send's sequence number, and the cents that it moved.
+    fn terms(&self, send: Self::Send) -> (u32, u64);
+}
+
+/// An account at the start of a replay.
+pub struct Opening<S> {
+    /// The first place to replay.
+    pub next_seq: u32,
+    /// Its settled balance.
+    pub settled: u64,
+    /// Its earlier receives whose money is not in that balance, with their sequence numbers.
+    pub late: Vec<(u32, Step<S>)>,
+}
+
+/// What one block does to its account's money, in cents.
+#[derive(Clone, Copy)]
+pub enum Step<S> {
+    /// It is this send.
+    Pay(S, u64),
+    /// It brings money that cannot flip, or none.
+    Settled(u64),
+    /// It brings the money of this send, which must be traced if it is needed.
+    Receive(S, u64),
+}
+
+/// A search in one state of some chains. Its budget is shared by all the sends that it is asked about.
+pub struct Search<C: Chains> {
+    chains: C,
+    budget: u32,
+    replays: BTreeMap<C::Start, Replay<C::Send>>,
+    sends: BTreeMap<C::Send, Funds>,
+}
+
+/// One account, as far as it has been replayed.
+struct Replay<S> {
+    next_seq: u32,
+    settled: u64,
+    clean: u64,
+    /// The receives that no send has needed yet: each one's cents, its sequence number and its source.
+    spare: BinaryHeap<(u64, Reverse<u32>, S)>,
+    /// What to say of a send that `clean` does not cover.
+    shortfall: Origin,
+    /// [`Funds::unchecked`] of the receives that it has drawn on.
+    unchecked: Option<u32>,
+}
+
+impl<C: Chains> Search<C> {
+    /// A search that may take `budget` steps, each of which reads one block.
+    pub fn through(chains: C, budget: u32) -> Self {
+        Self { chains, budget, replays: BTreeMap::new(), sends: BTreeMap::new() }
+    }
+
+    /// The steps that are left.
+    pub fn budget(&self) -> u32 {
+        self.budget
+    }
+
+    /// Follows the money that a send moved.
+    pub fn of(&mut self, send: C::Send) -> Funds {
+        // A block's sources were signed before it, so no account is ever needed beyond the send at which it waits.
+        let mut needed = vec![send];
+        while let Some(&top) = needed.last() {
+            match self.known(top) {
+                Ok(_) => _ = needed.pop(),
+                Err(_) if self.budget == 0 => break,
+                Err(start) => {
+                    self.budget -= 1;
+                    needed.extend(self.advance(start));
+                }
+            }
+        }
+        self.known(send).unwrap_or_else(|start| self.give_up(send, start))
+    }
+
+    /// What can still be said of a send when the budget has run out.
+    fn give_up(&self, send: C::Send, start: C::Start) -> Funds {
+        let (seq, moved) = self.chains.terms(send);
+        let replay = self.replays.get(&start).filter(|replay| replay.next_seq == seq);
+        let (settled, unchecked) = (replay.map_or(0, |it| it.settled.min(moved)), self.chains.unchecked(send, start));
+        match self.chains.has_nothing_to_find() {
+            true => Funds { settled, clean: moved, origin: Origin::Clean, unchecked },
+            false => Funds { settled, clean: settled, origin: Origin::Untraced, unchecked },
+        }
+    }
+
+    fn known(&self, send: C::Send) -> Result<Funds, C::Start> {
+        self.chains.look_up(send).or_else(|start| {
+            let funds = self.sends.get(&send).ok_or(start)?;
+            Ok(Funds { unchecked: oldest(funds.unchecked, self.chains.unchecked(send, start)), ..*funds })
+        })
+    }
+
+    /// Takes one step in an account. Returns a send that must be traced first, if there is one.
+    fn advance(&mut self, start: C::Start) -> Option<C::Send> {
+        let replay = self.replays.entry(start).or_insert_with(|| {
+            let opening = self.chains.opening(start, self.budget as usize);
+            self.budget -= opening.late.len() as u32;
+            Replay::new(opening)
+        });
+        match self.chains.step(start, replay.next_seq) {
+            Step::Pay(send, moved) => {
+                if let Some(&(.., source)) = replay.spare.peek().filter(|_| replay.clean < moved) {
+                    let Ok(funds) = self.known(source) else { return Some(source) };
+                    self.replays.entry(start).and_modify(|replay| replay.draw_on(funds));
+                    return None;
+                }
+                self.sends.insert(send, replay.pay(moved));
+            }
+            receive => replay.receive(replay.next_seq, receive),
+        }
+        replay.next_seq += 1;
+        None
+    }
+}
+
+fn oldest(one: Option<u32>, other: Option<u32>) -> Option<u32> {
+    one.into_iter().chain(other).min()
+}
+
+impl Funds {
+    /// Of a send that cannot flip.
+    pub fn settled(cents: u64) -> Self {
+        Self { settled: cents, ..Self::granted(cents) }
+    }
+
+    /// Of a provisional send of the agency's. It is trusted to mint, and its chain has a send for every resident.
+    pub fn granted(cents: u64) -> Self {
+        Self { clean: cents, ..Self::none(Origin::Clean) }
+    }
+
+    /// Of a send that has no clean money.
+    pub fn none(origin: Origin) -> Self {
+        Self { settled: 0, clean: 0, origin, unchecked: None }
+    }
+}
+
+impl<S: Ord> Replay<S> {
+    fn new(Opening { next_seq, settled, late }: Opening<S>) -> Self {
+        let (spare, shortfall) = (BinaryHeap::new(), Origin::Untraced);
+        let mut replay = Self { next_seq, settled, clean: settled, spare, shortfall, unchecked: None };
+        late.into_iter().for_each(|(seq, step)| replay.receive(seq, step));
+        replay
+    }
+
+    fn receive(&mut self, seq: u32, step: Step<S>) {
+        match step {
+            Step::Settled(cents) => {
+                (self.settled, self.clean) = (self.settled.saturating_add(cents), self.clean.saturating_add(cents))
+            }
+            Step::Receive(source, cents) => self.spare.push((cents, Reverse(seq), source)),
+            Step::Pay(..) => {}
+        }
+    }
+
+    /// Takes in what the largest spare receive turned out to be worth.
+    fn draw_on(&mut self, funds: Funds) {
+        self.spare.pop();
+        self.clean = self.clean.saturating_add(funds.clean);
+        self.shortfall = self.shortfall.max(funds.origin);
+        self.unchecked = oldest(self.unchecked, funds.unchecked);
+    }
+
+    fn pay(&mut self, cents: u64) -> Funds {
+        let (settled, clean) = (cents.min(self.settled), cents.min(self.clean));
+        (self.settled, self.clean) = (self.settled - settled, self.clean - clean);
+        let origin = if clean == cents { Origin::Clean } else { self.shortfall };
+        Funds { settled, clean, origin, unchecked: self.unchecked }
+    }
+}
