@@ -3,6 +3,7 @@
 
 mod api;
 mod commands;
+mod light;
 #[path = "../rig/mod.rs"]
 mod rig;
 

@@ -1,0 +1,256 @@
+//! A light wallet's API, advice and commands, with a full node in reach and without.
+
+use std::collections::BTreeMap;
+
+use kestrel_light::Record;
+use kestrel_node::{ROOTS_FILE, files};
+use kestrel_proof::StateRoot;
+use kestrel_store::{Folder, RecordLog};
+use serde_json::{Value, json};
+
+use crate::rig::{Node, Process, TRACE_HEADER, copy, own_host};
+use crate::{PATIENCE, Town};
+
+const THREE_DAYS: u32 = 3 * 24 * 60;
+
+/// A forged network whose nodes are named after their data folders.
+struct Village {
+    town: Town,
+    addresses: BTreeMap<&'static str, String>,
+}
+
+impl Village {
+    fn new(rows: &str, flags: &str) -> Self {
+        let town = Town { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
+        town.write("trace.csv", &format!("{TRACE_HEADER}{rows}"));
+        town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 {flags}"));
+        Self { town, addresses: BTreeMap::new() }
+    }
+
+    fn address(&mut self, data: &'static str) -> String {
+        let new = || format!("{}:{}", own_host(), rand::random_range(20_000..30_000));
+        self.addresses.entry(data).or_insert_with(new).clone()
+    }
+
+    fn start(&mut self, data: &'static str, words: &str, peers: &[&'static str]) -> Node {
+        let dial = |peer: &&'static str| {
+            format!(" --{} {}", if peer.ends_with("ledger") { "ledger" } else { "peer" }, self.address(peer))
+        };
+        let (peers, address) = (peers.iter().map(dial).collect::<String>(), self.address(data));
+        let words =
+            format!("{words} --network net/network.json --data {data} --listen {address} --api {address}{peers}");
+        let process = Process::start(&mut self.town.command(&words));
+        let node = Node { process, data: self.town.dir.path().join(data), address };
+        PATIENCE.until(|| node.status().is_some_and(|status| status["address"].is_string()));
+        node
+    }
+
+    fn full(&mut self, data: &'static str, account: u32, peers: &[&'static str]) -> Node {
+        self.start(data, &format!("node --key net/keys/{account}.key"), peers)
+    }
+
+    fn light(&mut self, data: &'static str, account: u32, peers: &[&'static str]) -> Node {
+        self.start(data, &format!("node --light --key net/keys/{account}.key"), peers)
+    }
+
+    /// Starts the ledger and a gateway on the forged blocks, and waits until those are final.
+    fn settle(&mut self) -> (Node, Node) {
+        let ledger = self.start("net/ledger", "ledger --key net/keys/ledger.key", &[]);
+        let gateway = self.full("net/all", 3, &["net/ledger"]);
+        wait(&gateway, "status", json!({ "provisional": 0, "may_sign": true }));
+        (ledger, gateway)
+    }
+
+    fn account(&self, account: u32) -> String {
+        self.town.run(&format!("key address --key net/keys/{account}.key"))
+    }
+
+    /// Signs a root as the ledger would.
+    fn sign(&self, StateRoot { number, hash, minute, .. }: StateRoot) -> StateRoot {
+        let net = self.town.dir.path().join("net");
+        let ledger = files::KeyFile::read(&net.join("keys/ledger.key")).unwrap().open("").unwrap();
+        StateRoot::sign(&files::read_network(&net.join("network.json")).unwrap(), &ledger.key, number, hash, minute)
+    }
+
+    fn folder(&self, data: &str) -> Folder {
+        Folder::lock(&self.town.dir.path().join(data)).unwrap()
+    }
+}
+
+fn get(node: &Node, path: &str) -> Value {
+    node.call(&format!("GET /v1/{path}"), "").unwrap()
+}
+
+fn has(value: &Value, wanted: &Value) -> bool {
+    wanted.as_object().map_or(value == wanted, |fields| fields.iter().all(|(name, field)| has(&value[name], field)))
+}
+
+/// Waits for an answer that has these fields, and shows each new answer to `watch`.
+#[track_caller]
+fn wait_and_watch(node: &Node, path: &str, wanted: Value, watch: impl Fn(&Value)) -> Value {
+    let mut last = Value::Null;
+    PATIENCE.wait_for(|| {
+        let answer = get(node, path);
+        if answer != last {
+            println!("{path}: {answer}");
+            watch(&answer);
+        }
+        last = answer;
+        has(&last, &wanted).then(|| last.clone())
+    })
+}
+
+#[track_caller]
+fn wait(node: &Node, path: &str, wanted: Value) -> Value {
+    wait_and_watch(node, path, wanted, |_| {})
+}
+
+fn never_accept(payment: &Value) {
+    assert_ne!(payment["advice"], "accept", "{payment}");
+}
+
+/// Pays as soon as it may, and returns the path of the payment in a history.
+fn pay(payer: &Node, to: &str, amount: u64) -> String {
+    let headers = format!("{}Idempotency-Key: {amount}\r\n", payer.token().unwrap());
+    let order = json!({ "to": to, "amount": amount }).to_string();
+    PATIENCE.wait_for(|| {
+        Some(format!("history/{}", payer.request("POST /v1/payments", &headers, &order)?.1["id"].as_str()?))
+    })
+}
+
+#[test]
+fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outdated() {
+    let mut village = Village::new("0,all,0,1,5000,1\n", "--settled-all");
+    let root = {
+        let mut folder = village.folder("net/all");
+        let (mut log, roots) = RecordLog::open::<StateRoot>(&mut folder, ROOTS_FILE.into()).unwrap();
+        let root = village.sign(StateRoot { minute: roots[0].minute - THREE_DAYS, ..roots[0] });
+        log.replace(&mut folder, &[root]).unwrap();
+        root
+    };
+    let (to, stall) = (village.account(2), village.light("stall", 2, &["net/all"]));
+    wait(&stall, "wallet", json!({ "money": null, "light": { "full_node_in_reach": false } }));
+    assert!(village.town.complaint("balance --data stall", "").contains("does not know its balance"));
+    let (full, payer) = (village.full("net/all", 3, &["payer"]), village.light("payer", 1, &["stall"]));
+    wait(&stall, "wallet", json!({ "may_sign": true, "light": { "full_node_in_reach": true } }));
+    let checked = pay(&payer, &to, 100);
+    wait(&stall, &checked, json!({ "advice": "accept", "check": "passed", "covered": 100, "proof_time": null }));
+
+    drop(full);
+    wait(&stall, "wallet", json!({ "light": { "full_node_in_reach": false } }));
+    let paid = pay(&payer, &to, 1250);
+    let proof_time = u64::from(root.minute) * 60;
+    let told = wait(&stall, &paid, json!({ "advice": "accept", "check": "unchecked", "stage": "provisional" }));
+    assert!(has(&told, &json!({ "covered": 1250, "origin": "clean", "saved": true, "proof_time": proof_time })));
+    wait(&stall, "wallet", json!({ "money": { "balance": 1350, "provisional": 1350, "at_risk": 1350 } }));
+    wait(&payer, "wallet", json!({ "money": { "balance": 3650, "final": 3650 } }));
+    assert_eq!(get(&payer, "payees")[0]["with"], to);
+    let next = get(&payer, &format!("history?limit=1&with={to}"))["next"].as_str().unwrap().to_owned();
+    assert_eq!(get(&payer, &format!("history?limit=1&before={next}"))["payments"][0]["amount"], 100);
+    let send = |line, body: Value| {
+        let headers = format!("{}Content-Type: application/json\r\n", stall.token().unwrap());
+        assert_eq!(stall.request(line, &headers, &body.to_string()).unwrap().0, 200);
+    };
+    send("POST /v1/request/read", json!({ "text": village.account(4) }));
+    send("PUT /v1/wallet/limit", json!({ "limit": 1349 }));
+    assert_eq!(get(&stall, &paid)["advice"], "risky");
+    send("PUT /v1/wallet/limit", json!({ "limit": 9000 }));
+
+    let town = &village.town;
+    assert!(town.run("status --data stall").contains("light wallet, with no full node in reach"));
+    assert!(town.run("balance --data stall").contains("13.50"));
+    assert!(town.run("history --data stall").contains("provisional, and no full node has checked it"));
+    let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
+    let metrics = client.get(format!("http://{}/metrics", stall.address)).send().unwrap().text().unwrap();
+    for line in ["light 1", "full_node_in_reach 0", "provisional_blocks 2"] {
+        assert!(metrics.contains(&format!("\nkestrel_{line}\n")), "{metrics}");
+    }
+
+    drop(stall);
+    let (dump, id) = (town.run("dump --data stall"), told["id"].as_str().unwrap());
+    assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250")), "{dump}");
+    assert!(dump.contains(&format!(",receive,,,{id},,applied,0,1250")), "{dump}");
+
+    // A walker has brought today's root, and the payer shows a proof that is three days older.
+    let today = village.sign(StateRoot { number: root.number + 1, minute: root.minute + THREE_DAYS, ..root });
+    let log = RecordLog::open::<Record>(&mut village.folder("stall"), format!("light-{to}.log"));
+    log.unwrap().0.append(&[Record::Root(today)]).unwrap();
+    let stall = village.light("stall", 2, &[]);
+    assert_eq!(get(&stall, &paid)["number"], told["number"]);
+    let late = pay(&payer, &to, 7);
+    wait_and_watch(&stall, &late, json!({ "advice": "risky", "check": "outdated", "claimed": true }), never_accept);
+}
+
+#[test]
+fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_counts() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,0,2,1,1\n0,all,0,4,1,1\n", "");
+    let (_ledger, gateway) = village.settle();
+    let nodes =
+        [("cheat", 1), ("far", 2), ("near", 4)].map(|(data, account)| village.light(data, account, &["net/all"]));
+    nodes.iter().for_each(|node| _ = wait(node, "status", json!({ "may_sign": true })));
+    drop(nodes);
+    copy(&village.town.dir.path().join("cheat"), &village.town.dir.path().join("replay"));
+    let cheat = village.light("cheat", 1, &["net/all"]);
+    let spent = pay(&cheat, &village.account(3), 5000);
+    wait(&cheat, &spent, json!({ "stage": "final" }));
+    drop(cheat);
+
+    // The cheat spends the money again at a stall that is cut off, and signs a third payment with nobody near.
+    let (far, replay) = (village.light("far", 2, &[]), village.light("replay", 1, &["far"]));
+    let first = pay(&replay, &village.account(2), 3000);
+    wait(&far, &first, json!({ "advice": "accept", "check": "unchecked", "claimed": true }));
+    drop(far);
+    let second = pay(&replay, &village.account(4), 2000);
+    drop(replay);
+
+    let near = village.light("near", 4, &["net/all"]);
+    wait(&near, "wallet", json!({ "may_sign": true, "light": { "full_node_in_reach": true } }));
+    let _replay = village.light("replay", 1, &["near"]);
+    wait_and_watch(&near, &second, json!({ "advice": "refuse", "verdict": "lost" }), never_accept);
+
+    let far = village.light("far", 2, &["net/all"]);
+    wait(&far, &first, json!({ "advice": "refuse", "can_flip": false }));
+    wait(&far, "wallet", json!({ "money": { "balance": 1, "lost": 3000, "at_risk": 3000 } }));
+    drop((far, gateway));
+    wait(&village.light("far", 2, &[]), "wallet", json!({ "money": { "balance": 1, "lost": 3000 } }));
+}
+
+#[test]
+fn money_that_has_passed_through_a_known_cheat_is_risky() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,1,3,3000,1\n0,a,1,4,1,0\n0,b,1,4,2,0\n", "");
+    let (payer, stall) = (village.full("net/a", 3, &[]), village.light("stall", 2, &["net/a"]));
+    let paid = pay(&payer, &village.account(2), 500);
+    // The only full node in reach is the payer, whose word does not count.
+    wait(&stall, &paid, json!({ "advice": "accept", "origin": "clean", "covered": 0, "check": "unchecked" }));
+    let _other_side = village.full("net/b", 4, &["net/a"]);
+    wait(&stall, &paid, json!({ "advice": "risky", "origin": "cheat", "payer_forked": false }));
+}
+
+#[test]
+fn a_payment_that_may_have_been_claimed_before_is_not_accepted_until_her_leaf_lists_it() {
+    // Her chain is too long for a restored wallet to get all of it back.
+    let mut village = Village::new(&format!("0,all,0,1,5000,1\n0,all,0,3,9,1\n{}", "0,all,0,2,1,1\n".repeat(70)), "");
+    let (_ledger, gateway) = village.settle();
+    let payer = village.light("payer", 1, &["net/all"]);
+    let root = wait(&payer, "status", json!({ "may_sign": true }))["state_root"].as_u64();
+    drop(payer);
+    pay(&gateway, &village.account(4), 1);
+    PATIENCE.until(|| get(&gateway, "status")["state_root"].as_u64() > root);
+    let stall = village.light("stall", 2, &["net/all"]);
+    wait(&stall, "wallet", json!({ "may_sign": true, "money": { "balance": 70, "final": 70 } }));
+    drop(gateway);
+    wait(&stall, "wallet", json!({ "light": { "full_node_in_reach": false } }));
+
+    let payer = village.light("payer", 1, &["stall"]);
+    let paid = pay(&payer, &village.account(2), 900);
+    wait_and_watch(&stall, &paid, json!({ "advice": "risky", "check": "maybe-claimed", "moved": 900 }), never_accept);
+    wait(&stall, "wallet", json!({ "money": { "balance": 70, "at_risk": 0 } }));
+    let _gateway = village.full("net/all", 3, &["net/ledger"]);
+    wait(&stall, &paid, json!({ "advice": "accept", "stage": "final", "claimed": true }));
+}
+
+#[test]
+fn the_agency_cannot_be_a_light_wallet() {
+    let words = "node --light --key net/keys/0.key --network net/network.json --data d --listen 127.0.0.1:0";
+    assert!(Village::new("0,all,0,1,5,1\n", "").town.complaint(words, "").contains("cannot be a light wallet"));
+}
