@@ -23,19 +23,16 @@ pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
     });
     let mut database = match crate::ledger::read(Some(data), database) {
         Err(DatabaseError::Missing(_)) if database.is_none() => {
-            let logged = logged.with_context(|| data.display().to_string())?;
             let owner_of = |name: &String| name.strip_prefix("light-")?.strip_suffix(".log")?.parse().ok();
             let owners: Vec<Address> = folder.names()?.iter().filter_map(owner_of).collect();
-            // A light wallet's lattice has only its owner's `open`.
-            return match owners[..] {
-                [owner] if light || logged.len() <= 1 => print_light(&mut folder, logged.network(), owner),
-                _ if light => bail!("{} has {} light wallets' logs, and not one", data.display(), owners.len()),
-                [] => print(&logged),
-                _ => {
-                    eprintln!("kestrel: this is the full node's log; with --light you get the light wallet's");
-                    print(&logged)
-                }
-            };
+            let is_light = light || !owners.is_empty() && matches!(logged, Err(kestrel_store::Error::NoLog));
+            match owners[..] {
+                [owner] if is_light => return print_light(&mut folder, owner),
+                _ if is_light => bail!("{} has {} light wallets' logs, and not one", data.display(), owners.len()),
+                [] => {}
+                _ => eprintln!("kestrel: this is the full node's log; with --light you get the light wallet's"),
+            }
+            return print(&logged.with_context(|| data.display().to_string())?);
         }
         database => database?,
     };
@@ -74,12 +71,15 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
 }
 
 /// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` is always empty.
-fn print_light(folder: &mut Folder, network: &Network, owner: Address) -> Result<()> {
-    let (mut held, mut entries) = (PartialLattice::new(network.clone(), Some(owner)), BTreeMap::new());
-    for record in RecordLog::open(folder, format!("light-{owner}.log"))?.1 {
+fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
+    let (_, records) = RecordLog::open(folder, format!("light-{owner}.log"))?;
+    let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
+    let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1]), Some(owner)), BTreeMap::new());
+    for record in records {
         match record {
             Record::Evidence(evidence) => _ = held.insert(&evidence),
             Record::Entry(send, entry) => _ = entries.insert(send, entry.judgement),
+            Record::Handover(carrier) => held.follow(held.network().with_handover(Some(&carrier))),
             _ => {}
         }
     }

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, BlockId, Body, Checkpoint};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Network, PublicKey};
 use kestrel_proof::{Builder, PartialLattice, Prover, StateRoot, Verified};
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,14 @@ pub enum Record {
     Equivocation(u64, Vec<Checkpoint>),
     /// What flips took from the owner in the payments that she has forgotten.
     ForgottenLosses(u64),
+    /// The agency's key and the first ledger key. They come first, so that a tool can read the log with no other file.
+    Network(Box<[PublicKey; 2]>),
+}
+
+impl Record {
+    pub(crate) fn of_network(network: &Network) -> Self {
+        Self::Network(Box::new([*network.agency(), *network.ledger_for(0)]))
+    }
 }
 
 pub(crate) struct Holdings {

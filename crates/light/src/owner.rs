@@ -219,6 +219,7 @@ impl Owner {
             self.open.insert(*send);
         }
         self.remembers_since = self.remembers_since.max(number + 1);
+        self.revision += 1;
     }
 
     /// Takes back an entry that was kept.

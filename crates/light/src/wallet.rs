@@ -106,7 +106,7 @@ impl LightWallet {
             unsaved: None,
             has_changed: true,
             has_signed: false,
-            records: Vec::new(),
+            records: Vec::from_iter(records.is_empty().then(|| Record::of_network(network))),
         };
         wallet.holdings.insert(&PartialLattice::own(&wallet.enrolment, None));
         records.into_iter().for_each(|record| wallet.replay(record));
@@ -400,7 +400,8 @@ impl LightWallet {
         let is_fetching = self.wants.is_asking() && self.held().heap() < MOST_HEAP / 2 && written < MOST_HEAP / 2;
         (self.holdings.is_overgrown(written) && !is_fetching).then(|| {
             self.review();
-            let mut records = Vec::from_iter(self.held().network().handover().cloned().map(Record::Handover));
+            let mut records = vec![Record::of_network(self.held().network())];
+            records.extend(self.held().network().handover().cloned().map(Record::Handover));
             records.extend(self.holdings.compact(&self.owner));
             records.extend(self.owner.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
             records.extend(self.root.map(Record::Root));
@@ -427,6 +428,7 @@ impl LightWallet {
             Record::Memory(head, since) => {
                 (self.owner.head, self.owner.remembers_since) = (head, since.max(self.owner.remembers_since))
             }
+            Record::Network(_) => {}
             Record::ForgottenLosses(cents) => self.owner.forgotten_losses = cents,
             Record::Neighbours(neighbours) => self.recall.neighbours = neighbours,
             Record::Handover(carrier) => {

@@ -41,6 +41,8 @@ pub struct Account {
     pub caught_up: bool,
     pub has_waiting_send: bool,
     pub is_forked: bool,
+    /// Whether the ledger has contradicted itself.
+    pub is_disputed: bool,
 }
 
 /// What a history does not say of a payment. It stops following one that is final, and the last two can change later.
@@ -132,6 +134,7 @@ impl Source for Full<'_> {
             caught_up: self.lattice.store().is_caught_up(),
             has_waiting_send: self.lattice.has_waiting_send(self.history.account()),
             is_forked: self.lattice.is_forked(self.history.account()),
+            is_disputed: self.lattice.is_disputed(),
         }
     }
 
@@ -177,6 +180,7 @@ impl Source for Light<'_> {
             caught_up: wallet.is_restored(),
             has_waiting_send: wallet.is_restored() && wallet.has_waiting_send(),
             is_forked: wallet.held().is_cheat(&owner.address()),
+            is_disputed: wallet.held().is_disputed(),
         }
     }
 

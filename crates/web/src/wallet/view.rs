@@ -205,9 +205,10 @@ impl<'a> View<'a> {
     }
 
     fn context(&self) -> AdviceContext {
+        let account = self.source.account();
         AdviceContext {
-            caught_up: self.source.account().caught_up,
-            equivocation: self.device.lattice().is_disputed(),
+            caught_up: account.caught_up,
+            equivocation: account.is_disputed,
             at_risk: self.history().money().at_risk - self.written_off(),
             limit: self.limit.cents,
         }
