@@ -1,12 +1,9 @@
 // The wallet's page on a light wallet.
 
 import { test } from "node:test";
-import { PHONE, Rig, shot, until } from "./rig.js";
+import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
-
-const tap = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).tap();
-const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 test("light wallets trade with a full node and without, and the page says what was checked", async (t) => {
   const rig = new Rig(t);

@@ -139,6 +139,12 @@ export async function until(ask) {
   throw failure ?? new Error(`it never happened: ${ask}`);
 }
 
+/** Taps the button or the link with this name. */
+export const tap = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).tap();
+
+/** Waits until such an element has this text. */
+export const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
 /** Checks that nothing sticks out sideways, and leaves a screenshot if they are wanted. */
 export async function shot(page, name) {
   const spare = await page.evaluate(() => document.documentElement.clientWidth - document.documentElement.scrollWidth);

@@ -6,13 +6,11 @@ import { readdirSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { describe, test } from "node:test";
-import { PHONE, Rig, shot, until } from "./rig.js";
+import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
 const TODAY = Math.floor(Date.now() / 1000) - 3 * 3600;
 const GRANTS = [1, 2, 3].map((account) => `${TODAY},all,0,${account},5000,1`);
 
-const tap = (page, name) => page.getByRole("button", { name }).or(page.getByRole("link", { name })).tap();
-const sees = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 const paymentsMade = async (phone) => (await phone.call("history?direction=out")).payments;
 
 /** A resident, and a stall that she is near. With a ledger, their grants are final. */
