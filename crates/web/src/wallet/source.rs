@@ -180,7 +180,7 @@ impl Source for Light<'_> {
             caught_up: wallet.is_restored(),
             has_waiting_send: wallet.is_restored() && wallet.has_waiting_send(),
             is_forked: wallet.held().is_cheat(&owner.address()),
-            is_disputed: wallet.held().is_disputed(),
+            is_disputed: wallet.equivocation().is_some(),
         }
     }
 
