@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use crate::machine;
 use crate::mesh::{self, Disk, Mesh, Site};
-use crate::plan::Plan;
+use crate::plan::{Node, Plan, Role};
 use crate::scenario::{Links, Topology};
 use crate::shape::Profile;
 
@@ -25,7 +25,11 @@ pub(super) fn settled(binary: &Path, folder: &Path, plan: &Plan, grant: u64, see
     let fast = Profile { rate: NonZeroU32::MAX, delay_ms: 1.0, loss: 0.0, burst: 1.0 };
     let idle_accounts = plan.accounts - 3;
     let tiny = Topology { phones: 2, gateways: 1, valleys: 1, idle_accounts, mirror: false, ..Topology::default() };
-    let tiny = Plan::new(&tiny, &Links { village: fast, uplink: fast, ..Links::default() }, 0)?;
+    let mut tiny = Plan::new(&tiny, &Links { village: fast, uplink: fast, ..Links::default() }, 0)?;
+    // A ledger whose folder has been copied waits for every gateway that it has met, so this must be one of the plan's.
+    let is_gateway = |node: &&mut Node| node.role == Role::Gateway;
+    let account = plan.nodes.iter().find(|node| node.role == Role::Gateway).and_then(|node| node.account);
+    tiny.nodes.iter_mut().filter(is_gateway).for_each(|gateway| gateway.account = account);
     let (sockets, scratch) = (machine::free_addresses(tiny.nodes.len())?, tempfile::tempdir()?);
     let site = Site { forged: folder.to_owned(), here: vec![true; sockets.len()], sockets };
     let mesh = Arc::new(Mesh::lay_out(binary, scratch.path(), tiny, grant, 0, &site)?);
