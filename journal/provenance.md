@@ -37,6 +37,12 @@ most of the economy. There 27 of the first 75 payments traced hit the bound, at 
 that the tail would stay thin. One shortcut is exact and was added: if no known cheat has a provisional block, there is nothing to find.
 So such an economy is told "risky" only while a cheat is active in it. A forward search as a second try might do better, and is untested.
 
+## Sends that can be made to wait
+[The second audit](second-audit.md) froze a payment of clean money, by making an earlier send of the same payer wait. So once an
+account has made a provisional send that clean money did not cover, none of its later ones is clean. We feared that this would spread
+through a market from one stall. On full-size `halves` (seed 40417, 946 known cheats) it flags 5 of 1,000 payments, both before
+and after. Poorer economies were not measured again.
+
 ## Losses count against the limit
 A flip used to free the room that it had taken. Now what she counted on and lost stays in the sum. Two things needed care.
 

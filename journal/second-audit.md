@@ -39,6 +39,7 @@ to the payees of the sends that were forced for want of it. `fraud.rs` records t
 **A clean payment can be frozen.** A mule signs a receive of an invented send, a receive of a known cheat's cent, a send that needs
 that cent, a receive of clean money, and a payment of that to a stall. She is told that it is clean. When the cent flips, the
 earlier send waits, and so does hers, until the deadline or the agency's word. Meanwhile it counts against her limit as lost.
+This was closed afterwards: [such a payment is now risky](provenance.md#sends-that-can-be-made-to-wait).
 
 **A known cheat can use up a stall's limit for nothing.** Her wallet leaves his own provisional sends alone, but claims what his mule
 passes on, though it calls that *risky*. Each flip then counts as lost. After four such payments of 50.00 her page showed 150.00

@@ -95,6 +95,10 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)
     }
 
+    fn can_wait(&self) -> bool {
+        self.horizon == Horizon::Checkpoint
+    }
+
     fn terms(&self, send: Ref) -> (u32, u64) {
         (self.lattice.fields(send).seq, self.lattice.moved(send))
     }

@@ -3,6 +3,9 @@
 //! The question is what a send would still move if the known cheats' sends moved nothing. Money that merely lay in
 //! one account with a cheat's does not count against it: after three days of trade that is nearly all money.
 //!
+//! A send that needs a cheat's money can also be made to wait, and with it every later send of its account. So those
+//! are not clean either, until it is final.
+//!
 //! The search goes backwards. It replays the payer's chain, and follows a receive to its source only when a send needs
 //! that money. It takes the largest first, so that a cent with an endless past, sent to everybody, misleads no search
 //! that can do without it. Each block is replayed once, however many payments rest on it.
@@ -64,6 +67,11 @@ pub trait Chains {
         false
     }
 
+    /// Whether the sends that it replays can still be made to wait.
+    fn can_wait(&self) -> bool {
+        true
+    }
+
     /// A send's sequence number, and the cents that it moved.
     fn terms(&self, send: Self::Send) -> (u32, u64);
 }
@@ -104,6 +112,8 @@ struct Replay<S> {
     clean: u64,
     /// The receives that no send has needed yet: each one's cents, its sequence number and its source.
     spare: BinaryHeap<(u64, Reverse<u32>, S)>,
+    /// Whether it has had a send that `clean` did not cover.
+    was_short: bool,
     /// What to say of a send that `clean` does not cover.
     shortfall: Origin,
     /// [`Funds::unchecked`] of the receives that it has drawn on.
@@ -170,7 +180,8 @@ impl<C: Chains> Search<C> {
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds));
                     return None;
                 }
-                self.sends.insert(send, replay.pay(moved));
+                let may_wait = replay.was_short && self.chains.can_wait();
+                self.sends.insert(send, replay.pay(moved, may_wait));
             }
             receive => replay.receive(replay.next_seq, receive),
         }
@@ -203,7 +214,8 @@ impl Funds {
 impl<S: Ord> Replay<S> {
     fn new(Opening { next_seq, settled, late }: Opening<S>) -> Self {
         let (spare, shortfall) = (BinaryHeap::new(), Origin::Untraced);
-        let mut replay = Self { next_seq, settled, clean: settled, spare, shortfall, unchecked: None };
+        let mut replay =
+            Self { next_seq, settled, clean: settled, spare, was_short: false, shortfall, unchecked: None };
         late.into_iter().for_each(|(seq, step)| replay.receive(seq, step));
         replay
     }
@@ -226,9 +238,11 @@ impl<S: Ord> Replay<S> {
         self.unchecked = oldest(self.unchecked, funds.unchecked);
     }
 
-    fn pay(&mut self, cents: u64) -> Funds {
+    fn pay(&mut self, cents: u64, may_wait: bool) -> Funds {
         let (settled, clean) = (cents.min(self.settled), cents.min(self.clean));
         (self.settled, self.clean) = (self.settled - settled, self.clean - clean);
+        self.was_short |= clean < cents;
+        let clean = if may_wait { 0 } else { clean };
         let origin = if clean == cents { Origin::Clean } else { self.shortfall };
         Funds { settled, clean, origin, unchecked: self.unchecked }
     }

@@ -1,6 +1,6 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Block, BlockId, Body};
+use kestrel_lattice::{Block, BlockId, Body, Verdict};
 use kestrel_wallet::provenance::{Funds, Horizon, Origin, Provenance};
 use proptest::prelude::*;
 
@@ -52,6 +52,20 @@ fn a_mule_cannot_hide_a_cheats_money_by_having_its_receive_anchored_first() {
 }
 
 #[test]
+fn clean_money_behind_a_send_that_a_cheat_can_make_wait_is_not_clean() {
+    let mut town = Town::new(&[1, 0, 50, 0]);
+    town.sign(2, Body::Receive { source: BlockId { seq: 99, ..town.heads[3] } });
+    let cent = town.pay(1, 2, 1);
+    town.send(2, 0, 1);
+    town.pay(3, 2, 50);
+    let paid = town.send(2, 4, 50);
+    town.fork(1, &cent, false);
+    assert_eq!((town.lattice.moved(town.at(&paid)), trace(&town, &paid, 100).origin), (50, Origin::Cheat));
+    town.fork(1, &cent, true);
+    assert_eq!(town.lattice.status(town.at(&paid)).verdict, Verdict::Waiting);
+}
+
+#[test]
 fn money_that_rests_on_a_block_without_its_signature_is_untraced() {
     let mut town = Town::new(&[50, 0, 0]);
     let unsigned = Block::after(&town.heads[1], send(town.heads[2].account, 50));
@@ -67,19 +81,22 @@ fn money_that_rests_on_a_block_without_its_signature_is_untraced() {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
-    /// The plain way is to play all payments forward, with those of the cheat moving nothing.
+    /// The plain way is to play all payments forward, with those of the cheat moving nothing, nor any that follow a short one.
     #[test]
     fn clean_money_is_what_would_move_without_the_cheat(
         payments in prop::collection::vec((1..6usize, 1..6usize, 1..60u64), 1..60),
     ) {
         let mut clean = [0, 100, 40, 10, 0, 0];
         let mut town = Town::new(&clean[1..]);
+        let mut was_short = [false; 6];
         let (first, mut expected) = (town.send(1, 0, 1), Vec::new());
         for (payer, payee, cents) in payments {
-            let moved = if payer == 1 { 0 } else { cents.min(clean[payer]) };
+            let moved = if payer == 1 || was_short[payer] { 0 } else { cents.min(clean[payer]) };
             clean[payer] -= moved;
             clean[payee] += moved;
-            expected.push((town.pay(payer, payee, cents), moved));
+            let send = town.pay(payer, payee, cents);
+            was_short[payer] |= moved < town.lattice.moved(town.at(&send));
+            expected.push((send, moved));
         }
         town.fork(1, &first, false);
         let mut shared = Provenance::new(&town.lattice, Horizon::Checkpoint, 1000);
