@@ -193,7 +193,8 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
 
     machine.run("kestrel export out --network net/network.json --data net/ledger");
     let audit = "kestrel audit out --network net/network.json";
-    assert!(machine.run(audit).contains("twice; others lost 9.00"));
+    let report = machine.run(audit);
+    assert!(report.contains("spent twice at block 2; others lost 9.00"), "{report}");
     let download =
         |name| machine.request("net/ledger", "GET", &format!("export/{name}")).send().unwrap().text().unwrap();
     assert_eq!(download("losses.csv"), machine.read("out/losses.csv"));
