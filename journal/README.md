@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, what failed, and our wrong guesses.
-Figures are those of the day. [Time to agree](time-to-agree.md) has the latest for the main job.
+Figures, names and paths are those of the day. [Time to agree](time-to-agree.md) has the latest for the main job.
 
 | | Entry | The decision |
 |---|---|---|

@@ -29,7 +29,7 @@ all machines are cut at once, because a client is not told who the witness was.
 The run has 24 phones, 2 gateways and the ledger on five machines, at 230 payments a second for 150 s. Power goes at
 about 9 s (a third of the phones), 26 s (a gateway), 38 s (the ledger), 54 s (all phones), 89 s and 124 s (everything),
 each time for 2 s. The machines were virtual. A cut drops all unsynced writes, and tears no 4 KiB block.
-[The results](../docs/promises.md#on-many-machines) have every run.
+[The results](fault-runs.md#on-many-machines) have every run.
 
 **The first run failed,** by one payment in 33,939. A phone said "saved" about 0.3 s before its cut, and the dump of its
 disk ended one block earlier. My first guess was a lost block. It was not: started alone on that disk, the node knew the
@@ -71,7 +71,7 @@ machines were 96 to 98% busy at peak, and its p99 to saved was 5.9 s in the wors
 be cheaper, because more of its news is far. That was true only until the heal.
 
 A machine with 250 phones and 2 gateways was destroyed at 102 s, and an empty one took its place at 146 s. Every promise held.
-[The results](../docs/promises.md#on-many-machines) set both runs side by side. This table is of the other 39 machines and
+[The results](fault-runs.md#on-many-machines) set both runs side by side. This table is of the other 39 machines and
 their payers, in spans of 10 s. Busy includes the links and the machines' own tunnels.
 
 | Seconds into the load | What happens | Median machine busy | Busiest | p99 to saved |
