@@ -346,6 +346,7 @@ impl<D: Disk> Device<D> {
             Message::Optional { .. } => {}
             Message::Light(message) => self.serve(peer, message)?,
             Message::Receipt(receipt) => self.take_receipt(peer, receipt)?,
+            Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
             _ if self.is_light_peer(peer) => {}
             Message::Keep(run) => self.keep(peer, run)?,
             Message::Recall(height) => self.answer_recall(peer, height),
@@ -354,7 +355,6 @@ impl<D: Disk> Device<D> {
             }
             Message::Gossip(message) => self.gossip.receive(&self.clock, &mut self.lattice, sender, message)?,
             Message::Feed(message) => self.feed.receive(&self.clock, &mut self.lattice, peer, message),
-            Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
         }
         Ok(())
     }

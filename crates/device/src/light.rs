@@ -5,7 +5,7 @@ use std::io;
 use kestrel_lattice::BlockId;
 use kestrel_light::{LightWallet, Record};
 use kestrel_store::{Disk, Error, RecordLog, WalletLog};
-use kestrel_sync::{Peer, gossip};
+use kestrel_sync::{Peer, gossip, session};
 use kestrel_wallet::{LogEntry, Order, Receipt, Refusal};
 
 use super::{Action, Device, Message, Offence};
@@ -32,6 +32,7 @@ impl<D: Disk> Device<D> {
         let (log, records) = RecordLog::open(&mut self.disk, format!("light-{address}.log"))?;
         let wallet =
             LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
+        self.sessions.become_carrier();
         self.light =
             Some(Light { wallet, log, wallet_log, unwritten: Vec::new(), has_signed: false, kept_revision: None });
         Ok(())
@@ -71,8 +72,15 @@ impl<D: Disk> Device<D> {
     }
 
     pub(super) fn receive_light(&mut self, peer: Peer, message: Message, bytes: usize) -> Result<(), Offence> {
+        // A full node takes nothing of a light wallet's until it has answered its greeting, which these may overtake.
+        if let Message::Light(kestrel_light::Message::Hello(_)) | Message::Session(session::Message::Advert(..)) =
+            message
+        {
+            self.sessions.light_link_up(&self.clock, peer, self.neighbours[&peer].key.address());
+        }
         let (light, witness) = (self.light.as_mut().expect("it is a light wallet"), self.neighbours[&peer].key);
         match message {
+            Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
             Message::Light(_) if !light.unwritten.is_empty() => {}
             Message::Light(message) => light.wallet.receive(&self.clock, peer, message, bytes)?,
             Message::Gossip(gossip::Message::Checkpoints(checkpoints))
@@ -125,6 +133,8 @@ impl<D: Disk> Device<D> {
             }
         }
         self.actions.extend(messages.into_iter().map(|(peer, message)| Action::Send(peer, Message::Light(message))));
+        self.with_sessions(|sessions, cx| sessions.poll_carrier(cx));
+        self.take_outputs();
         self.failure.take().map_or(Ok(()), Err)
     }
 

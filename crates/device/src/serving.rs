@@ -115,6 +115,7 @@ impl<D: Disk> Device<D> {
                 self.gossip.link_down(peer);
                 self.feed.link_down(peer);
                 self.sessions.link_down(&self.clock, peer);
+                self.sessions.light_link_up(&self.clock, peer, address);
                 self.serving.exchange.link_up(peer, address);
                 self.tell_equivocation(peer);
                 self.serving.exchange.consider(peer, self.owner.is_some().then(|| self.identity.address().prefix()));

@@ -58,7 +58,7 @@ impl<D: Disk> Device<D> {
 
     /// How far a large merge has got, if one is under way.
     pub fn merge_progress(&self) -> Option<Progress> {
-        self.sessions.progress(self.clock.now())
+        self.sessions.progress(self.clock.now()).filter(|_| self.light.is_none())
     }
 
     /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
@@ -91,10 +91,11 @@ impl<D: Disk> Device<D> {
 
     fn health(&self) -> Health {
         let (caught_up, vouches) = (self.lattice.store().is_caught_up(), self.vouches());
-        Health { caught_up, vouches, has_room: !self.storage_full, is_fed: self.is_fed() }
+        let is_behind = self.roots.newest().is_some_and(|root| root.number > self.lattice.last_checkpoint().0);
+        Health { caught_up, vouches, has_room: !self.storage_full, is_fed: self.is_fed(), is_behind }
     }
 
-    fn take_outputs(&mut self) {
+    pub(super) fn take_outputs(&mut self) {
         for output in std::mem::take(&mut self.outputs) {
             match output {
                 Output::Send(peer, message) => self.send(peer, Message::Session(message)),

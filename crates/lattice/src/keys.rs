@@ -21,6 +21,8 @@ pub enum Domain {
     Receipt,
     /// A packer answers for a bundle.
     Bundle,
+    /// A full node holds this, and asks light wallets to bring it that.
+    Advert,
     /// A link's key belongs to this account.
     Handshake,
     /// The agency pays a loss above its cap.
@@ -46,6 +48,7 @@ impl Domain {
             Self::Block => b"kestrel block\0",
             Self::Receipt => b"kestrel receipt\0",
             Self::Bundle => b"kestrel bundle\0",
+            Self::Advert => b"kestrel advert\0",
             Self::Handshake => b"kestrel handshake\0",
             Self::Decision => b"kestrel decision\0",
             Self::Voucher => b"kestrel voucher\0",

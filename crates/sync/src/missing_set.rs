@@ -25,4 +25,6 @@ pub struct MissingSet {
     /// If this is set, the peer is far behind, and this is only a part of what it is missing: so many checkpoints,
     /// and the blocks that they anchor. Of the rest, `deferred` has just what those name.
     pub most_checkpoints: Option<usize>,
+    /// The peer may hold any rival and any other account, so what it holds is named by whole hashes and long prefixes.
+    pub has_long_names: bool,
 }

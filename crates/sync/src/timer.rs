@@ -206,6 +206,29 @@ timers! {
     FailedPacker = 10_000,
     /// After a bundle was over its packer's budget, that key's manifests are ignored for this long.
     DeclinedPacker = 60_000,
+
+    // Bundles that light wallets carry.
+
+    /// A full node is cut off once it has had something to settle for this long, and no checkpoint has come.
+    CutOff = 20_000,
+    /// It advertises new blocks at most this often.
+    Advert = 20_000,
+    /// It regains one advertisement in this long,
+    OwnAdvertRefill = 600_000,
+    /// and each neighbour may bring one more in this long.
+    NeighbourAdvertRefill = 10_000,
+    /// Its links to other full nodes get this long to bring the blocks that an advertisement lists.
+    CarriedGrace = 5_000,
+    /// It asks a node whose samples it holds only after their digests have stood still and apart for this long.
+    CarriedStill = 60_000,
+    /// It asks one more node once those that it has asked have brought no piece for this long.
+    CarriedStall = 60_000,
+    /// After this long such a request may give way to another. An advertisement is repeated this often.
+    CarriedGiveUp = 3_600_000,
+    /// The pause after a request that brought nothing. Each such request in a row doubles it.
+    CarriedBackoff = 10_000,
+    /// A node may pack a thousand more blocks for one reader in this long: four million in a little over two hours.
+    CarriedRefill = 2_000,
 }
 
 /// The time since a device started, and the earliest later moment that anybody has asked about.

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod carried;
 mod rig;
 mod uplinks;
 

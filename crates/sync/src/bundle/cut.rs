@@ -121,6 +121,7 @@ impl MissingSet {
             checkpoint: self.checkpoint,
             deferred: self.deferred.clone(),
             most_checkpoints: self.most_checkpoints,
+            has_long_names: self.has_long_names,
         }
     }
 }

@@ -64,7 +64,8 @@ impl<'a, S: BlockStore> Names<'a, S> {
         let Fields { account, seq, .. } = self.lattice.fields(at);
         let place = Place { account: self.account(account), seq };
         let has_rival = || self.lattice.at_seq(account, seq).any(|other| other != at && other.0 < self.missing.mark);
-        let peer_may_have_rival = self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
+        let peer_may_have_rival =
+            self.missing.has_long_names || self.missing.forked.get(&account).is_some_and(|lowest| seq >= *lowest);
         let is_contested = seq > 0 && (peer_may_have_rival || self.lattice.is_forked(account) && has_rival());
         if is_contested || self.missing.deferred.contains(&at) {
             Pointer::Whole(place, Box::new(self.lattice.record(at).hash))
@@ -117,6 +118,7 @@ impl<'a, S: BlockStore> Names<'a, S> {
             Some(open) if self.missing.blocks.binary_search(&open).is_ok() => AccountName::Open(address, account),
             Some(_) => match self.bits_in_common(account, address.prefix()) {
                 64 => AccountName::Full(address),
+                _ if self.missing.has_long_names => AccountName::Known(address.prefix(), 64),
                 common => AccountName::Known(address.prefix(), common + 1),
             },
         }

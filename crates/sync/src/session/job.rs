@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{pack, unpack};
+use super::{carry, pack, unpack};
 
 /// Work that owns its input, so that it can run on any thread. Give the result to [`super::Sessions::finish`].
 pub struct Job {
@@ -17,6 +17,7 @@ pub struct Finished(pub(super) Box<Outcome>);
 pub(super) enum Outcome {
     Pack(pack::Step),
     Unpack(unpack::Step),
+    Carry(carry::Step),
     /// The answer to a peer's repair request with this number.
     Repair(crate::Peer, u32, crate::bundle::Repair),
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::carry::{Advert, Path};
 use crate::transfer::{self, Manifest};
 use crate::{bundle, reconcile};
 
@@ -20,6 +21,8 @@ pub enum Message {
     Repair(u32, Option<bundle::Repair>),
     /// About large bundles.
     Transfer(transfer::Message),
+    /// What a full node holds and wants. It goes only on links that have a light wallet at one end or both.
+    Advert(Box<Advert>, Path),
 }
 
 /// What a peer needs to know in order to tell when a session is due.

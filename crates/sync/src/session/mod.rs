@@ -13,9 +13,11 @@
 //! | `admission` | the ledger's admission control |
 //! | `pack`, `unpack`, `repair` | a bundle's way out, and its way in |
 //! | `forks` | the double spends, which go ahead of a large bundle |
+//! | `carry` | merging through light wallets, with no session |
 //! | `job` | what runs on other threads, and the job permit |
 
 mod admission;
+mod carry;
 mod forks;
 mod job;
 mod machine;
@@ -30,6 +32,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use admission::AdmissionControl;
+use carry::Carry;
+pub use carry::{Advert, Path};
 pub use job::{Finished, Job};
 use job::{Outcome, Permits};
 use kestrel_lattice::{Address, BlockStore, Enrolment, Lattice, Ref, SecretKey};
@@ -41,7 +45,7 @@ use trigger::Trigger;
 use unpack::{Incoming, Next, Origin, Step};
 
 use crate::bundle::{Admitted, Checked, Error};
-use crate::transfer::{PieceStore, Progress, Transfers};
+use crate::transfer::{Label, PieceStore, Progress, Transfers};
 use crate::{Budgets, Clock, Config, Peer, Role};
 
 /// One is counted for a large bundle until it is admitted, and one more may be bad luck.
@@ -80,6 +84,8 @@ pub struct Health {
     pub has_room: bool,
     /// The feed is bringing it checkpoints.
     pub is_fed: bool,
+    /// It has seen a state root of a checkpoint that does not count here yet.
+    pub is_behind: bool,
 }
 
 /// What the device is to do for its sessions.
@@ -108,6 +114,7 @@ pub struct Sessions<D> {
     transfers: Transfers<D>,
     packer: Packer,
     repairs: Repairs,
+    carry: Carry,
     permits: Permits,
     /// Only the ledger has it.
     admission: Option<AdmissionControl>,
@@ -140,6 +147,7 @@ impl<D: PieceStore> Sessions<D> {
         let (mut dice, mut secret) = ([0; 8], [0; 16]);
         secrets.fill(&mut dice);
         secrets.fill(&mut secret);
+        let incarnation = *blake3::keyed_hash(seed, b"incarnation").as_bytes().first_chunk().expect("it has 32 bytes");
         let address = key.public().address();
         let role = Role::of(lattice.network(), &address);
         Self {
@@ -150,6 +158,7 @@ impl<D: PieceStore> Sessions<D> {
             transfers: Transfers::open(&Clock::default(), lattice, store, u64::from_le_bytes(dice), role),
             packer: Packer::new(key, enrolment, &secret),
             repairs: Repairs::new(seed),
+            carry: Carry::new(u64::from_le_bytes(incarnation)),
             permits: Permits::default(),
             admission: role.controls_admission().then(AdmissionControl::default),
             is_admitting: false,
@@ -171,13 +180,15 @@ impl<D: PieceStore> Sessions<D> {
     pub fn link_down(&mut self, clock: &Clock, peer: Peer) {
         self.links.remove(&peer);
         self.packer.link_down(peer);
+        self.carry.link_down(peer);
         self.transfers.link_down(clock, peer);
     }
 
     /// Handles a peer's message. None is an offence: what makes no sense ends the session, and the next backs off.
     pub fn receive<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, message: Message) {
-        let Some(link) = self.links.get_mut(&peer) else { return };
+        let Some(link) = self.links.get_mut(&peer) else { return self.receive_light(cx, peer, message) };
         match message {
+            Message::Advert(..) => {}
             Message::Status(status) => link.trigger.theirs = Some(status),
             Message::Frame(id, frame) => {
                 if self.hear_frame(cx, peer, id, frame).is_err() {
@@ -204,7 +215,13 @@ impl<D: PieceStore> Sessions<D> {
         finished: Finished,
         keep: impl FnOnce(&mut S, &[u8]) -> bool,
     ) {
+        let carried = match &*finished.0 {
+            Outcome::Unpack(Step::Checked(it, _) | Step::Admitting(it, _)) => self.label_of(it),
+            _ => None,
+        };
+        let held_before = cx.lattice.len();
         let next = match *finished.0 {
+            Outcome::Carry(step) => return self.answer(cx, step),
             Outcome::Pack(step) => return self.pack(cx, step),
             Outcome::Repair(peer, number, repair) => {
                 self.repairs.served(peer);
@@ -213,6 +230,10 @@ impl<D: PieceStore> Sessions<D> {
             }
             Outcome::Unpack(Step::Unrepaired(case, liar)) => return self.repairs.reopen(case, liar),
             Outcome::Unpack(Step::Decoded(incoming, Ok(decoded))) => unpack::resolve(cx, incoming, decoded),
+            // No light wallet can repair it.
+            Outcome::Unpack(Step::Checked(incoming, Ok(Checked::Unrepaired(_)))) if carried.is_some() => {
+                Next::Done(incoming, Err(Error::Unproved))
+            }
             Outcome::Unpack(Step::Checked(incoming, Ok(Checked::Unrepaired(bundle)))) => {
                 return self.repairs.open(incoming, bundle);
             }
@@ -226,6 +247,13 @@ impl<D: PieceStore> Sessions<D> {
                 Next::Done(incoming, Err(error))
             }
         };
+        carried.iter().for_each(|label| self.carry.answers.note_brought(held_before..cx.lattice.len(), label.packer));
+        if let Next::Done(incoming, result) = &next
+            && let Some(label) = self.label_of(incoming)
+        {
+            let has_news = result.ok().map(|admitted| admitted != Admitted::default());
+            self.carry.reader.finish(cx.clock, &self.address, &label, has_news);
+        }
         match next {
             Next::Wait => {}
             Next::WaitPartlyAdmitted => self.is_admitting = true,
@@ -280,6 +308,12 @@ impl<D: PieceStore> Sessions<D> {
     /// How the large bundles that we need are coming along, if there are any.
     pub fn progress(&self, now: Duration) -> Option<Progress> {
         self.transfers.progress(now)
+    }
+
+    /// The label of a bundle that light wallets have carried.
+    fn label_of(&self, incoming: &Incoming) -> Option<Label> {
+        let Origin::Transfer(id, _) = incoming.origin else { return None };
+        Some(self.transfers.carried_one(id)?.label)
     }
 
     fn status_of(&self, peer: Peer) -> Option<Status> {

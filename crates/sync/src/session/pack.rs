@@ -16,7 +16,7 @@ use crate::transfer::{BundleId, PieceStore, SignedBundle, Sketch, Transfers};
 use crate::{MissingSet, Peer, Timer};
 
 /// So many blocks can be copied out in the time that it takes to admit one.
-const COPIES_AN_ADMISSION: usize = 8;
+pub(super) const COPIES_AN_ADMISSION: usize = 8;
 /// Checkpoints are large by themselves when they name this many times as many heads as a large bundle has blocks.
 const HEADS_A_BLOCK: usize = 16;
 const MOST_CACHED: usize = 64;
@@ -101,9 +101,9 @@ struct Cached {
 }
 
 pub(super) struct Packer {
-    key: SecretKey,
+    pub key: SecretKey,
     /// The ledger has none.
-    enrolment: Option<Enrolment>,
+    pub enrolment: Option<Enrolment>,
     hasher: SipHasher13,
     /// The latest large bundles, by what they answered. Gateways that share a valley lack the same.
     cache: VecDeque<Cached>,

@@ -22,6 +22,7 @@ impl<D: PieceStore> Sessions<D> {
         self.begin_unpacking(cx);
         self.control_admission(cx);
         let digest = digest(cx.lattice);
+        self.poll_carry(cx, digest);
         // The ledger starts sessions one at a time, so whoever has waited longest goes first.
         let mut peers: Vec<Peer> = self.links.keys().copied().collect();
         peers.sort_by_key(|peer| self.links[peer].trigger.started_at);

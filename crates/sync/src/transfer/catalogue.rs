@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockStore, Lattice};
 
 use super::file::{Memo, PieceFile};
-use super::{BundleId, Interest, LARGEST, Manifest, PIECE, PieceStore, Swarm, Transfers};
+use super::{BundleId, Duty, Interest, LARGEST, LARGEST_CARRIED, Manifest, PIECE, PieceStore, Swarm, Transfers};
 use crate::{Clock, Peer, Timer};
 
 /// How many bundles of one packer are taken on the word of others.
@@ -78,11 +78,11 @@ impl<D: PieceStore> Transfers<D> {
             self.evict(clock, |_| 1);
         }
         let mut swarm = Swarm::new(clock, file, packer, self.seed, self.role);
-        self.links.keys().for_each(|peer| swarm.link_up(*peer));
+        self.links.iter().filter(|(_, link)| !link.is_light).for_each(|(peer, _)| swarm.link_up(*peer));
         self.swarms.entry(swarm.file.id).or_insert(swarm)
     }
 
-    pub(super) fn remove(&mut self, id: BundleId) {
+    pub(crate) fn remove(&mut self, id: BundleId) {
         if let Some(swarm) = self.swarms.remove(&id) {
             swarm.withdraw(&mut self.out);
             self.store.remove(id);
@@ -97,7 +97,8 @@ impl<D: PieceStore> Transfers<D> {
         };
         let old: Vec<BundleId> = self.swarms.values().filter(is_old).map(|swarm| swarm.file.id).collect();
         old.into_iter().for_each(|id| self.remove(id));
-        let most_pieces = (self.role.room() * (LARGEST / PIECE)) as u32;
+        let room = if self.is_carrier { LARGEST_CARRIED + PIECE } else { self.role.room() * LARGEST };
+        let most_pieces = (room / PIECE) as u32;
         while self.swarms.values().map(|swarm| swarm.file.held.count()).sum::<u32>() > most_pieces {
             self.evict(clock, |swarm| swarm.file.held.count());
         }
@@ -125,6 +126,11 @@ impl<D: PieceStore> Transfers<D> {
             // What is left of it is best asked for once, when all that overlaps it has come.
             let has_rest = || self.role.shuns_overlap() && !swarm.is_held(lattice);
             let interest = match judge(swarm, lattice) {
+                _ if self.is_carrier => match swarm.duty {
+                    Some(Duty::Fetch) => Interest::Fetch,
+                    Some(Duty::Relay) => Interest::Serve,
+                    None => Interest::Ignore,
+                },
                 Interest::Fetch if is_duplicate() => Interest::Wait,
                 Interest::Serve if has_rest() && is_duplicate() => Interest::Wait,
                 interest => interest,
@@ -170,7 +176,7 @@ fn judge<S: BlockStore>(swarm: &Swarm, lattice: &Lattice<S>) -> Interest {
     if swarm.admitted.is_some() {
         return Interest::Serve;
     }
-    if swarm.is_requested || memo.is_due && swarm.file.is_complete() {
+    if swarm.is_requested || swarm.duty == Some(Duty::Fetch) || memo.is_due && swarm.file.is_complete() {
         return Interest::Fetch;
     }
     // A fresh bundle of just the missing blocks would be about `missing` percent of this one.

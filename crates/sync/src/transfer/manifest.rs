@@ -10,7 +10,7 @@ use std::ops::Range;
 use kestrel_lattice::{Address, Domain, Enrolment, Network, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::Sketch;
+use super::{Label, Sketch};
 
 /// The size of a piece, outside tests. A cut wastes half of one, and each costs about 60 bytes to name, ask for and frame.
 pub const PIECE: usize = 16 << 10;
@@ -42,6 +42,8 @@ pub struct Manifest {
     pub(super) piece: u32,
     pub(super) index: BundleId,
     pub(super) sketch: Sketch,
+    /// Only a bundle that light wallets carry has one.
+    pub(super) label: Option<Label>,
     /// The ledger has no enrolment.
     packer: Option<Enrolment>,
     signature: Signature,
@@ -51,7 +53,8 @@ impl Manifest {
     /// The bundle's id.
     pub fn id(&self) -> BundleId {
         BundleId::of(
-            &postcard::to_stdvec(&(self.size, self.piece, self.index, &self.sketch)).expect("these are plain data"),
+            &postcard::to_stdvec(&(self.size, self.piece, self.index, &self.sketch, &self.label))
+                .expect("these are plain data"),
         )
     }
 
@@ -65,6 +68,7 @@ impl Manifest {
         (1..=PIECE).contains(&(self.piece as usize))
             && (1..=LARGEST / PIECE).contains(&(self.size.div_ceil(self.piece) as usize))
             && self.sketch.is_bounded()
+            && self.label.is_none_or(|label| label.packer == key.address())
             && key.signed(Domain::Bundle, &network.subject(&self.id().0), &self.signature)
             && self.packer.as_ref().is_none_or(|packer| network.enrols(packer))
     }
@@ -110,11 +114,19 @@ impl SignedBundle {
             piece: piece as u32,
             index: BundleId::of(&index),
             sketch,
+            label: None,
             packer,
             signature: Signature([0; 64]),
         };
         manifest.signature = key.sign(Domain::Bundle, &network.subject(&manifest.id().0));
         Some(Self { packer: manifest.packer(network), manifest, index, bundle })
+    }
+
+    /// The same, for light wallets to carry.
+    pub(crate) fn labelled(mut self, network: &Network, key: &SecretKey, label: Label) -> Self {
+        self.manifest.label = Some(label);
+        self.manifest.signature = key.sign(Domain::Bundle, &network.subject(&self.id().0));
+        self
     }
 
     /// The bundle's id.

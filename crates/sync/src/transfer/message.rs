@@ -24,6 +24,16 @@ pub enum Message {
     Piece(BundleId, u32, Vec<u8>),
 }
 
+impl Message {
+    pub(super) fn bundle(&self) -> BundleId {
+        match self {
+            Self::Manifest(manifest, ..) => manifest.id(),
+            Self::State(id, ..) | Self::WantManifest(id) | Self::Piece(id, ..) => *id,
+            Self::Coming(id, _) | Self::Have(id, _) | Self::Want(id, _) => *id,
+        }
+    }
+}
+
 /// What one bundle is to one device. It comes with the pieces that the device holds, unless that is all of them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerState {

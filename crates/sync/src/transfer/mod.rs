@@ -11,8 +11,10 @@
 //! | `swarm` | one bundle, and what each neighbour has of it |
 //! | `schedule` | which piece to ask of whom |
 //! | `file`, `pieces` | pieces on disk, and sets of them |
+//! | `carried` | bundles that cross light wallets |
 //! | `queries` | what the sessions need to know |
 
+mod carried;
 mod catalogue;
 mod file;
 mod manifest;
@@ -26,6 +28,7 @@ mod swarm;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+pub(crate) use carried::{Duty, LARGEST_CARRIED, Label, Mark};
 use catalogue::Failure;
 pub use file::PieceStore;
 use file::{Memo, PieceFile};
@@ -35,6 +38,7 @@ use message::Interest;
 pub use message::{Message, PeerState};
 pub use pieces::Pieces;
 pub use queries::{Fate, Progress};
+pub(crate) use sketch::ShortId;
 pub use sketch::Sketch;
 use swarm::Swarm;
 
@@ -52,6 +56,8 @@ pub struct Transfers<D> {
     store: D,
     seed: u64,
     role: Role,
+    /// The device is a light wallet.
+    is_carrier: bool,
     swarms: BTreeMap<BundleId, Swarm>,
     links: BTreeMap<Peer, Link>,
     /// The bundles that did not unpack, latest first.
@@ -65,6 +71,8 @@ pub struct Transfers<D> {
 
 struct Link {
     address: Address,
+    /// It has a light wallet at one end or both.
+    is_light: bool,
     /// When it came up, if we were then part of the way through a bundle that the peer may be able to go on with.
     introduced_at: Option<Duration>,
     manifests: Requests<BundleId>,
@@ -88,6 +96,7 @@ impl<D: PieceStore> Transfers<D> {
             store,
             seed,
             role,
+            is_carrier: false,
             swarms: BTreeMap::new(),
             links: BTreeMap::new(),
             failures: VecDeque::new(),
@@ -111,10 +120,14 @@ impl<D: PieceStore> Transfers<D> {
 
     /// A link has come up.
     pub fn link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
+        self.add_link(clock, peer, address, false);
+    }
+
+    fn add_link(&mut self, clock: &Clock, peer: Peer, address: Address, is_light: bool) {
         let is_fetching = self.swarms.values().any(|it| it.interest == Interest::Fetch && it.file.held.count() > 1);
         let (introduced_at, manifests) = (is_fetching.then(|| clock.now()), Requests::new(Timer::Introduction));
-        self.links.insert(peer, Link { address, introduced_at, manifests, waiting_since: None });
-        self.swarms.values_mut().for_each(|swarm| swarm.link_up(peer));
+        self.links.insert(peer, Link { address, is_light, introduced_at, manifests, waiting_since: None });
+        self.swarms.values_mut().filter(|it| !is_light || it.duty.is_some()).for_each(|swarm| swarm.link_up(peer));
         self.advance(clock);
     }
 
@@ -129,14 +142,11 @@ impl<D: PieceStore> Transfers<D> {
     pub fn receive<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, peer: Peer, message: Message) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         self.review.is_stale = true;
-        let id = match &message {
-            Message::Manifest(manifest, ..) => {
-                link.manifests.answered(clock, &manifest.id());
-                self.learn(clock, lattice, peer, manifest, false)
-            }
-            Message::State(id, ..) | Message::WantManifest(id) | Message::Piece(id, ..) => *id,
-            Message::Coming(id, _) | Message::Have(id, _) | Message::Want(id, _) => *id,
-        };
+        let id = message.bundle();
+        if let Message::Manifest(manifest, ..) = &message {
+            link.manifests.answered(clock, &id);
+            self.learn(clock, lattice, peer, manifest, false);
+        }
         let Some(swarm) = self.swarms.get_mut(&id) else { return self.hear_of_unknown(clock, peer, id, &message) };
         let pieces = swarm.file.manifest.pieces();
         match message {

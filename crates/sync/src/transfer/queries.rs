@@ -95,7 +95,15 @@ impl<D: PieceStore> Transfers<D> {
     /// The peers who say that they have this bundle's blocks.
     pub fn holders(&self, id: BundleId) -> Vec<Peer> {
         let states = self.swarms.get(&id).into_iter().flat_map(Swarm::states);
-        states.filter(|(_, state)| state.interest == Interest::Serve).map(|(peer, _)| peer).collect()
+        states
+            .filter(|(peer, state)| state.interest == Interest::Serve && !self.links[peer].is_light)
+            .map(|(peer, _)| peer)
+            .collect()
+    }
+
+    /// Whether a bundle is arriving steadily from full nodes.
+    pub(crate) fn is_fetching_uncarried(&self, clock: &Clock) -> bool {
+        self.swarms.values().any(|swarm| swarm.duty.is_none() && self.is_relied_on(clock, swarm))
     }
 
     /// How many bundles are needed and all here.

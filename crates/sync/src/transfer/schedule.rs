@@ -8,6 +8,7 @@ use super::{Interest, Message, Outbox, PeerState, Pieces, Swarm};
 use crate::{Clock, Peer, Requests, Timer};
 
 pub(super) const WIDEST_WINDOW: usize = 64;
+const PIECES_A_RELAY: usize = 2;
 
 /// The pieces that one neighbour has been asked for, and how quickly it has answered.
 pub(super) struct Pipeline {
@@ -87,7 +88,10 @@ impl Swarm {
             pending.for_each(|(piece, _)| free.remove(*piece));
         }
         let member = self.members.entry(peer).or_default();
-        let (room, is_source) = (member.pipeline.requests.len()..member.pipeline.window(clock.now()), !member.needs());
+        // A piece has to arrive whole at each light wallet on its way, so each of those takes more to keep busy.
+        let relays = member.state().and_then(|state| state.distance).filter(|_| self.duty.is_some()).unwrap_or(0);
+        let window = (member.pipeline.window(clock.now()) + PIECES_A_RELAY * usize::from(relays)).min(WIDEST_WINDOW);
+        let (room, is_source) = (member.pipeline.requests.len()..window, !member.needs());
         if is_source {
             let coming = self.coming.iter().filter(|(_, (at, via))| *via != peer && !clock.reached(*at + overdue));
             coming.for_each(|(piece, _)| free.remove(*piece));
@@ -136,7 +140,12 @@ impl Swarm {
         let fetchers = self.members.values().filter(|member| is(member, Interest::Fetch) && !is_whole(member));
         let served = fetchers.map(|member| member.served).max().unwrap_or(0);
         let is_copied = self.members.values().any(|member| is(member, Interest::Serve) && is_whole(member));
-        if is_copied || served == 0 || self.interest != Interest::Serve || !self.file.is_complete() {
+        if is_copied
+            || served == 0
+            || self.duty.is_some()
+            || self.interest != Interest::Serve
+            || !self.file.is_complete()
+        {
             self.spare = None;
             return;
         }

@@ -24,7 +24,7 @@ pub struct Sketch {
 
 /// Enough of a block's id to look it up.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct ShortId {
+pub(crate) struct ShortId {
     account: [u8; 4],
     seq: u32,
     tag: u64,
@@ -84,12 +84,12 @@ impl Sketch {
 }
 
 impl ShortId {
-    fn of<S: BlockStore>(lattice: &Lattice<S>, at: Ref) -> Self {
+    pub fn of<S: BlockStore>(lattice: &Lattice<S>, at: Ref) -> Self {
         let id = lattice.id(at);
         Self { account: std::array::from_fn(|i| id.account.0[i]), seq: id.seq, tag: tag(&id.hash) }
     }
 
-    fn is_held<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
+    pub fn is_held<S: BlockStore>(&self, lattice: &Lattice<S>) -> bool {
         let mut blocks = lattice.accounts_starting(&self.account).flat_map(|account| lattice.at_seq(account, self.seq));
         blocks.any(|at| tag(&lattice.record(at).hash) == self.tag)
     }

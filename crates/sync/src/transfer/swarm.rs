@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, BlockStore, Lattice};
 
 use super::file::{PieceFile, Unkept};
 use super::schedule::{Pipeline, Spare, WIDEST_WINDOW};
-use super::{BundleId, Interest, Message, Outbox, PeerState, PieceStore, Pieces, Sketch};
+use super::{BundleId, Duty, Interest, Message, Outbox, PeerState, PieceStore, Pieces, Sketch};
 use crate::{Clock, Peer, Role, Timer};
 
 /// The farthest copy that pieces are passed on from.
@@ -21,6 +21,8 @@ pub(super) struct Swarm {
     pub interest: Interest,
     /// A reconciliation has shown that it holds news, whatever its sketch suggests.
     pub is_requested: bool,
+    /// Light links are members only while it has one.
+    pub duty: Option<Duty>,
     /// How many blocks it has, once they are known to be all in the lattice.
     pub admitted: Option<usize>,
     /// Each piece that comes puts this off a little.
@@ -72,6 +74,7 @@ impl Swarm {
             packer,
             interest: Interest::Ignore,
             is_requested: false,
+            duty: None,
             admitted: None,
             steady_until: clock.now() + Timer::SteadySlack.period(),
             moved_at: clock.now(),
@@ -103,14 +106,17 @@ impl Swarm {
 
     /// Whether this neighbour can supply a piece that is not here.
     pub fn has_more_at(&self, peer: Peer) -> bool {
-        let member = &self.members[&peer];
+        let Some(member) = self.members.get(&peer) else { return false };
         let has_piece = || member.held.clone().without(&self.file.held).count() > 0;
         member.state().is_some_and(|state| state.distance.is_some() || has_piece())
     }
 
     /// Whether this neighbour has lately supplied a new piece.
     pub fn is_coming_over(&self, clock: &Clock, peer: Peer) -> bool {
-        self.members[&peer].pipeline.supplied_at.is_some_and(|at| !clock.expired(Timer::SteadySlack, at))
+        self.members
+            .get(&peer)
+            .and_then(|it| it.pipeline.supplied_at)
+            .is_some_and(|at| !clock.expired(Timer::SteadySlack, at))
     }
 
     /// How many pieces are here, or next door with a neighbour who needs them too.
@@ -277,6 +283,11 @@ impl Swarm {
         out.extend(informed.map(|(peer, _)| (*peer, Message::State(self.file.id, None, Pieces::default()))));
     }
 
+    pub fn withdraw_from(&mut self, peer: Peer, out: &mut Outbox) {
+        let informed = self.members.remove(&peer).filter(|member| member.told.is_some() || member.state.is_some());
+        out.extend(informed.map(|_| (peer, Message::State(self.file.id, None, Pieces::default()))));
+    }
+
     /// The neighbour nearest to a whole copy and its distance from that, if we are to pass pieces on from there.
     pub fn upstream(&self) -> Option<(u8, Peer)> {
         let routes = self.states().filter_map(|(peer, state)| Some((state.distance?, peer)));
@@ -305,6 +316,7 @@ impl Swarm {
         let is_at_hand = self.file.is_complete() || self.upstream().is_some();
         let is_topical = || match self.interest {
             Interest::Fetch => true,
+            Interest::Serve if self.duty.is_some() => is_at_hand || self.file.held.count() > 0,
             Interest::Serve => is_sought || is_at_hand && !clock.expired(Timer::BundleTopical, self.moved_at),
             Interest::Wait | Interest::Ignore => false,
         };

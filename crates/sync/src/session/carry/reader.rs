@@ -1,0 +1,219 @@
+//! When a full node advertises, and what it requests of the others whose advertisements reach it.
+//!
+//! The reader chooses, because only she can tell that a block has not come by any other way. So full nodes that are in
+//! step over their own links ask light wallets for nothing, and of many nodes that hold the same blocks only one packs.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockStore, Ref};
+
+use super::advert::{Advert, Body, Held, MOST_REQUESTS, Request};
+use crate::session::{Context, Sessions};
+use crate::transfer::{Label, Mark, PieceStore, ShortId};
+use crate::{Clock, Meter, Timer};
+
+/// A node may issue so many advertisements at once, and then one in each [`Timer::OwnAdvertRefill`]. It keeps half for
+/// those that change its requests.
+const ADVERT_BURST: u32 = 24;
+
+pub(in crate::session) struct Reader {
+    sources: BTreeMap<Address, Source>,
+    /// The last advertisement, and when it was issued if that was in this run.
+    issued: Option<(Body, Option<Duration>)>,
+    adverts: Meter,
+    /// When the node last had nothing to settle or to learn, or was fed, and whether it still is so.
+    connected: Option<(Duration, bool)>,
+    /// Its digest, and since when it has been that.
+    still: ([u8; 8], Duration),
+}
+
+/// Our dealings with one other full node.
+#[derive(Default)]
+struct Source {
+    /// We hold all its blocks below this.
+    mark: Option<Mark>,
+    open: Option<Open>,
+    failures: u8,
+    /// How many requests in a row have brought nothing. Each doubles the pause before the next.
+    fruitless: u32,
+    pause_until: Duration,
+}
+
+struct Open {
+    request: Request,
+    since: Duration,
+    /// It was made for want of a sample, and so is needless once another bundle has brought them all.
+    is_for_samples: bool,
+}
+
+impl Reader {
+    pub fn new() -> Self {
+        let adverts = Meter::new(ADVERT_BURST, Timer::OwnAdvertRefill.period());
+        Self { sources: BTreeMap::new(), issued: None, adverts, connected: None, still: Default::default() }
+    }
+
+    pub(super) fn awaits(&self, me: &Address, label: &Label) -> bool {
+        let open = self.sources.get(&label.packer).and_then(|source| source.open.as_ref());
+        label.reader == *me && open.is_some_and(|open| open.request.number == label.request)
+    }
+
+    /// Takes up the requests of an advertisement from before a restart, so that their bundles are not carried in vain.
+    pub(super) fn recall(&mut self, clock: &Clock, body: Body) {
+        self.sources.values_mut().for_each(|source| source.open = None);
+        for &request in &body.requests {
+            let source = self.sources.entry(request.packer).or_default();
+            source.open = Some(Open { request, since: clock.now(), is_for_samples: false });
+        }
+        self.issued = Some((body, None));
+    }
+
+    /// A carried bundle has been admitted, with news or without, or else has not unpacked.
+    pub fn finish(&mut self, clock: &Clock, me: &Address, label: &Label, has_news: Option<bool>) {
+        if !self.awaits(me, label) {
+            return;
+        }
+        let source = self.sources.get_mut(&label.packer).expect("its bundle is awaited");
+        match has_news {
+            Some(_) => (source.mark, source.failures) = (Some(label.mark), 0),
+            None => source.failures = source.failures.saturating_add(1),
+        }
+        source.close(clock, has_news == Some(true));
+    }
+
+    fn requests(&self) -> impl Iterator<Item = &Open> {
+        self.sources.values().filter_map(|source| source.open.as_ref())
+    }
+
+    fn next_serial(&self) -> u64 {
+        self.issued.as_ref().map_or(1, |(body, _)| body.serial.saturating_add(1))
+    }
+}
+
+impl Source {
+    fn close(&mut self, clock: &Clock, was_of_use: bool) {
+        (self.open, self.fruitless) = (None, if was_of_use { 0 } else { self.fruitless + 1 });
+        let pause = Timer::CarriedBackoff.period() * ((1 << self.fruitless.min(16)) - 1);
+        self.pause_until = clock.now() + pause.min(Timer::BundleKept.period());
+    }
+}
+
+impl<D: PieceStore> Sessions<D> {
+    /// Ends the requests that are needless or hopeless, and makes a new one if that is due.
+    pub(super) fn review_requests<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8]) {
+        let (reader, held, clock) = (&mut self.carry.reader, &self.carry.flood.held, cx.clock);
+        if reader.still.0 != digest {
+            reader.still = (digest, clock.now());
+        }
+        let lacks_some = |body: &Body| {
+            body.checkpoint > cx.lattice.last_checkpoint().0 || !body.samples.iter().all(|it| it.is_held(cx.lattice))
+        };
+        let moved_at = |open: &Open| {
+            let carried = self.transfers.carried().filter(|it| it.label.packer == open.request.packer);
+            carried.map(|it| it.moved_at).fold(open.since, Duration::max)
+        };
+        reader.sources.retain(|origin, source| held.contains_key(origin) || source.open.is_some());
+        for (origin, source) in &mut reader.sources {
+            let (Some(open), body) = (&source.open, held.get(origin).map(|held| &held.advert.body)) else { continue };
+            if body.is_some_and(|body| body.digest == digest || open.is_for_samples && !lacks_some(body)) {
+                source.open = None;
+            } else if clock.expired(Timer::BundleKept, moved_at(open)) {
+                source.close(clock, false);
+            }
+        }
+
+        let has_stalled = |timer, open: &Open| clock.expired(timer, moved_at(open));
+        let is_merging = || self.transfers.is_fetching_uncarried(clock) || !cx.health.has_room;
+        for (&packer, Held { advert, heard_at, .. }) in held.iter().filter(|(origin, _)| **origin != self.address) {
+            let (body, source) = (&advert.body, reader.sources.entry(packer).or_default());
+            if body.digest == digest {
+                source.mark = Some(body.mark);
+                continue;
+            }
+            let is_linked = self.links.values().any(|link| link.session.address == packer);
+            if source.open.is_some() || is_linked || cx.health.is_fed && !body.is_cut_off {
+                continue;
+            }
+            let (mark, failures, pause_until) = (source.mark, source.failures, source.pause_until);
+            let is_for_samples = lacks_some(body);
+            // The samples can miss a few blocks. If both nodes stand still and apart, one of them must lack some.
+            let is_due = match is_for_samples {
+                true => self.links.is_empty() || clock.expired(Timer::CarriedGrace, *heard_at),
+                false => {
+                    body.is_cut_off
+                        && body.request_to(&self.address).is_none()
+                        && clock.expired(Timer::CarriedStill, reader.still.1.max(*heard_at))
+                }
+            };
+            if !is_due || !clock.reached(pause_until) || is_merging() {
+                continue;
+            }
+            // Another node may hold the same blocks, so it is asked only while those that were asked bring nothing.
+            if !reader.requests().all(|open| has_stalled(Timer::CarriedStall, open)) {
+                continue;
+            }
+            if reader.requests().count() >= MOST_REQUESTS {
+                let hopeless = reader.requests().filter(|open| has_stalled(Timer::CarriedGiveUp, open));
+                let Some(oldest) = hopeless.min_by_key(|open| moved_at(open)).map(|it| it.request.packer) else {
+                    continue;
+                };
+                reader.sources.entry(oldest).and_modify(|source| source.close(clock, false));
+            }
+            // If its log has not grown past the mark, or bundles based on that keep failing, the mark is wrong.
+            let is_ahead = body.checkpoint > cx.lattice.last_checkpoint().0;
+            let since = mark.filter(|mark| (*mark != body.mark || is_ahead) && failures < 2);
+            let request = Request { number: reader.next_serial(), packer, since, failures };
+            reader.sources.entry(packer).or_default().open = Some(Open { request, since: clock.now(), is_for_samples });
+        }
+    }
+
+    /// Issues an advertisement if one is due. A node that is being settled says nothing, unless another is cut off.
+    pub(super) fn advertise<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8]) {
+        let (reader, flood, clock, me) = (&mut self.carry.reader, &mut self.carry.flood, cx.clock, self.address);
+        let is_connected = cx.health.is_fed || cx.lattice.provisional() == 0 && !cx.health.is_behind;
+        if is_connected || reader.connected.is_some_and(|(_, is_still)| is_still) {
+            reader.connected = Some((clock.now(), is_connected));
+        }
+        if !flood.has_links() {
+            return;
+        }
+        let is_cut_off = !is_connected && reader.connected.is_none_or(|(at, _)| clock.expired(Timer::CutOff, at));
+        let requests: Vec<Request> = reader.requests().map(|open| open.request).collect();
+        let checkpoint = cx.lattice.last_checkpoint().0;
+        let mark = Mark { incarnation: self.carry.incarnation, blocks: cx.lattice.len() };
+
+        let is_needy = |held: &Held| {
+            let is_unanswered = reader.issued.as_ref().is_none_or(|(_, at)| at.is_none_or(|at| at <= held.heard_at));
+            held.advert.body.is_cut_off && held.advert.body.digest != digest && is_unanswered
+        };
+        let is_of_interest = is_cut_off || flood.held.iter().any(|(origin, held)| *origin != me && is_needy(held));
+        let tokens = reader.adverts.left(clock.now(), &me);
+        let is_due = match &reader.issued {
+            None => is_of_interest || !requests.is_empty(),
+            Some((last, at)) => {
+                let has_waited = |timer| at.is_none_or(|at| clock.expired(timer, at));
+                let can_pay = |reserve: u32| tokens > reserve.into() || has_waited(Timer::OwnAdvertRefill);
+                let has_changed = (last.digest, last.checkpoint, last.mark) != (digest, checkpoint, mark);
+                // Wallets forget an advertisement after a day, and whenever they restart.
+                let is_fading = || (is_cut_off || !requests.is_empty()) && has_waited(Timer::CarriedGiveUp);
+                if last.requests != requests || last.is_cut_off != is_cut_off {
+                    has_waited(Timer::Status) && can_pay(0)
+                } else {
+                    has_changed && is_of_interest && has_waited(Timer::Advert) && can_pay(ADVERT_BURST / 2)
+                        || is_fading()
+                }
+            }
+        };
+        if !is_due {
+            return;
+        }
+        let ages = std::iter::successors(Some(1u32), |age| age.checked_mul(4));
+        let places = ages.map_while(|age| mark.blocks.checked_sub(age)).chain(self.carry.answers.before_last_bundle());
+        let samples = places.map(|at| ShortId::of(cx.lattice, Ref(at))).collect();
+        let body = Body { serial: reader.next_serial(), is_cut_off, digest, checkpoint, mark, samples, requests };
+        let origin = self.packer.enrolment.clone().expect("the ledger does not advertise");
+        flood.issue(clock, Advert::sign(cx.lattice.network(), &self.packer.key, origin, body.clone()));
+        reader.adverts.spend(clock.now(), me, 1);
+        reader.issued = Some((body, Some(clock.now())));
+    }
+}

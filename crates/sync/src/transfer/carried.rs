@@ -1,0 +1,128 @@
+//! Bundles that cross light wallets. A link with a light wallet at either end hears only of those that this device has
+//! a duty to, and `session/carry` decides which those are.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockStore, Lattice};
+use serde::{Deserialize, Serialize};
+
+use super::file::PieceFile;
+use super::{BundleId, Message, PieceStore, Transfers};
+use crate::{Clock, Peer};
+
+/// The largest bundle that light wallets carry, in bytes, and all the room that one of them has for pieces.
+pub const LARGEST_CARRIED: usize = 24 << 20;
+
+/// Says whom a carried bundle is for. It is part of the manifest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// Who signed the manifest.
+    pub(crate) packer: Address,
+    /// Who asked for it, and the number of that request.
+    pub(crate) reader: Address,
+    pub(crate) request: u64,
+    /// Once the reader has admitted it, she holds all the packer's blocks below this.
+    pub(crate) mark: Mark,
+}
+
+/// A length of one node's log. It means nothing after that node has restarted, perhaps with another disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mark {
+    /// Drawn at each start.
+    pub incarnation: u64,
+    pub blocks: u32,
+}
+
+/// What a device does about a carried bundle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    /// It gives the pieces that it has, and passes requests for others on towards a copy.
+    Relay,
+    /// It gets all the pieces, whatever the sketch suggests.
+    Fetch,
+}
+
+/// A carried bundle that is known here.
+#[derive(Clone, Copy)]
+pub(crate) struct Carried {
+    pub id: BundleId,
+    pub label: Label,
+    pub is_begun: bool,
+    pub moved_at: Duration,
+}
+
+impl<D: PieceStore> Transfers<D> {
+    /// From now on this device is a light wallet. It keeps only carried bundles, and never judges one by its blocks.
+    pub(crate) fn become_carrier(&mut self) {
+        self.is_carrier = true;
+        let others = self.swarms.values().filter(|swarm| swarm.file.manifest.label.is_none());
+        others.map(|swarm| swarm.file.id).collect::<Vec<_>>().into_iter().for_each(|id| self.remove(id));
+    }
+
+    pub(crate) fn light_link_up(&mut self, clock: &Clock, peer: Peer, address: Address) {
+        self.add_link(clock, peer, address, true);
+    }
+
+    pub(crate) fn carried(&self) -> impl Iterator<Item = Carried> {
+        self.swarms.keys().filter_map(|id| self.carried_one(*id))
+    }
+
+    pub(crate) fn carried_one(&self, id: BundleId) -> Option<Carried> {
+        let swarm = self.swarms.get(&id)?;
+        let (label, is_begun) = (swarm.file.manifest.label?, swarm.file.held.count() > 0);
+        Some(Carried { id, label, is_begun, moved_at: swarm.moved_at })
+    }
+
+    /// Gives a bundle another duty. With none its pieces are kept, but no light link hears of it.
+    pub(crate) fn assign(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<impl BlockStore>,
+        id: BundleId,
+        duty: Option<Duty>,
+    ) {
+        let Some(swarm) = self.swarms.get_mut(&id).filter(|swarm| swarm.duty != duty) else { return };
+        let before = std::mem::replace(&mut swarm.duty, duty);
+        for (&peer, _) in self.links.iter().filter(|(_, link)| link.is_light) {
+            match (before, duty) {
+                (None, _) => swarm.link_up(peer),
+                (_, None) => swarm.withdraw_from(peer, &mut self.out),
+                _ => {}
+            }
+        }
+        self.choose(clock, lattice);
+    }
+
+    /// Handles a message from a light link. `duty_to` says what a bundle that is new here would be to this device.
+    pub(crate) fn receive_light(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<impl BlockStore>,
+        peer: Peer,
+        message: Message,
+        duty_to: impl Fn(&Label) -> Option<Duty>,
+    ) {
+        let id = message.bundle();
+        if let Message::Manifest(manifest, ..) = &message
+            && let Some(label) = manifest.label.filter(|_| manifest.size as usize <= LARGEST_CARRIED)
+            && let Some(duty) = duty_to(&label)
+            && !self.carried().any(|it| it.label.answers_the_same_as(&label))
+            && !self.is_refused(clock, id)
+            && manifest.is_authentic(lattice.network())
+        {
+            self.insert(clock, PieceFile::empty((**manifest).clone()), label.packer);
+            self.assign(clock, lattice, id, Some(duty));
+        }
+        match self.swarms.get(&id) {
+            Some(swarm) if swarm.duty.is_some() => self.receive(clock, lattice, peer, message),
+            Some(_) if matches!(message, Message::State(..)) => {}
+            _ => self.hear_of_unknown(clock, peer, id, &message),
+        }
+    }
+}
+
+impl Label {
+    fn answers_the_same_as(&self, other: &Self) -> bool {
+        (self.packer, self.reader, self.request) == (other.packer, other.reader, other.request)
+    }
+}
