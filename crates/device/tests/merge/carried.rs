@@ -105,7 +105,7 @@ fn a_walker_merges_valleys_with_no_checkpoint_in_short_contacts_though_everybody
     let (mut mesh, traffic) = mesh(&VALLEYS.each_ref(), 1);
     let mut contacts = 0;
     while !agree(&mut mesh) {
-        mesh.join(contacts % 2, 2, SLOW / 5);
+        mesh.join(contacts % 2, 2, SLOW / 10);
         wait(&mut mesh, 40);
         mesh.cut_off(2);
         contacts += 1;
@@ -129,7 +129,9 @@ fn a_walker_that_meets_only_light_wallets_brings_the_checkpoints_that_a_node_lac
     let first = SHARED.trade(0..200, 3000);
     let (second, far) = (first.trade(1..200, 3000), first.trade(200..PEOPLE, 500));
     let (mut mesh, _) = mesh(&[&second, &far], 3);
-    [(0, &*SHARED), (1, &SHARED), (0, &first), (1, &first), (0, &second)].map(|(at, it)| settle(&mut mesh, at, it));
+    for (phone, history) in [(0, &*SHARED), (1, &SHARED), (0, &first), (1, &first), (0, &second)] {
+        settle(&mut mesh, phone, history);
+    }
     mesh.join(0, 2, SLOW);
     mesh.join(1, 3, SLOW);
     for contact in 0.. {

@@ -74,8 +74,7 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
-    /// Charges a light wallet's budgets for a message that comes or goes, unless they are spent. Pieces that nobody
-    /// asked for cost nothing, since they could be sent all the same, and would keep it from carrying.
+    /// Charges a light wallet's budgets for a message that comes or goes, unless they are spent.
     pub(super) fn pay_for(&mut self, clock: &Clock, message: &Message) -> bool {
         let Some(Carrier { each, all }) = &mut self.carry.carrier else { return true };
         let (packer, kilobytes) = match message {

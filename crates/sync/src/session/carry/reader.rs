@@ -194,8 +194,8 @@ impl<D: PieceStore> Sessions<D> {
                 let has_waited = |timer| at.is_none_or(|at| clock.expired(timer, at));
                 let can_pay = |reserve: u32| tokens > reserve.into() || has_waited(Timer::OwnAdvertRefill);
                 let has_changed = (last.digest, last.checkpoint, last.mark) != (digest, checkpoint, mark);
-                // Wallets forget an advertisement after a day, and whenever they restart.
-                let is_fading = || (is_cut_off || !requests.is_empty()) && has_waited(Timer::CarriedGiveUp);
+                // An advertisement is forgotten after a day, and a wallet loses it in a restart.
+                let is_fading = || (is_of_interest || !requests.is_empty()) && has_waited(Timer::CarriedGiveUp);
                 if last.requests != requests || last.is_cut_off != is_cut_off {
                     has_waited(Timer::Status) && can_pay(0)
                 } else {
