@@ -26,6 +26,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [short-names](short-names.md) | No short name, sum or cap may keep a block from a peer. A bounded search for forks, and what was deleted. |
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
+| | [carried-bundles](carried-bundles.md) | Light wallets flood requests, and relay a bundle only when it is asked for. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |
