@@ -47,11 +47,15 @@ impl Valleys {
 
     /// Starts phone number `key`, the first time on a copy of a side's folder.
     fn start(&self, key: u16, side: &str, peer: Option<&str>) -> Node {
+        self.start_with("", key, side, peer)
+    }
+
+    fn start_with(&self, flags: &str, key: u16, side: &str, peer: Option<&str>) -> Node {
         let (data, address) = (self.root.path().join(key.to_string()), format!("{}:{}", self.host, 9000 + key));
         if !data.exists() {
             copy(&self.root.path().join("net").join(side), &data);
         }
-        let files = format!("--network net/network.json --key net/keys/{key}.key --data {key}");
+        let files = format!("--network net/network.json --key net/keys/{key}.key --data {key}{flags}");
         let mut command = kestrel(self.root.path(), &format!("node {files} --listen {address} --api {address}"));
         command.args(peer.iter().flat_map(|peer| ["--peer", peer]));
         Node { process: Process::start(&mut command), data, address }
@@ -90,6 +94,22 @@ impl Node {
 
 fn agree(a: &Node, b: &Node) {
     PATIENCE.wait_for(|| (a.status()?["digest"] == b.status()?["digest"]).then_some(()));
+}
+
+#[test]
+fn a_light_wallet_carries_a_merge_between_phones_that_are_never_on_together() {
+    let valleys = Valleys::forge();
+    let walker = valleys.start_with(" --light", 3, "all", None);
+    let visit = |key, side| valleys.start(key, side, Some(&walker.address));
+    PATIENCE.until(|| {
+        let digests = [(1, "a"), (2, "all")].map(|(key, side)| {
+            let phone = visit(key, side);
+            PATIENCE.until(|| phone.status().is_some());
+            std::thread::sleep(Duration::from_secs(3));
+            PATIENCE.wait_for(|| phone.status())["digest"].take()
+        });
+        digests[0] == digests[1]
+    });
 }
 
 #[test]

@@ -171,6 +171,24 @@ fn a_block_that_no_sample_shows_arrives_too() {
 }
 
 #[test]
+fn a_request_that_has_been_overtaken_is_answered_with_an_empty_bundle() {
+    let trade = SHARED.trade(0..200, 500);
+    let (mut mesh, traffic) = mesh(&[&trade, &SHARED], 1);
+    (0..2).for_each(|phone| settle(&mut mesh, phone, &SHARED));
+    for phone in [0, 1] {
+        mesh.join(phone, 2, SLOW);
+        wait(&mut mesh, 10);
+        mesh.cut_off(2);
+    }
+    // The request is on its way when the packer loses the blocks that it had advertised.
+    mesh.phones[0] = self::mesh(&[&SHARED], 0).0.phones.remove(0);
+    settle(&mut mesh, 0, &SHARED);
+    mesh.join(0, 2, SLOW);
+    wait(&mut mesh, 10);
+    assert!((1..100).contains(&traffic.borrow().pieces[0]));
+}
+
+#[test]
 fn wallets_carry_nothing_for_nodes_that_are_settled_or_have_links_of_their_own() {
     let (mut settled, traffic) = mesh(&[&SHARED, &SHARED], 1);
     (0..2).for_each(|phone| settle(&mut settled, phone, &SHARED));

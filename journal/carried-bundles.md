@@ -1,0 +1,44 @@
+# Light wallets carry full nodes' bundles
+
+## The problem
+Once most phones are light wallets, two full nodes seldom have a link to each other. A session cannot cross the gap: it takes a
+dozen round trips, and with a walker one round trip takes hours. Light wallets' own gossip holds 1 MB of evidence, and a
+valley's three days are a million blocks. The target was a merge through three wallets in 1.3 times the direct link's time, and
+one that ends with only a walker. A resident in a mesh that is being settled was to pay nothing for it.
+
+## The options
+Only the last was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Tunnel a session through the wallets | It does nothing for a walker, so a second mechanism would be needed anyway. |
+| Every full node packs its backlog unasked, and every wallet fetches every bundle | Each resident pays for each full node. A node cannot know which checkpoint its readers count, nor when to stop packing. |
+| Nodes advertise, and whoever sees another digest packs | Under load digests never meet, even between nodes that have a link. Ten nodes of one valley would all pack. |
+| **Nodes advertise, and the reader requests** | It costs one more one-way trip. |
+
+The reader's request does most of the work. It names the checkpoint to base the bundle on. It chooses one packer of many. A wallet
+takes one bundle for each signed request, and deletes it when the request is withdrawn, so a packer alone can make nobody carry
+anything. And it says up to where she holds the packer's log, as a version vector would, so a later payment crosses in under
+1 KB and the backlog is packed once.
+
+Transfers could already pass requests for pieces on towards a copy. So a wallet on the path relays, and one beside the path gets
+only the advertisements and the manifests: under 20 KB in the test. Each relay adds two pieces to the asker's window.
+
+## Figures
+Real processes, `bench/merge.py --settled-all`, every hop a standard link, every answer checked. These are single runs of a
+debug build, on a machine with a load of 30 to 90.
+
+| Trace | New blocks a side | Direct | Three wallets | Ratio | Bytes on the busiest link |
+|---|---|---|---|---|---|
+| `ridge` at a tenth | 99,000 | 13.2 s | 21.6 s | 1.64 | 182 KB direct, 179 KB carried |
+| 4,000 accounts with random amounts, about the bytes of a full `ridge` | 540,000 | 93.0 s | 100.6 s | 1.08 | 1,629 KB, 1,638 KB |
+
+The cost is about 8 s whatever the size: the two advertisements, and the first piece, each cross four links. So the ratio is
+under 1.3 for any merge of over half a minute, and over it for a smaller one. Full-size `ridge` was not run. A wallet's heap was 3 MB.
+
+## What is left
+- Two readers in one valley who ask at the same moment get two bundles of the same blocks. Each fetches one, but a walker fetches both.
+- A stranger who walks only from the packer to the reader carries nothing, since he has not been near her.
+- A node that lacks over 24 MB, such as an empty one at full size, gets nothing this way.
+- Two keys together can use up the budgets of the wallets between them, and sixteen can crowd out an advertisement. That costs
+  time. The budgets are on the heap, so a wallet that restarts often can be made to spend more than 10 MB a day.
