@@ -32,9 +32,14 @@ debug build, on a machine with a load of 30 to 90.
 |---|---|---|---|---|---|
 | `ridge` at a tenth | 99,000 | 13.2 s | 21.6 s | 1.64 | 182 KB direct, 179 KB carried |
 | 4,000 accounts with random amounts, about the bytes of a full `ridge` | 540,000 | 93.0 s | 100.6 s | 1.08 | 1,629 KB, 1,638 KB |
+| The same, with 20% loss on every hop | 540,000 | 112.7 s | 141.8 s | 1.26 | 2,002 KB, 2,045 KB |
 
-The cost is about 8 s whatever the size: the two advertisements, and the first piece, each cross four links. So the ratio is
-under 1.3 for any merge of over half a minute, and over it for a smaller one. Full-size `ridge` was not run. A wallet's heap was 3 MB.
+On standard links the cost was about 8 s at both sizes: the two advertisements, and the first piece, each cross four links. So the
+ratio should be under 1.3 for a merge of over half a minute, and is over it for a small one. Full-size `ridge` was not run.
+A wallet's heap was 3 MB.
+
+With one walker (`--light 1 --walk 40`: 40 s at each end in turn, and 40 s between), `ridge` at a tenth ended after 332 s, early in
+the fifth contact. That is the fewest possible: an advertisement, a request each way, and a bundle each way.
 
 ## What is left
 - Two readers in one valley who ask at the same moment get two bundles of the same blocks. Each fetches one, but a walker fetches both.

@@ -101,11 +101,14 @@ fn a_light_wallet_carries_a_merge_between_phones_that_are_never_on_together() {
     let valleys = Valleys::forge();
     let walker = valleys.start_with(" --light", 3, "all", None);
     let visit = |key, side| valleys.start(key, side, Some(&walker.address));
+    // The visits grow longer, so that even a slow machine has time to pack the bundle in one.
+    let mut stay = Duration::ZERO;
     PATIENCE.until(|| {
+        stay += Duration::from_secs(2);
         let digests = [(1, "a"), (2, "all")].map(|(key, side)| {
             let phone = visit(key, side);
             PATIENCE.until(|| phone.status().is_some());
-            std::thread::sleep(Duration::from_secs(3));
+            std::thread::sleep(stay);
             PATIENCE.wait_for(|| phone.status())["digest"].take()
         });
         digests[0] == digests[1]
