@@ -225,7 +225,10 @@ impl<'a, P: Prover> Builder<'a, P> {
         {
             self.add_base((to, payee.number), &[*send], 0);
         }
-        _ = self.add_run(send.seq, &payer.head, most.min(LOOK_AHEAD * BLOCK_BYTES));
+        // A light wallet may lack the blocks between two leaves.
+        let anchor = self.prover.first_anchor(send).unwrap_or(payer);
+        self.add_base((send.account, anchor.number), &[*send], 0);
+        _ = self.add_run(send.seq, &anchor.head, most.min(LOOK_AHEAD * BLOCK_BYTES));
         match self.prover.judge(send) {
             Judgement { is_final: true, verdict, .. } if verdict != Verdict::Lost => Ok(()),
             _ => self.add_run(self.prover.rival(send).map_or(1, |rival| rival.seq), send, most),

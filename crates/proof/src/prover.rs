@@ -47,6 +47,11 @@ pub trait Prover {
     /// An account's newest base.
     fn newest(&self, account: &Address) -> Option<Start>;
 
+    /// The oldest leaf whose head is known to follow this block through blocks that are held.
+    fn first_anchor(&self, id: &BlockId) -> Option<Start> {
+        self.newest(&id.account)
+    }
+
     /// The number of a root at which the payee's leaf lists this send as unclaimed.
     fn listed_at(&self, payee: &Address, send: &BlockId) -> Option<u64>;
 

@@ -196,6 +196,11 @@ proptest! {
 }
 
 #[test]
+fn a_settled_source_is_proved_across_a_gap_between_two_leaves() {
+    run(9133499247780763234, 0.0);
+}
+
+#[test]
 fn nothing_that_a_liar_changes_in_a_proof_is_believed() {
     let mut world = World::new(1, 0.0);
     for _ in 0..5 {

@@ -86,6 +86,12 @@ impl Prover for PartialLattice {
         self.start(account, self.leaves(account).next().map_or(0, |proof| proof.number))
     }
 
+    fn first_anchor(&self, id: &BlockId) -> Option<Start> {
+        let first = self.leaves(&id.account).filter(|proof| proof.leaf.head.seq >= id.seq).last()?;
+        let mut lineage = std::iter::successors(Some(first.leaf.head), |id| self.prev(id));
+        lineage.any(|earlier| earlier == *id).then(|| self.start(&id.account, first.number))?
+    }
+
     fn listed_at(&self, payee: &Address, send: &BlockId) -> Option<u64> {
         self.listed(payee, send).map(|(number, _)| number)
     }
