@@ -1,5 +1,6 @@
 //! A device that runs as a light wallet. It leaves its lattice alone, and speaks only light wallets' messages.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use kestrel_lattice::BlockId;
@@ -14,8 +15,10 @@ pub(super) struct Light<F> {
     pub wallet: LightWallet,
     log: RecordLog<F>,
     wallet_log: WalletLog<F>,
-    /// Records for which the disk has had no room yet.
+    /// Records for which the disk has had no room yet. Compaction bounds them, as it does the wallet's heap.
     unwritten: Vec<Record>,
+    /// The latest block that each link has yet to get a receipt for, since its records are not durable.
+    kept: BTreeMap<Peer, BlockId>,
     /// Whether a block has been signed since the wallet log was last synced.
     has_signed: bool,
     /// The owner's revision when her history was last made durable for her page.
@@ -33,8 +36,8 @@ impl<D: Disk> Device<D> {
         let wallet =
             LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
         self.sessions.become_carrier();
-        self.light =
-            Some(Light { wallet, log, wallet_log, unwritten: Vec::new(), has_signed: false, kept_revision: None });
+        let (unwritten, kept) = Default::default();
+        self.light = Some(Light { wallet, log, wallet_log, unwritten, kept, has_signed: false, kept_revision: None });
         Ok(())
     }
 
@@ -81,7 +84,6 @@ impl<D: Disk> Device<D> {
         let (light, witness) = (self.light.as_mut().expect("it is a light wallet"), self.neighbours[&peer].key);
         match message {
             Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
-            Message::Light(_) if !light.unwritten.is_empty() => {}
             Message::Light(message) => light.wallet.receive(&self.clock, peer, message, bytes)?,
             Message::Gossip(gossip::Message::Checkpoints(checkpoints))
                 if checkpoints.first().is_some_and(|carrier| light.wallet.follow_handover(carrier)) =>
@@ -107,25 +109,29 @@ impl<D: Disk> Device<D> {
     }
 
     pub(super) fn flush_light(&mut self) -> io::Result<()> {
-        for send in self.light().wallet.claimable() {
+        let claimable = self.light().wallet.claimable();
+        // Evidence may have come since the last payment was signed, and must be durable before a claim of it is.
+        if !claimable.is_empty() {
+            self.light().sync_signed()?;
+        }
+        for send in claimable {
             let entry = self.light().wallet.claim(send);
             if self.sign_light(&entry).is_err() {
                 break;
             }
         }
         let light = self.light.as_mut().expect("it is a light wallet");
-        // No block reaches the log, or any peer, before the wallet log is sure of it.
-        if std::mem::take(&mut light.has_signed) {
-            light.wallet_log.sync()?;
-        }
-        let (kept, messages) = (light.wallet.witness(), light.wallet.poll(&self.clock));
+        light.sync_signed()?;
+        light.kept.extend(light.wallet.witness());
+        light.kept.retain(|peer, _| self.neighbours.contains_key(peer));
+        let messages = light.wallet.poll(&self.clock);
         self.storage_full = !light.write();
-        if !self.storage_full && !kept.is_empty() {
+        if !self.storage_full && !light.kept.is_empty() {
             light.log.sync()?;
             let receipt = |(peer, id)| Action::Send(peer, Message::Receipt(Receipt::sign(&self.identity.key, id)));
-            self.actions.extend(kept.into_iter().map(receipt));
+            self.actions.extend(std::mem::take(&mut light.kept).into_iter().map(receipt));
         }
-        if let Some(records) = light.wallet.compact(light.log.grown()) {
+        if let Some(records) = light.wallet.compact(light.log.grown(), &self.config) {
             light.unwritten.clear();
             if let Err(error) = light.log.replace(&mut self.disk, &records) {
                 tracing::warn!("cannot rewrite the light wallet's log, so it goes on growing: {error}");
@@ -167,6 +173,11 @@ impl<D: Disk> Device<D> {
 }
 
 impl<F: kestrel_store::File> Light<F> {
+    /// No block reaches the log, or any peer, before the wallet log is sure of it.
+    fn sync_signed(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_signed) { self.wallet_log.sync() } else { Ok(()) }
+    }
+
     /// Appends the wallet's records, and says whether there was room.
     fn write(&mut self) -> bool {
         self.unwritten.extend(self.wallet.take_records());

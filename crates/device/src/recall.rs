@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Aggregate, BlockId, BlockStore, Chain, Domain, Lattice, Proof, PublicKey, Ref};
+use kestrel_proof::{Base, Forged, StateRoot};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::MOST_HEADS;
 use kestrel_sync::{Peer, Run, Timer};
@@ -160,6 +161,38 @@ impl<D: Disk> Device<D> {
             recall.proven = Some(is_proved.then_some(id).ok_or(Offence::Evidence)?);
             // The keys of an aggregate may never be held here, and the wallet can sign its own block again.
             recall.returned = Some(Run { proof: Some(Proof::Signed(self.identity.key.sign_block(&id))), ..run });
+        }
+        Ok(())
+    }
+
+    /// A light wallet's evidence of a higher block counts too, even if the blocks before it are not held here yet.
+    pub(super) fn weigh_light(&mut self, evidence: &kestrel_proof::Evidence) -> Result<(), Offence> {
+        let Some(owner) = &mut self.owner else { return Ok(()) };
+        let (network, me) = (self.lattice.network(), self.identity.key.public());
+        let known = self.lattice.height(owner.wallet.account()).max(owner.recall.proven.map_or(0, |id| id.seq + 1));
+        let end = |run: &&kestrel_proof::Run| u64::from(run.after.seq) + run.bodies.len() as u64;
+        let runs = evidence.runs.iter().filter(|run| run.after.account == self.identity.address());
+        let run = runs.filter(|run| run.proof.is_some() && end(run) >= known.into()).max_by_key(end);
+        let is_higher = |base: &&Base| matches!(base, Base::Leaf(key, it) if **key == me && it.leaf.head.seq >= known);
+        let leaf = evidence.bases.iter().find(is_higher);
+        let is_leafs = |root: &&StateRoot| matches!(leaf, Some(Base::Leaf(_, proof)) if proof.number == root.number);
+        let own = kestrel_proof::Evidence {
+            roots: Vec::from_iter(evidence.roots.iter().find(is_leafs).copied()),
+            bases: Vec::from_iter(leaf.cloned()),
+            runs: Vec::from_iter(run.cloned()),
+        };
+        match own.verify(network, |_| Some(me), |_| false) {
+            // It may be that of a ledger key that only one end knows.
+            Err(Forged::Root) => return Ok(()),
+            verified => _ = verified?,
+        }
+        let head = if let Some(Base::Leaf(_, proof)) = leaf { Some(proof.leaf.head) } else { None };
+        let last = run.and_then(|run| run.blocks(network).last()).map(|(id, _)| id);
+        owner.recall.proven = owner.recall.proven.max(head).max(last);
+        if let Some((run, last)) = run.zip(last) {
+            let BlockId { account, seq, hash: prev } = run.after;
+            let proof = Some(Proof::Signed(self.identity.key.sign_block(&last)));
+            owner.recall.returned = Some(Run { account, seq: seq + 1, prev, bodies: run.bodies.clone(), proof });
         }
         Ok(())
     }

@@ -178,7 +178,7 @@ impl<D: Disk> Device<D> {
                 if let LocalBody::Send { to, .. } = lattice.fields(at).body { Some(lattice.address(to)) } else { None };
             let asks_all = peers.len() == self.neighbours.len() || clock.expired(Timer::MoreWitnesses, since);
             for (peer, ..) in peers.iter().filter(|(_, it, _)| *it != me && (asks_all || Some(*it) == payee)) {
-                serving.exchange.ask_to_keep(&view, *peer, id);
+                serving.exchange.ask_to_keep(clock, &view, *peer, id);
             }
         }
         for (peer, ..) in peers.iter().filter(|(peer, ..)| serving.exchange.has_no_more(&view.prover, *peer, &me)) {
@@ -192,6 +192,7 @@ impl<D: Disk> Device<D> {
     /// Inserts the signed blocks that follow held ones. A light wallet sends again what is not confirmed.
     fn take_evidence(&mut self, peer: Peer, mut evidence: Evidence) -> Result<(), Offence> {
         let (sender, has_budget) = (self.neighbours[&peer].key.address(), self.sender(peer).allowance > 0);
+        self.weigh_light(&evidence)?;
         if self.storage_full {
             return Ok(());
         }

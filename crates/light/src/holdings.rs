@@ -14,13 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::exchange::{CHEAT_BYTES, MOST_CHEATS};
 use crate::{Entry, Owner, PROOF_BYTES};
 
-/// The bytes of evidence that a wallet keeps for each purpose. Each takes about five times as much heap.
-const CARRIED_BYTES: usize = 1 << 20;
+/// The bytes of evidence that a wallet keeps as a witness. They take about five times as much heap.
 const WITNESSED_BYTES: usize = 768 << 10;
 /// Of those, one payer may take this many.
 const WITNESSED_BYTES_A_PAYER: usize = 3 * PROOF_BYTES / 2;
-/// It forgets once it has taken on this much heap, or written this many bytes, since it last did.
-const SLACK: usize = 3 << 20;
 /// Enough for any chain of the owner's.
 const ANY_SIZE: usize = 1 << 30;
 
@@ -64,8 +61,8 @@ pub(crate) struct Holdings {
     /// When each account last changed, by a count.
     touched: BTreeMap<Address, u64>,
     changes: u64,
-    /// For an account: a head that full nodes say they hold, and who said so.
-    handed_over: BTreeMap<Address, (BlockId, BTreeSet<Address>)>,
+    /// For an account: the heads that full nodes say they hold, and who said so.
+    handed_over: BTreeMap<Address, (Vec<BlockId>, BTreeSet<Address>)>,
     /// The heap that it had when it last forgot.
     kept_heap: usize,
 }
@@ -84,11 +81,17 @@ impl Holdings {
         changed
     }
 
+    /// The sequence number after which a block's chain must be kept, if it is held from there. A loser's is kept too.
+    pub fn settled_before(&self, id: &BlockId) -> Option<u32> {
+        let mut lineage = std::iter::successors(Some(*id), |id| self.held.block(id)?.prev_id());
+        let start = self.held.start_before(id).map(|start| start.head);
+        start.or_else(|| lineage.find(|id| self.held.is_anchored(id))).map(|start| start.seq)
+    }
+
     /// The bytes of evidence that witnessing a block would take, if it is held with its past and there is room.
     pub fn can_witness(&self, id: &BlockId) -> Option<usize> {
         let held = &self.held;
-        let start =
-            held.start_before(id).map(|start| start.head.seq).or_else(|| held.is_anchored(id).then_some(id.seq))?;
+        let start = self.settled_before(id)?;
         let mut builder = Builder::new(held);
         (start < id.seq).then(|| builder.add_run(start + 1, id, WITNESSED_BYTES_A_PAYER)).transpose().ok()?;
         _ = builder.add_payment(id, PROOF_BYTES);
@@ -123,10 +126,11 @@ impl Holdings {
         self.witnessed.len()
     }
 
-    /// A neighbour says that a full node holds an account's blocks up to this head.
-    pub fn note_handed_over(&mut self, head: BlockId, by: Address) {
-        let (known, witnesses) = self.handed_over.entry(head.account).or_insert((head, BTreeSet::new()));
-        if std::mem::replace(known, head) != head {
+    /// A neighbour says that a full node holds an account's blocks up to these heads.
+    pub fn note_handed_over(&mut self, account: Address, heads: Vec<BlockId>, by: Address) {
+        let (known, witnesses) = self.handed_over.entry(account).or_default();
+        if *known != heads {
+            *known = heads;
             witnesses.clear();
         }
         witnesses.extend((witnesses.len() < 2).then_some(by));
@@ -134,7 +138,7 @@ impl Holdings {
 
     /// How many neighbours have said that a full node holds all that is held here of an account. One may be lying.
     pub fn times_handed_over(&self, account: &Address) -> usize {
-        let is_current = |(head, _): &&(BlockId, _)| self.held.heads(account).first() == Some(head);
+        let is_current = |(known, _): &&(Vec<_>, _)| self.held.heads(account).iter().all(|head| known.contains(head));
         self.handed_over.get(account).filter(is_current).map_or(0, |(_, witnesses)| witnesses.len())
     }
 
@@ -145,20 +149,20 @@ impl Holdings {
 
     /// A block is settled if a leaf shows that it is anchored. It is too if its place is anchored and a full node has
     /// taken it, since it is then either anchored or a loser whose fate full nodes know.
-    fn is_settled(&self, id: &BlockId) -> bool {
+    pub fn is_settled(&self, id: &BlockId) -> bool {
         let is_covered = self.held.leaves(&id.account).next().is_some_and(|proof| id.seq <= proof.leaf.head.seq);
         let is_decided = is_covered || self.held.judge(id).is_final;
         self.held.is_anchored(id) || is_decided && self.times_handed_over(&id.account) > 0
     }
 
     /// Whether it is time to forget.
-    pub fn is_overgrown(&self, written: usize) -> bool {
-        let slack = SLACK.max(self.kept_heap / 4);
+    pub fn is_overgrown(&self, written: usize, slack: usize) -> bool {
+        let slack = slack.max(self.kept_heap / 4);
         self.held.heap() > self.kept_heap + slack || written > slack
     }
 
     /// Forgets all that it need not keep. Returns records that stand for the rest.
-    pub fn compact(&mut self, owner: &Owner) -> Vec<Record> {
+    pub fn compact(&mut self, owner: &Owner, carried_bytes: usize) -> Vec<Record> {
         self.release();
         let (held, me) = (&self.held, owner.address());
         let kept = held.extract(|builder| {
@@ -189,10 +193,10 @@ impl Holdings {
             let mut carried: Vec<Address> = held.addresses().collect();
             let rank = |it: &Address| (self.times_handed_over(it) > 1, Reverse(self.touched.get(it).copied()));
             carried.sort_by_cached_key(rank);
-            let end = builder.bytes() + CARRIED_BYTES;
+            let end = builder.bytes() + carried_bytes;
             for account in carried {
                 let Some(room) = end.checked_sub(builder.bytes()) else { break };
-                keep_account(held, builder, &account, room.min(CARRIED_BYTES / 4));
+                keep_account(held, builder, &account, room.min(carried_bytes / 4));
             }
         });
         self.held = PartialLattice::new(self.held.network().clone(), Some(me));

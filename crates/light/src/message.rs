@@ -61,6 +61,8 @@ pub enum Request {
     Cheats(Vec<CheatTag>),
     /// That this account is enrolled.
     Enrolment(Address),
+    /// This anchored block, and the last ones before it. Their owner has lost them.
+    Past(BlockId),
 }
 
 /// Evidence, and positions that take it into account.
@@ -97,16 +99,24 @@ pub enum Purpose {
 pub struct Position {
     /// The first eight bytes of the address.
     pub account: [u8; 8],
+    /// Counts the sender's updates on this link. They go by two lanes, so one may overtake another.
+    pub serial: u64,
     /// What it wants.
     pub interest: Interest,
     /// Its newest base, unless it has none: the root's number, the head's sequence number, and a tag of the leaf.
     pub base: Option<(u64, u32, [u8; 8])>,
     /// The sequence numbers and tags of its heads, and of those of the reader's heads that it holds.
     pub heads: Vec<(u32, [u8; 8])>,
+    /// How many of those are its own, which come first. Only they are echoed, or an echo could circle for ever.
+    pub own_heads: u8,
+    /// The blocks that it lacks just before those that it holds, where a branch does not reach back to its base.
+    pub gaps: Vec<(u32, [u8; 8])>,
     /// Whether it has heard the reader's position. If so, it lacks any head of the reader's that it does not list.
     pub is_answer: bool,
     /// Whether a full node that has caught up holds no more than this. It is only the sender's word.
     pub is_confirmed: bool,
+    /// Whether its own path to a full node has long failed to settle these blocks, so that others should try theirs.
+    pub is_overdue: bool,
 }
 
 /// What a device wants of an account.

@@ -53,6 +53,10 @@ pub struct Owner {
     pub(crate) remembers_since: u64,
     /// Her last block, as of the last review.
     pub(crate) head: BlockId,
+    /// The head up to which her history has all the payments that a client may retry.
+    pub(crate) read_to: BlockId,
+    /// The latest block after that which she lacks.
+    pub(crate) gap: Option<BlockId>,
 }
 
 impl Owner {
@@ -73,6 +77,8 @@ impl Owner {
             forgotten_losses: 0,
             remembers_since: 0,
             head,
+            read_to: head,
+            gap: None,
         }
     }
 
@@ -251,10 +257,13 @@ impl Owner {
     ) -> Vec<(BlockId, Entry)> {
         let (me, head) = (self.address, held.head(&self.address).unwrap_or(self.head));
         let leaf = held.leaves(&me).next();
-        if !held.leads_to(&self.head, &head) {
+        // It is not enough that both are anchored: she may have signed claims between them that she has never seen.
+        let lineage = std::iter::successors(Some(head), |id| held.block(id)?.prev_id());
+        if !lineage.take_while(|id| id.seq >= self.head.seq).any(|id| id == self.head) {
             self.remembers_since = leaf.map_or(0, |proof| proof.number).max(self.remembers_since);
         }
-        self.head = head;
+        (self.head, self.gap) = (head, crate::past::missing(held, &head, Some(&self.read_to)));
+        self.read_to = if self.gap.is_none() { head } else { self.read_to };
 
         let (mut claims, mut sends) = (BTreeMap::new(), Vec::new());
         for (id, body) in held.blocks_of(me) {
@@ -300,6 +309,12 @@ impl Owner {
             Some(_) if is_incoming && claim.is_none() => held.judge_unclaimed(send, self.is_fresh(held, send)),
             _ => held.judge_payment(&payment.map_or(self.address, |payment| payment.to), send),
         };
+        // A leaf may cover a send and hide its fate. That alone is no reason to take back a verdict, unless it shows
+        // that money which she has never claimed is not there for her.
+        let is_covered = held.leaves(&send.account).next().is_some_and(|proof| send.seq <= proof.leaf.head.seq);
+        let is_missing = is_incoming && claim.is_none() && old.judgement.moved > 0 && self.is_fresh(held, send);
+        let is_hidden = judgement.verdict == Verdict::Waiting && is_covered && !is_missing;
+        let judgement = if is_hidden { old.judgement } else { judgement };
         // An old payment that is shown to her again must not use up her limit.
         let is_new = || !held.is_cheat(&send.account) && self.is_unclaimed(held, send);
         let is_trusted = is_incoming && (claim.is_some() || judgement.moved > old.relied_on && is_new());

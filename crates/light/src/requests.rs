@@ -1,13 +1,15 @@
 //! What a light wallet asks its neighbours to prove: payments to its owner, those that it relays, and payees.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Verdict};
-use kestrel_proof::{PartialLattice, Prover};
+use kestrel_proof::{Builder, Judgement, PartialLattice, Prover};
 use kestrel_sync::{Clock, Peer, Requests, Timer};
 use kestrel_wallet::Refusal;
 
-use crate::{Message, Owner, Purpose, Request};
+use crate::exchange::update;
+use crate::{Message, Owner, PROOF_BYTES, Purpose, Request};
 
 /// So many payments are asked for at a time.
 const PAGE: usize = 8;
@@ -17,20 +19,26 @@ const MOST_REMEMBERED: usize = 16_384;
 const PREFETCH_HEAP: usize = 6 << 20;
 /// It goes on to this much for the proof of her own payments.
 const OWN_HEAP: usize = 48 << 20;
+/// A payment that is in doubt is asked for again so many times, and then not before there is a new state root.
+const RETRIES: u8 = 3;
 
 #[derive(Default)]
 pub(crate) struct Wants {
     links: BTreeMap<Peer, Link>,
     /// The payee who is being looked up, the full nodes that have yet to answer, and how many have said no.
     payee: Option<(Address, Requests<Peer>, usize)>,
+    /// The state root under which payments in doubt were last asked for again, and how often.
+    retried: (u64, u8),
+    /// Since when the next time has been waited for.
+    in_doubt_since: Option<Duration>,
     out: Vec<(Peer, Message)>,
 }
 
 struct Link {
     /// What it has offered that is news here, the rejections first.
     offered: BTreeSet<(bool, BlockId)>,
-    /// What it has asked for that could not be proved here. It is asked of others, and then offered back.
-    relayed: BTreeSet<BlockId>,
+    /// What it has asked for that is in doubt here, and what was known of each. It is asked of others, and news goes back.
+    relayed: BTreeMap<BlockId, Known>,
     asked: BTreeSet<BlockId>,
     open: Requests<()>,
     /// Whether its last answer had another page, and whether all its earlier ones are still held.
@@ -47,6 +55,19 @@ impl Default for Link {
 
 fn is_rejected(verdict: Verdict) -> bool {
     matches!(verdict, Verdict::Lost | Verdict::Unfunded)
+}
+
+/// A send's verdict, and the number of its payer's newest leaf.
+type Known = (Judgement, u64);
+
+fn known(held: &PartialLattice, send: &BlockId) -> Known {
+    (held.judge(send), held.leaves(&send.account).next().map_or(0, |proof| proof.number))
+}
+
+/// Whether a send may never be final here unless it is asked for. Leaves come unasked, but settle only the usual case.
+fn is_in_doubt(held: &PartialLattice, send: &BlockId, judged: Judgement) -> bool {
+    let is_covered = held.leaves(&send.account).next().is_some_and(|proof| send.seq <= proof.leaf.head.seq);
+    !judged.is_final && (judged.verdict != Verdict::Applied || is_covered || held.is_cheat(&send.account))
 }
 
 impl Wants {
@@ -85,8 +106,15 @@ impl Wants {
                 }
             }
             Message::Want(Request::Payments { sends, .. }) => {
-                let lacking = sends.iter().take(PAGE).filter(|send| held.judge(send).verdict == Verdict::Waiting);
-                link.relayed.extend(lacking.take((8 * PAGE).saturating_sub(link.relayed.len())));
+                let mut new = Vec::new();
+                for send in sends.iter().take(PAGE).filter(|send| is_in_doubt(held, send, held.judge(send))) {
+                    if link.relayed.len() >= 8 * PAGE && !link.relayed.contains_key(send) {
+                        link.relayed.pop_first();
+                    }
+                    new.extend(link.relayed.insert(*send, known(held, send)).is_none().then_some(send));
+                    self.retried.1 = 0;
+                }
+                self.links.values_mut().for_each(|link| new.iter().for_each(|send| _ = link.asked.remove(send)));
             }
             Message::Update(update) if let Purpose::Payments(has_more) = update.purpose => {
                 link.has_more = !link.open.take_all().is_empty() && has_more;
@@ -127,6 +155,39 @@ impl Wants {
         if is_denied { Err(Refusal::UnknownPayee) } else { Ok(()) }
     }
 
+    /// Now and then, forgets having asked for the payments that are still in doubt. `root` is the newest one's number.
+    pub fn ask_again(&mut self, clock: &Clock, held: &PartialLattice, owner: &Owner, root: u64) {
+        self.retried = if self.retried.0 == root { self.retried } else { (root, 0) };
+        let has_doubts = self.links.values().any(|link| !link.relayed.is_empty())
+            || owner.open_entries().any(|(send, entry)| is_in_doubt(held, send, entry.judgement));
+        if self.in_doubt_since.take_if(|since| clock.expired(Timer::ProofRequest, *since)).is_some() {
+            self.retried.1 += 1;
+            self.links.values_mut().for_each(|link| link.asked.clear());
+        }
+        if has_doubts && self.retried.1 < RETRIES {
+            clock.expired(Timer::ProofRequest, *self.in_doubt_since.get_or_insert(clock.now()));
+        }
+    }
+
+    /// Tells each link what has become of the payments that it asked for.
+    fn answer_relayed(&mut self, held: &PartialLattice) {
+        for (peer, link) in &mut self.links {
+            let (mut payments, mut builder) = (Vec::new(), Builder::new(held));
+            link.relayed.retain(|send, old| {
+                let new @ (judged, _) = known(held, send);
+                if judged.verdict != old.0.verdict {
+                    payments.push((*send, is_rejected(judged.verdict)));
+                }
+                if std::mem::replace(old, new) != new && (judged.is_final || is_in_doubt(held, send, judged)) {
+                    _ = builder.add_settled(send, PROOF_BYTES / PAGE);
+                }
+                is_in_doubt(held, send, judged)
+            });
+            self.out.extend((builder.bytes() > 0).then(|| (*peer, update(Purpose::Owners, builder, Vec::new()))));
+            self.out.extend((!payments.is_empty()).then(|| (*peer, Message::Offer { payments, cheats: Vec::new() })));
+        }
+    }
+
     /// The requests that are due. `sources` are the peers that may be asked for what they have not offered.
     pub fn poll(
         &mut self,
@@ -135,12 +196,8 @@ impl Wants {
         owner: &Owner,
         sources: &[Peer],
     ) -> Vec<(Peer, Message)> {
-        for (peer, link) in &mut self.links {
-            let proved = link.relayed.extract_if(.., |send| held.judge(send).verdict != Verdict::Waiting);
-            let payments: Vec<_> = proved.map(|send| (send, is_rejected(held.judge(&send).verdict))).collect();
-            self.out.extend((!payments.is_empty()).then(|| (*peer, Message::Offer { payments, cheats: Vec::new() })));
-        }
-        let relayed: Vec<BlockId> = self.links.values().flat_map(|link| link.relayed.iter().copied()).collect();
+        self.answer_relayed(held);
+        let relayed: Vec<BlockId> = self.links.values().flat_map(|link| link.relayed.keys().copied()).collect();
         for peer in sources {
             self.links.entry(*peer).or_default();
         }
@@ -159,9 +216,10 @@ impl Wants {
             if sources.contains(peer) && link.asked.len() < MOST_REMEMBERED && !link.has_more {
                 let incoming = owner.open_entries().filter(|(send, entry)| {
                     let is_wanted = has_room || entry.claim.is_none() || held.is_cheat(&send.account);
-                    entry.judgement.verdict == Verdict::Waiting && send.account != owner.address() && is_wanted
+                    let is_own_waiting = send.account == owner.address() && entry.judgement.verdict == Verdict::Waiting;
+                    is_in_doubt(held, send, entry.judgement) && !is_own_waiting && is_wanted
                 });
-                let relayed = relayed.iter().copied().filter(|send| !link.relayed.contains(send));
+                let relayed = relayed.iter().copied().filter(|send| !link.relayed.contains_key(send));
                 let wanted = own.into_iter().chain(incoming.map(|(send, _)| *send)).chain(relayed);
                 page.extend(wanted.filter(|send| link.asked.insert(*send)).take(PAGE - page.len()));
             }

@@ -1,17 +1,19 @@
 //! A light wallet as a state machine: what it asks of whom, what it witnesses, and what it carries.
 //!
 //! Each wallet tells its neighbours how far it is from a full node. While there is a path, blocks go up it and proofs
-//! come down it, and nothing else moves. While there is none, blocks spread to every neighbour who has room.
+//! come down it, and nothing else moves unless it is overdue. While there is none, blocks spread to every neighbour who has room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Chain, Checkpoint, Enrolment, Network, SecretKey, Verdict};
 use kestrel_proof::{Forged, PartialLattice, Prover, StateRoot};
-use kestrel_sync::{Clock, Meter, Peer, Timer};
+use kestrel_sync::{Clock, Config, Meter, Peer, Timer};
 use kestrel_wallet::{LogEntry, Order, Refusal};
 
 use crate::holdings::Holdings;
+use crate::overdue::Overdue;
+use crate::past::Pasts;
 use crate::recall::{Answer, Recall};
 use crate::requests::Wants;
 use crate::{Entry, Exchange, Host, Interest, Message, Owner, Position, Purpose, Record};
@@ -37,6 +39,8 @@ pub struct LightWallet {
     owner: Owner,
     exchange: Exchange,
     wants: Wants,
+    pasts: Pasts,
+    overdue: Overdue,
     recall: Recall,
     links: BTreeMap<Peer, Address>,
     distance: Option<u8>,
@@ -75,6 +79,7 @@ struct View<'a> {
     /// The accounts that wallets further down watch for their owners.
     relayed: BTreeSet<u64>,
     confirmed: BTreeSet<u64>,
+    overdue: &'a BTreeSet<u64>,
     may_carry: bool,
 }
 
@@ -95,6 +100,8 @@ impl LightWallet {
             enrolment,
             exchange: Exchange::new(true, secret),
             wants: Wants::default(),
+            pasts: Pasts::default(),
+            overdue: Overdue::default(),
             recall: Recall::default(),
             links: BTreeMap::new(),
             distance: None,
@@ -197,7 +204,8 @@ impl LightWallet {
     pub fn may_sign(&self) -> bool {
         let (held, head) = (self.held(), self.owner.head);
         let mut later = held.blocks_of(head.account).rev().take_while(|(id, _)| id.seq > head.seq);
-        self.recall.is_done && !self.has_changed && later.all(|(id, _)| held.judge(&id).verdict == Verdict::Lost)
+        let is_current = self.recall.is_done && !self.has_changed && self.owner.gap.is_none();
+        is_current && later.all(|(id, _)| held.judge(&id).verdict == Verdict::Lost)
     }
 
     /// A link has come up to a device that proved it owns this address.
@@ -211,6 +219,7 @@ impl LightWallet {
         self.links.remove(&peer);
         self.exchange.link_down(peer);
         self.wants.link_down(peer);
+        self.pasts.link_down(peer);
         self.to_witness.remove(&peer);
         self.reconsider();
     }
@@ -242,11 +251,14 @@ impl LightWallet {
                     Purpose::Carried => self.carried.spend(clock.now(), self.owner.address(), kilobytes),
                     _ => {}
                 }
+                let overdue = update.positions.iter().filter(|position| position.is_overdue);
+                overdue.for_each(|position| self.overdue.adopt(u64::from_be_bytes(position.account)));
                 spoken_of.extend(update.positions.iter().map(|position| u64::from_be_bytes(position.account)));
             }
             _ => {}
         }
         self.wants.hear(peer, &message, &self.holdings.held, &self.owner);
+        self.pasts.hear(peer, &message, &self.holdings.held);
         self.exchange.receive(peer, message);
         if is_hello {
             self.reconsider();
@@ -254,8 +266,8 @@ impl LightWallet {
         for prefix in spoken_of {
             for account in self.held().accounts(prefix) {
                 let heads = self.held().heads(&account);
-                if let Some(first) = heads.first().filter(|_| heads.iter().all(|head| self.confirms(peer, head))) {
-                    self.holdings.note_handed_over(*first, from);
+                if !heads.is_empty() && heads.iter().all(|head| self.confirms(peer, head)) {
+                    self.holdings.note_handed_over(account, heads, from);
                 }
             }
             self.links.keys().for_each(|peer| self.exchange.consider(*peer, [prefix]));
@@ -342,7 +354,9 @@ impl LightWallet {
     pub fn witness(&mut self) -> Vec<(Peer, BlockId)> {
         self.holdings.release();
         let mut kept = Vec::new();
-        for (peer, id) in std::mem::take(&mut self.to_witness) {
+        // A block's past may still be on its way.
+        let is_whole = |_: &Peer, id: &mut BlockId| self.holdings.settled_before(id).is_some();
+        for (peer, id) in Vec::from_iter(self.to_witness.extract_if(.., is_whole)) {
             if let Some(bytes) = self.holdings.can_witness(&id) {
                 self.holdings.witness(id, bytes);
                 self.records.push(Record::Witnessed(id, bytes));
@@ -356,6 +370,10 @@ impl LightWallet {
     pub fn poll(&mut self, clock: &Clock) -> Vec<(Peer, Message)> {
         self.review();
         self.poll_recall(clock);
+        if self.distance.is_some() && self.exchange.peers().any(|(.., hello)| hello.is_light) {
+            let changed = self.overdue.poll(clock, &self.holdings, self.owner.address(), self.recall.is_done);
+            self.links.keys().for_each(|peer| self.exchange.consider(*peer, changed.iter().copied()));
+        }
         let relayed = self.relayed();
         let is_confirmed = |prefix: &u64| {
             let has_all =
@@ -369,6 +387,7 @@ impl LightWallet {
             directions: self.links.keys().filter_map(|peer| Some((*peer, self.direction(*peer)?))).collect(),
             confirmed: relayed.iter().copied().filter(is_confirmed).collect(),
             relayed,
+            overdue: &self.overdue.accounts,
             may_carry: self.carried.left(clock.now(), &self.owner.address()) > 0,
         };
         if let Some(&id) = self.owner.unsaved().last() {
@@ -380,12 +399,16 @@ impl LightWallet {
             let has_choice = view.directions.keys().any(is_first_choice) && !clock.expired(Timer::MoreWitnesses, since);
             let witnesses = view.directions.keys().filter(|peer| !has_choice || is_first_choice(peer));
             for peer in witnesses.filter(|peer| self.links[peer] != id.account) {
-                self.exchange.ask_to_keep(&view, *peer, id);
+                self.exchange.ask_to_keep(clock, &view, *peer, id);
             }
         }
         let mut out = self.exchange.poll(clock, &view, self.root);
         let sources: Vec<Peer> = self.peers(Direction::Up).chain(self.peers(Direction::CutOff)).collect();
+        if self.distance.is_some() {
+            self.wants.ask_again(clock, &self.holdings.held, &self.owner, self.root.map_or(0, |root| root.number));
+        }
         out.extend(self.wants.poll(clock, &self.holdings.held, &self.owner, &sources));
+        out.extend(self.pasts.poll(clock, &self.holdings.held, self.owner.gap, &sources));
         out
     }
 
@@ -395,19 +418,19 @@ impl LightWallet {
     }
 
     /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.
-    pub fn compact(&mut self, written: usize) -> Option<Vec<Record>> {
+    pub fn compact(&mut self, written: usize, config: &Config) -> Option<Vec<Record>> {
         // A proof that is half here would be thrown away.
         let is_fetching = self.wants.is_asking() && self.held().heap() < MOST_HEAP / 2 && written < MOST_HEAP / 2;
-        (self.holdings.is_overgrown(written) && !is_fetching).then(|| {
+        (self.holdings.is_overgrown(written, config.light_slack_bytes) && !is_fetching).then(|| {
             self.review();
             let mut records = vec![Record::of_network(self.held().network())];
             records.extend(self.held().network().handover().cloned().map(Record::Handover));
-            records.extend(self.holdings.compact(&self.owner));
+            records.extend(self.holdings.compact(&self.owner, config.light_carried_bytes));
             records.extend(self.owner.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
             records.extend(self.root.map(Record::Root));
             records.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
             records.extend(self.recall.is_restored.then_some(Record::Restored));
-            records.push(Record::Memory(self.owner.head, self.owner.remembers_since));
+            records.push(Record::Memory(self.owner.read_to, self.owner.remembers_since));
             records.push(Record::Neighbours(self.recall.neighbours.clone()));
             records.push(Record::ForgottenLosses(self.owner.forgotten_losses));
             self.records.clear();
@@ -426,7 +449,8 @@ impl LightWallet {
             Record::Root(root) => self.root = Some(root),
             Record::Restored => self.recall.is_restored = true,
             Record::Memory(head, since) => {
-                (self.owner.head, self.owner.remembers_since) = (head, since.max(self.owner.remembers_since))
+                (self.owner.head, self.owner.read_to) = (head, head);
+                self.owner.remembers_since = since.max(self.owner.remembers_since);
             }
             Record::Network(_) => {}
             Record::ForgottenLosses(cents) => self.owner.forgotten_losses = cents,
@@ -465,7 +489,7 @@ impl LightWallet {
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
-        let (held, before) = (&self.holdings.held, (self.owner.head, self.owner.remembers_since));
+        let (held, before) = (&self.holdings.held, (self.owner.read_to, self.owner.remembers_since));
         let mut open: BTreeMap<Address, usize> = BTreeMap::new();
         self.owner.open_entries().for_each(|(send, _)| *open.entry(send.account).or_default() += 1);
         let admits = |send: &BlockId| {
@@ -475,8 +499,8 @@ impl LightWallet {
         };
         let changed = self.owner.review(held, admits);
         self.records.extend(changed.into_iter().map(|(send, entry)| Record::Entry(send, entry)));
-        if before != (self.owner.head, self.owner.remembers_since) {
-            self.records.push(Record::Memory(self.owner.head, self.owner.remembers_since));
+        if before != (self.owner.read_to, self.owner.remembers_since) {
+            self.records.push(Record::Memory(self.owner.read_to, self.owner.remembers_since));
         }
     }
 
@@ -532,7 +556,10 @@ impl LightWallet {
     }
 
     fn relayed(&self) -> BTreeSet<u64> {
-        self.peers(Direction::Down).flat_map(|peer| self.exchange.owners(peer)).collect()
+        let is_overdue = |peer, prefix: &u64| self.exchange.position(peer, *prefix).is_some_and(|it| it.is_overdue);
+        let overdue = |peer| self.exchange.owners(peer).filter(move |prefix| is_overdue(peer, prefix));
+        let below = self.peers(Direction::Down).flat_map(|peer| self.exchange.owners(peer));
+        below.chain(self.peers(Direction::Level).flat_map(overdue)).collect()
     }
 
     /// Whether a peer is a full node or relays for one, and says that it holds this block.
@@ -566,6 +593,8 @@ impl Host for View<'_> {
         });
         let is_duty = accounts.iter().any(|account| self.holdings.has_witnessed(account));
         match direction {
+            _ if is_offered && self.may_carry && theirs.is_some_and(|theirs| theirs.is_overdue) => Interest::Blocks,
+            Direction::Down | Direction::Level if is_unsettled && self.is_overdue(prefix) => Interest::Blocks,
             Direction::Down | Direction::CutOff if is_offered && self.may_carry => Interest::Blocks,
             Direction::CutOff if is_unsettled && (is_duty || self.may_carry && !is_taken) => Interest::Blocks,
             Direction::Up | Direction::CutOff if is_unsettled => Interest::Fate,
@@ -575,6 +604,10 @@ impl Host for View<'_> {
 
     fn is_confirmed(&self, prefix: u64) -> bool {
         self.confirmed.contains(&prefix)
+    }
+
+    fn is_overdue(&self, prefix: u64) -> bool {
+        self.overdue.contains(&prefix)
     }
 
     fn payments_to(&self, payee: &Address) -> Vec<(BlockId, bool)> {

@@ -14,6 +14,8 @@ const BLOCK_BYTES: usize = 60;
 const ITEM_BYTES: usize = 150;
 /// A payer's chain is read this far back to guess whether her payment needs sources of its own.
 const LOOK_AHEAD: usize = 32;
+/// So many blocks are shown to link the winner of a fork to a leaf.
+const FORK_DEPTH: usize = 256;
 /// So many items of each list of a leaf are shown unasked.
 const SHOWN: usize = 4;
 
@@ -93,6 +95,11 @@ impl<'a, P: Prover> Builder<'a, P> {
         let (listed, shown) = self.bases.entry(id).or_insert((Vec::new(), SHOWN));
         listed.extend(sends);
         *shown = recent.max(*shown);
+    }
+
+    /// Adds an account's newest base, if it has one.
+    pub fn add_newest_base(&mut self, account: &Address, sends: &[BlockId]) {
+        self.prover.newest(account).into_iter().for_each(|base| self.add_base((*account, base.number), sends, 0));
     }
 
     /// Adds the blocks from sequence number `from` to `id`, and what proves them, unless that is over `most` bytes.
@@ -214,21 +221,21 @@ impl<'a, P: Prover> Builder<'a, P> {
     }
 
     /// For a send that is anchored or dead: both parties' leaves, and if they are few, the blocks that lead from its
-    /// place to the payer's head.
-    fn add_settled(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+    /// place, or from the fork that it lost, to the payer's head.
+    pub fn add_settled(&mut self, send: &BlockId, most: usize) -> Result<(), TooLarge> {
         let payer = self.prover.newest(&send.account).ok_or(TooLarge)?;
         self.progress.proved.insert(*send);
         self.add_base((send.account, payer.number), &[*send], 0);
-        let block = self.prover.block(send).ok_or(TooLarge)?;
-        if let Body::Send { to, .. } = block.body
-            && let Some(payee) = self.prover.newest(&to)
-        {
-            self.add_base((to, payee.number), &[*send], 0);
-        }
+        let (from, blocks) = self.prover.rival(send).map_or((send.seq, LOOK_AHEAD), |rival| (rival.seq, FORK_DEPTH));
         // A light wallet may lack the blocks between two leaves.
         let anchor = self.prover.first_anchor(send).unwrap_or(payer);
         self.add_base((send.account, anchor.number), &[*send], 0);
-        _ = self.add_run(send.seq, &anchor.head, most.min(LOOK_AHEAD * BLOCK_BYTES));
+        _ = self.add_run(from, &anchor.head, most.min(blocks * BLOCK_BYTES));
+        // Of an id that nobody ever signed, there is no more to show than what has its place.
+        let Some(block) = self.prover.block(send) else { return Ok(()) };
+        if let Body::Send { to, .. } = block.body {
+            self.add_newest_base(&to, &[*send]);
+        }
         match self.prover.judge(send) {
             Judgement { is_final: true, verdict, .. } if verdict != Verdict::Lost => Ok(()),
             _ => self.add_run(self.prover.rival(send).map_or(1, |rival| rival.seq), send, most),

@@ -36,6 +36,10 @@ pub struct Config {
     /// The latest so many blocks are not archived even if they are settled, so that a peer that has been away for a day
     /// or two is served at full speed.
     pub recent_blocks: u32,
+    /// A light wallet compacts once it has taken on this much heap, or written this many bytes, since it last did.
+    pub light_slack_bytes: usize,
+    /// It then keeps this many bytes of the evidence that it has no duty to keep.
+    pub light_carried_bytes: usize,
 }
 
 impl Config {
@@ -53,6 +57,8 @@ impl Config {
         segment_blocks: 4_000_000 / 3,
         snapshot_blocks: 4_000_000 / 3,
         recent_blocks: 8_000_000,
+        light_slack_bytes: 3 << 20,
+        light_carried_bytes: 1 << 20,
     };
 
     /// The same, but with segments of this size, a snapshot at each, and all that is settled archived.

@@ -76,6 +76,8 @@ timers! {
     SignRoot = 500,
     /// Blocks that a full node has not confirmed are sent to it again after this long. It may have had no room.
     HandOverAgain = 20_000,
+    /// A light wallet's path to a full node has not settled a block that it must keep, so it offers that to all.
+    OverdueDuty = 30_000,
     /// A light wallet asks its other neighbours to witness if neither its payee nor a full node has in this long.
     MoreWitnesses = 1_000,
     /// A peer has this long to answer a request for proofs of funds.

@@ -13,7 +13,7 @@ pub(super) const CHAIN_BYTES: usize = 3 << 20;
 /// A leaf that covers a carrier's block comes with the blocks between, if they take no more bytes than this.
 const LINK_BYTES: usize = 4 << 10;
 /// A wallet that has lost its chain gets so many of its last anchored blocks back, so that it can spot a retry.
-const RETURNED_BLOCKS: u32 = 64;
+pub(crate) const RETURNED_BLOCKS: u32 = 64;
 /// So many items of each list of a leaf are shown to its owner, and so many to others.
 const SHOWN_TO_OWNER: usize = 256;
 const SHOWN: usize = 16;
@@ -38,6 +38,8 @@ pub(super) struct Watched {
     /// The heads and the base that have been sent, and may still be on their way.
     sent: Vec<BlockId>,
     sent_base: Option<(u64, u32, [u8; 8])>,
+    /// The rivals of its heads that have been sent. Its position does not show whether they came, so they go only once.
+    rivals: Vec<BlockId>,
 }
 
 fn tag(salt: u64, hash: &Hash) -> [u8; 8] {
@@ -51,10 +53,26 @@ pub(super) fn resolve(
     salt: u64,
     position: &Position,
 ) -> impl Iterator<Item = Option<BlockId>> {
-    position
-        .heads
-        .iter()
-        .map(move |(seq, said)| prover.ids_at(account, *seq).into_iter().find(|id| tag(salt, &id.hash) == *said))
+    position.heads.iter().map(move |name| find(prover, account, salt, name))
+}
+
+fn find(prover: &impl Prover, account: &Address, salt: u64, (seq, said): &(u32, [u8; 8])) -> Option<BlockId> {
+    prover.ids_at(account, *seq).into_iter().find(|id| tag(salt, &id.hash) == *said)
+}
+
+/// The last block of a branch that is not held, if it is beyond the anchored ones or has lost to one.
+fn gap_before(prover: &impl Prover, head: &BlockId, anchored: u32) -> Option<BlockId> {
+    let lineage = std::iter::successors(Some(*head), |id| prover.block(id)?.prev_id());
+    lineage
+        .take_while(|id| id.seq > anchored || prover.judge(id).verdict == Verdict::Lost)
+        .last()
+        .filter(|id| prover.block(id).is_none())
+}
+
+/// Adds an anchored block, and the last ones before it.
+pub(crate) fn add_past(builder: &mut Builder<impl Prover>, id: &BlockId) {
+    _ = builder.add_run(id.seq.saturating_sub(RETURNED_BLOCKS), id, CHAIN_BYTES);
+    builder.add_newest_base(&id.account, &[]);
 }
 
 impl Watched {
@@ -70,21 +88,29 @@ impl Watched {
         let (prover, is_answer, is_confirmed) = (host.prover(), self.theirs.is_some(), host.is_confirmed(prefix));
         let mut ours =
             Position { account: prefix.to_be_bytes(), interest, is_answer, is_confirmed, ..Position::default() };
+        ours.is_overdue = ends.is_peer_light && host.is_overdue(prefix);
         let mut echoed = Vec::new();
         for account in prover.accounts(prefix) {
             let (base, heads) = (prover.newest(&account), prover.heads(&account));
             // A full node makes its own leaves.
             let leaf = base.as_ref().filter(|base| base.number > 0 && ends.is_peer_light);
             self.send_difference(prover, builder, ends.their_salt, &account, leaf, &heads);
+            if ends.is_light {
+                let anchored = base.as_ref().map_or(0, |base| base.head.seq);
+                let gaps = heads.iter().filter_map(|head| gap_before(prover, head, anchored)).take(MOST_HEADS);
+                ours.gaps.extend(gaps.map(|id| (id.seq, tag(ends.our_salt, &id.hash))));
+            }
             ours.base = base.map(|base| (base.number, base.head.seq, tag(ends.our_salt, &base.digest)));
             ours.heads.extend(heads.iter().take(MOST_HEADS).map(|id| (id.seq, tag(ends.our_salt, &id.hash))));
-            let theirs = self.theirs.iter().flat_map(|theirs| resolve(prover, &account, ends.their_salt, theirs));
+            let own = |theirs| resolve(prover, &account, ends.their_salt, theirs).take(theirs.own_heads.into());
+            let theirs = self.theirs.iter().flat_map(own);
             echoed.extend(theirs.take(MOST_HEADS).flatten().map(|id| (id.seq, tag(ends.our_salt, &id.hash))));
         }
+        ours.own_heads = ours.heads.len().try_into().unwrap_or(u8::MAX);
         // A full node's position changes all the time, but a wallet needs to hear only whether its own blocks are held.
         let matters = match ends.is_light {
             true => Position { heads: [&ours.heads[..], &echoed].concat(), ..ours.clone() },
-            false => Position { base: None, heads: echoed.clone(), ..ours.clone() },
+            false => Position { base: None, heads: echoed.clone(), own_heads: 0, ..ours.clone() },
         };
         echoed.retain(|head| !ours.heads.contains(head));
         ours.heads.extend(echoed);
@@ -119,7 +145,22 @@ impl Watched {
 
     /// Supposes that nothing sent has been kept, unless the peer has said so. Returns whether anything was sent.
     pub fn forget_sent(&mut self) -> bool {
-        !std::mem::take(&mut self.sent).is_empty()
+        self.sent_base.take().is_some() | !std::mem::take(&mut self.sent).is_empty()
+    }
+
+    /// Takes the peer's new position. If that has gone back, the peer has compacted, and may have let go of what was sent.
+    pub fn hear(&mut self, position: Position) {
+        let height = |position: &Position| position.heads.iter().map(|(seq, _)| *seq).max();
+        let has_less = |old: &Position| {
+            position.base < old.base || position.own_heads < old.own_heads || height(&position) < height(old)
+        };
+        if self.theirs.as_ref().is_some_and(has_less) {
+            self.forget_sent();
+            self.rivals.clear();
+        }
+        // It has dropped what it was told, or has yet to get that.
+        self.told.take_if(|told| told.is_answer && !position.is_answer);
+        self.theirs = Some(position);
     }
 
     /// Adds the blocks up to `head` that the peer lacks, and a base if it is not known to hold any block before them.
@@ -138,14 +179,14 @@ impl Watched {
         }
         let is_owner = self.theirs.as_ref().is_some_and(|theirs| theirs.interest == Interest::Owner);
         match start {
-            Some(start) if start.head.seq < head.seq || start.head == *head => {
+            Some(start) if prover.leads_to(&start.head, head) => {
                 builder.add_base((head.account, start.number), &[], if is_owner { SHOWN_TO_OWNER } else { SHOWN });
                 _ = builder.add_run(start.head.seq + 1, head, CHAIN_BYTES);
                 if is_owner {
                     _ = builder.add_run((start.head.seq + 1).saturating_sub(RETURNED_BLOCKS), &start.head, CHAIN_BYTES);
                 }
             }
-            // It is a loser below a leaf, or its past is missing here.
+            // It is a loser that forks below a leaf, or its past is missing here.
             start => {
                 start.into_iter().for_each(|start| builder.add_base((head.account, start.number), &[], 0));
                 _ = builder.add_run(1, head, CHAIN_BYTES);
@@ -178,8 +219,19 @@ impl Watched {
                 self.send_branch(prover, builder, salt, head);
             }
         }
+        for gap in theirs.gaps.iter().filter_map(|name| find(prover, account, salt, name)) {
+            if !self.sent.contains(&gap) && prover.block(&gap).is_some() {
+                self.note_sent(gap);
+                let start = prover.start_before(&gap);
+                start.iter().for_each(|start| builder.add_base((*account, start.number), &[], SHOWN));
+                let from = start.map(|start| start.head.seq + 1).or_else(|| Some(prover.rival(&gap)?.seq));
+                _ = builder.add_run(from.unwrap_or(gap.seq), &gap, CHAIN_BYTES);
+            }
+        }
         for head in resolved.iter().flatten().filter(|head| prover.judge(head).verdict == Verdict::Lost) {
-            if let Some(rival) = prover.rival(head).filter(|rival| !self.sent.contains(rival)) {
+            if let Some(rival) = prover.rival(head).filter(|rival| !self.rivals.contains(rival)) {
+                self.rivals.truncate(4 * MOST_HEADS);
+                self.rivals.insert(0, rival);
                 self.note_sent(rival);
                 _ = builder.add_payment(head, builder.bytes() + PROOF_BYTES);
             }

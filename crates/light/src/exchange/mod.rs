@@ -11,6 +11,7 @@ use std::time::Duration;
 use cheats::Cheats;
 pub(crate) use cheats::{CHEAT_BYTES, MOST_CHEATS};
 use difference::Watched;
+pub(crate) use difference::{RETURNED_BLOCKS, add_past};
 use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::{Builder, Progress, Prover, StateRoot};
 use kestrel_sync::{Clock, Peer, Timer};
@@ -45,6 +46,11 @@ pub trait Host {
     /// Whether a full node that has caught up holds no more of this account than this device does.
     fn is_confirmed(&self, account: u64) -> bool;
 
+    /// See [`Position::is_overdue`].
+    fn is_overdue(&self, _account: u64) -> bool {
+        false
+    }
+
     /// The payments that an account's owner may not know of, or not know to be rejected, each with whether it is.
     fn payments_to(&self, payee: &Address) -> Vec<(BlockId, bool)>;
 }
@@ -73,9 +79,11 @@ struct Link {
     owners: BTreeSet<u64>,
     /// The accounts to look at again.
     dirty: BTreeSet<u64>,
+    /// See [`Position::serial`].
+    serial: u64,
     /// Whether an update of carried accounts is on its way.
     is_paging: bool,
-    /// When blocks were last sent to a full node that has yet to confirm them. It may have had no room or budget.
+    /// When blocks were last sent to a full node, or a wallet with a path to one, that has yet to confirm them. It may have had no room or budget.
     unconfirmed_since: Option<Duration>,
     offered: BTreeMap<BlockId, bool>,
     requests: VecDeque<Request>,
@@ -104,6 +112,7 @@ impl Exchange {
             accounts: BTreeMap::new(),
             owners: BTreeSet::new(),
             dirty: BTreeSet::new(),
+            serial: 0,
             is_paging: false,
             unconfirmed_since: None,
             offered: BTreeMap::new(),
@@ -214,7 +223,7 @@ impl Exchange {
     }
 
     /// Asks a peer to witness a payment of this device's owner, unless it has been asked already.
-    pub fn ask_to_keep(&mut self, host: &impl Host, peer: Peer, id: BlockId) {
+    pub fn ask_to_keep(&mut self, clock: &Clock, host: &impl Host, peer: Peer, id: BlockId) {
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.asked_to_keep != Some(id)) else { return };
         let Some(hello) = link.theirs else { return };
         let (prover, mut builder) = (host.prover(), Builder::new(host.prover()));
@@ -232,6 +241,7 @@ impl Exchange {
             watched.note_sent(id);
         }
         link.asked_to_keep = Some(id);
+        link.note_unconfirmed(clock);
         self.out.push((peer, update(Purpose::Keep(id), builder, Vec::new())));
     }
 
@@ -271,14 +281,24 @@ impl Link {
         if self.accounts.len() >= MOST_WATCHED && !self.accounts.contains_key(&account) {
             return;
         }
+        if self.accounts.get(&account).and_then(|it| it.theirs.as_ref()).is_some_and(|it| it.serial > position.serial) {
+            return;
+        }
+        position.gaps.truncate(difference::MOST_HEADS);
         position.heads.truncate(difference::MOST_HEADS * 2);
         if position.interest == Interest::Owner && self.owners.len() < MOST_OWNERS {
             self.owners.insert(account);
         } else if position.interest != Interest::Owner {
             self.owners.remove(&account);
         }
-        self.accounts.entry(account).or_default().theirs = Some(position);
+        self.accounts.entry(account).or_default().hear(position);
         self.dirty.insert(account);
+    }
+
+    fn note_unconfirmed(&mut self, clock: &Clock) {
+        if self.theirs.is_some_and(|hello| !hello.is_light || hello.distance.is_some()) {
+            clock.expired(Timer::HandOverAgain, *self.unconfirmed_since.insert(clock.now()));
+        }
     }
 
     fn answer(&mut self, prover: &impl Prover, cheats: &Cheats, request: Request) -> Message {
@@ -302,6 +322,10 @@ impl Link {
             Request::Enrolment(account) => {
                 builder.add_base((account, 0), &[], 0);
                 Purpose::Enrolment(account)
+            }
+            Request::Past(id) => {
+                add_past(&mut builder, &id);
+                Purpose::Owners
             }
         };
         update(purpose, builder, Vec::new())
@@ -332,7 +356,8 @@ impl Link {
                     is_light,
                     is_peer_light: hello.is_light,
                 };
-                positions.extend(watched.visit(host, &mut builder, ends, account, interest));
+                let position = watched.visit(host, &mut builder, ends, account, interest);
+                positions.extend(position.map(|position| Position { serial: self.serial, ..position }));
                 if watched.is_over(ends) {
                     self.accounts.remove(&account);
                 }
@@ -340,10 +365,11 @@ impl Link {
                     self.offer(host, account, send);
                 }
             }
-            if builder.bytes() > 0 && !hello.is_light {
-                clock.expired(Timer::HandOverAgain, *self.unconfirmed_since.insert(clock.now()));
+            if builder.bytes() > 0 {
+                self.note_unconfirmed(clock);
             }
             if builder.bytes() > 0 || !positions.is_empty() {
+                self.serial += 1;
                 self.is_paging |= is_paged;
                 send(update(purpose, builder, positions));
             }
@@ -368,6 +394,6 @@ impl Link {
     }
 }
 
-fn update(purpose: Purpose, builder: Builder<impl Prover>, positions: Vec<Position>) -> Message {
+pub(crate) fn update(purpose: Purpose, builder: Builder<impl Prover>, positions: Vec<Position>) -> Message {
     Message::Update(Box::new(Update { purpose, evidence: builder.finish(), positions }))
 }
