@@ -340,3 +340,22 @@ impl Owner {
         LogEntry::Signed { signature: self.key.sign_block(&held.network().id(&block)), block, request, recovered }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::Fixture;
+
+    use super::*;
+
+    #[test]
+    fn a_loss_still_counts_when_its_payment_is_forgotten() {
+        let fixture = Fixture::new(1);
+        let mut owner = Owner::new(fixture.key(1), fixture.network.open_id(fixture.address(1)));
+        for number in 0..MOST_CLOSED as u64 + 2 {
+            let judgement = Judgement { verdict: Verdict::Unfunded, moved: 10, is_final: true };
+            let entry = Entry { number, payment: None, judgement, claim: None, relied_on: 70, closed_at: Some(1) };
+            owner.restore(BlockId { seq: number as u32, ..BlockId::FIRST }, entry);
+        }
+        assert_eq!((owner.entries().count(), owner.forgotten_losses), (MOST_CLOSED, 120));
+    }
+}

@@ -186,3 +186,18 @@ fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again
     assert_eq!(look(&town, &mut history, &stall, u32::MAX).state.stage(), Stage::Rejected);
     assert_eq!((claim_all(&mut town, &mut stall), town.lattice.balance(town.account(2))), (1, 5));
 }
+
+#[test]
+fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_final() {
+    let mut town = Town::new(&[0]);
+    let (mut history, stall) = (FullHistory::new(town.account(1)), wallet(&town, 1));
+    let mut advice = |town: &Town| {
+        let state = look(town, &mut history, &stall, u32::MAX).state;
+        let checks = [Check::Unchecked, Check::Pending, Check::Outdated, Check::MaybeClaimed];
+        checks.map(|check| CONTEXT.advise(&state, Origin::Clean, check))
+    };
+    town.send(0, 1, 60);
+    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Risky, Advice::Risky]);
+    town.anchor();
+    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Accept, Advice::Risky]);
+}
