@@ -105,6 +105,11 @@ fn wait(node: &Node, path: &str, wanted: Value) -> Value {
     wait_and_watch(node, path, wanted, |_| {})
 }
 
+fn signal(node: &Node, name: &str) {
+    let kill = std::process::Command::new("sh").args(["-c", &format!("kill -{name} {}", node.process.0.id())]).status();
+    assert!(kill.unwrap().success());
+}
+
 fn never_accept(payment: &Value) {
     assert_ne!(payment["advice"], "accept", "{payment}");
 }
@@ -205,7 +210,11 @@ fn a_replayed_old_state_is_refused_once_a_full_node_is_in_reach_and_the_loss_cou
 
     let near = village.light("near", 4, &["net/all"]);
     wait(&near, "wallet", json!({ "may_sign": true, "light": { "full_node_in_reach": true } }));
+    // The gateway is slow to answer, so the payment is seen to count here for a moment.
+    signal(&gateway, "STOP");
     let _replay = village.light("replay", 1, &["near"]);
+    wait_and_watch(&near, &second, json!({ "advice": "wait", "check": "pending", "verdict": "applied" }), never_accept);
+    signal(&gateway, "CONT");
     wait_and_watch(&near, &second, json!({ "advice": "refuse", "verdict": "lost" }), never_accept);
 
     let far = village.light("far", 2, &["net/all"]);
