@@ -117,6 +117,8 @@ pub struct Position {
     pub is_confirmed: bool,
     /// Whether its own path to a full node has long failed to settle these blocks, so that others should try theirs.
     pub is_overdue: bool,
+    /// Whether it knows the account to be a cheat's. The proof of that may come later, by another lane.
+    pub is_cheat: bool,
 }
 
 /// What a device wants of an account.

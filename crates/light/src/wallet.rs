@@ -177,7 +177,8 @@ impl LightWallet {
     /// Whether a full node has lately confirmed that it holds this block, and no rival of it. The signer's own word does
     /// not count, and one liar cannot speak for the other full nodes in range.
     pub fn is_checked(&self, id: &BlockId) -> bool {
-        let vouches = |peer| self.confirms(peer, id) && !self.exchange.hints_at_fork(self.held(), peer, &id.account);
+        let accuses = |peer| self.exchange.position(peer, id.account.prefix()).is_some_and(|it| it.is_cheat);
+        let vouches = |peer| self.confirms(peer, id) && !accuses(peer);
         let mut checkers = self.checkers(id.account);
         checkers.clone().any(|(peer, _)| vouches(peer))
             && checkers.all(|(peer, distance)| distance > 0 || vouches(peer))

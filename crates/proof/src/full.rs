@@ -160,6 +160,10 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         self.lattice.accounts_in(prefix..=prefix).map(|(_, account)| self.lattice.address(account)).collect()
     }
 
+    fn is_cheat(&self, account: &Address) -> bool {
+        self.lattice.account(account).is_some_and(|account| self.lattice.is_cheat(account))
+    }
+
     fn cheats(&self) -> Vec<[BlockId; 2]> {
         let proofs = self.lattice.cheats().filter_map(|account| self.proof_of_cheating(account));
         proofs.map(|blocks| blocks.map(|at| self.lattice.id(at))).collect()

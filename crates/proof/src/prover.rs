@@ -72,6 +72,9 @@ pub trait Prover {
     /// The accounts whose address has this [`Address::prefix`].
     fn accounts(&self, prefix: u64) -> Vec<Address>;
 
+    /// Whether this account is one of [`Prover::cheats`].
+    fn is_cheat(&self, account: &Address) -> bool;
+
     /// The known cheats, each with two of its blocks that prove it. Of a fork, the first is the lowest hash there.
     fn cheats(&self) -> Vec<[BlockId; 2]>;
 }

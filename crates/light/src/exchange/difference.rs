@@ -92,6 +92,7 @@ impl Watched {
         let mut echoed = Vec::new();
         for account in prover.accounts(prefix) {
             let (base, heads) = (prover.newest(&account), prover.heads(&account));
+            ours.is_cheat |= prover.is_cheat(&account);
             // A full node makes its own leaves.
             let leaf = base.as_ref().filter(|base| base.number > 0 && ends.is_peer_light);
             self.send_difference(prover, builder, ends.their_salt, &account, leaf, &heads);

@@ -164,13 +164,6 @@ impl Exchange {
         position.is_answer && heads.all(|(held, (seq, _))| held.is_some() || *seq <= base)
     }
 
-    /// Whether a peer lists a second head of an account that is unknown here. The proof of the fork comes a little later.
-    pub fn hints_at_fork(&self, prover: &impl Prover, peer: Peer, account: &Address) -> bool {
-        self.hello(peer).zip(self.position(peer, account.prefix())).is_some_and(|(hello, position)| {
-            difference::resolve(prover, account, hello.salt, position).skip(1).any(|head| head.is_none())
-        })
-    }
-
     /// Sets what this device says of its distance from a full node.
     pub fn set_distance(&mut self, distance: Option<u8>) {
         self.distance = distance;

@@ -153,6 +153,10 @@ impl Prover for PartialLattice {
         self.accounts.range(lowest..).map(|(address, _)| *address).take_while(|it| it.prefix() == prefix).collect()
     }
 
+    fn is_cheat(&self, account: &Address) -> bool {
+        self.cheats.contains_key(account)
+    }
+
     fn cheats(&self) -> Vec<[BlockId; 2]> {
         self.cheats.values().copied().collect()
     }
