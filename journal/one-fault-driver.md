@@ -45,7 +45,7 @@ Files are in `testing/sim/src/`, and those with no folder in `check/`.
 | Every last dump is the ledger's, so no node lacks a loser or its owner's history. | `dumps.rs` |
 | Every forged block reaches the ledger. | `settlement.rs`, on the blocks of all sides |
 | No log has "ALARM" or "panicked", or says that the database lacks a checkpoint. | `mesh/processes.rs` |
-| Every crashed disk follows the rule, and its final blocks are the ledger's. | `dumps.rs`, for the first 64 crashes of a run (it was 24 in `sim`, and all in a storm) |
+| Every crashed disk follows the rule, and its final blocks are the ledger's. | `dumps.rs`, for the first 512 crashes of a run, which is all in any built-in scenario (it was 24 in `sim`, and all in a storm) |
 | A crashed disk has what its node signed, or showed a payee as saved. | `crashes.rs`. In `sim` this was only for power cuts. |
 | A crashed ledger has every anchor. | `crashes.rs`. After a lost disk, only once it has anchored a newer payment, as it may be killed while it copies its mirror. |
 | A power cut leaves a second copy of each saved payment. | `crashes.rs` |

@@ -45,6 +45,17 @@ fn pass(
 
 #[test]
 fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_gives_a_receipt() {
+    // The link's first session is over before the payer has anything to give, so gossip must bring it all.
+    a_receipt_waits_for_the_money(10, |message| matches!(message, Message::Gossip(_)));
+}
+
+#[test]
+fn a_witness_that_is_asked_as_the_link_comes_up_waits_for_the_session_to_bring_the_money() {
+    a_receipt_waits_for_the_money(0, |_| true);
+}
+
+/// The payer asks when the link is so many seconds old. From then on no time passes, and only some messages get through.
+fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
     let fixture = Fixture::new(1);
     let [mut payer, mut witness] = [2, 3].map(|who| {
         let identity = Identity { key: fixture.key(who), enrolment: Some(fixture.enrolment(who)) };
@@ -52,12 +63,11 @@ fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_give
         device.link_up(Peer(0), fixture.key(5 - who).public());
         device
     });
-    // The link's first session is over before the payer has anything to give.
-    for now in (0..100).map(|step| Duration::from_millis(100 * step)) {
+    for now in (0..10 * seconds).map(|step| Duration::from_millis(100 * step)) {
         pass(&mut payer, &mut witness, now, |_| true);
         pass(&mut witness, &mut payer, now, |_| true);
     }
-    let now = Duration::from_secs(10);
+    let now = Duration::from_secs(seconds);
     let payment = payer.admit(|lattice| {
         let mut sign = |who: u64, bodies: Vec<Body>| {
             let mut head = lattice.insert(&fixture.network.id(&fixture.open(who)), &fixture.open(who), None);
@@ -75,11 +85,9 @@ fn a_witness_fetches_the_payer_s_chain_and_the_money_s_way_to_her_before_it_give
     let request = Run::ending_at(payer.lattice(), payer.lattice().find(&payment).unwrap(), payment.seq);
     witness.receive(Peer(0), &Message::Keep(request).encode(), now);
 
-    // Only gossip gets through, and no time passes.
     let has_receipt = (0..20).any(|_| {
-        let is_gossip = |message: &Message| matches!(message, Message::Gossip(_));
-        pass(&mut payer, &mut witness, now, is_gossip);
-        pass(&mut witness, &mut payer, now, is_gossip).iter().any(|message| matches!(message, Message::Receipt(_)))
+        pass(&mut payer, &mut witness, now, passes);
+        pass(&mut witness, &mut payer, now, passes).iter().any(|message| matches!(message, Message::Receipt(_)))
     });
     let lattice = witness.lattice();
     assert!(has_receipt && lattice.status(lattice.find(&payment).unwrap()).verdict == Verdict::Applied);

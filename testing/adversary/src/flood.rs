@@ -32,6 +32,8 @@ pub enum Flood {
     Orphans,
     /// Blocks under false signatures.
     Forgeries,
+    /// Blocks with no proof, which are dropped and do not end the link.
+    Unproved,
     /// The largest aggregates, false, as evidence of what a wallet has signed.
     Aggregates,
     /// The largest aggregates, true, on payments of its own.
@@ -58,11 +60,12 @@ impl Flood {
     /// Those that take two keys. Nothing holds them back.
     pub const RELAYED: [Self; 2] = [Self::RelayedDust, Self::RelayedOrphans];
     /// All that one key can do.
-    pub const ALL: [Self; 12] = {
+    pub const ALL: [Self; 13] = {
         use Flood::*;
         [
             Forks,
             Forgeries,
+            Unproved,
             Aggregates,
             TrueAggregates,
             Requests,
@@ -185,6 +188,7 @@ impl Cheat {
             Flood::Forgeries => {
                 vec![Message::Keep(Run { proof: Some(Proof::Signed(Signed::default())), ..self.run(4000) })]
             }
+            Flood::Unproved => vec![Message::Keep(Run { proof: None, ..self.run(4000) })],
             Flood::Aggregates => vec![self.aggregate(head)],
             Flood::TrueAggregates => vec![self.true_aggregate()],
             Flood::Requests => self.requests(),
@@ -192,7 +196,8 @@ impl Cheat {
                 let run =
                     Run { bodies: vec![kestrel_lattice::fixture::mint(1); 4096], seq: u32::MAX / 2, ..self.run(1) };
                 let runs = vec![(NOBODY, Answer::Full(run)); 128];
-                let news = vec![NOBODY; 250_000];
+                let each = postcard::to_stdvec(&(NOBODY, 0u8)).unwrap().len();
+                let news = vec![NOBODY; (kestrel_link::MAX_MESSAGE - 16) / each];
                 [gossip::Message::Runs(runs), have(news)].map(Message::Gossip).into()
             }
             Flood::BundledForks => self.stockpile(now, 500, 1),
@@ -216,7 +221,7 @@ impl Cheat {
             head = self.device.lattice().network().id(&block);
             blocks.push((head, block));
         }
-        if !matches!(self.flood, Flood::Forks | Flood::BundledForks | Flood::Forgeries) {
+        if !matches!(self.flood, Flood::Forks | Flood::BundledForks | Flood::Forgeries | Flood::Unproved) {
             self.head = Some(head);
         }
         (blocks, Signed { signature: self.signer.key.sign(Domain::Block, &head.hash), bls: None })

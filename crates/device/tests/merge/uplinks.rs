@@ -229,6 +229,25 @@ fn gateways_whose_missing_sets_begin_and_end_alike_are_not_sent_each_others_cont
 }
 
 #[test]
+fn continuations_that_are_never_taken_hold_back_no_other_gateway() {
+    let all = SHARED.trade(0..400, 10_000);
+    let mut mesh = Mesh::new(&[Some(&all), Some(&SHARED.trade(0..400, 1000)), Some(&SHARED)]);
+    mesh.make_ledger(LEDGER);
+    mesh.phones[LEDGER].set_settlement(SettlementState::Signing);
+    let config = Config { large_blocks: 400, piece_bytes: 2000, bundle_blocks: 1000, ..Config::DEFAULT };
+    mesh.phones[LEDGER].set_config(config);
+    mesh.meddler = Box::new(|from, message| {
+        let is_want = matches!(message, Message::Session(session::Message::Transfer(transfer::Message::Want(..))));
+        if from == 1 && is_want { vec![] } else { vec![message] }
+    });
+    mesh.join(LEDGER, 1, SLOW);
+    mesh.until(|mesh| mesh.now.as_secs() >= 5);
+    mesh.join(LEDGER, 2, SLOW);
+    let took = mesh.until(|mesh| mesh.phones[2].lattice().len() as usize == all.blocks.len());
+    assert!(took < 60.0 && (mesh.phones[1].lattice().len() as usize) < all.blocks.len(), "{took} s");
+}
+
+#[test]
 fn gateways_that_never_send_what_they_offer_hold_up_the_others_only_for_what_the_rest_has_earned() {
     let mut mesh = star(Config::DEFAULT.bundle_blocks);
     mesh.meddler = Box::new(|from, message| {

@@ -14,8 +14,8 @@ use super::processes::signal;
 use crate::history::{Event, Reach};
 use crate::{locked, machine};
 
-/// The disks that the first crashes leave are kept, and checked at the end.
-pub(crate) const MOST_IMAGES: usize = 64;
+/// The disks that the first crashes leave are kept, and checked at the end. No built-in scenario has as many.
+pub(crate) const MOST_IMAGES: usize = 512;
 
 /// Which of a node's disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
