@@ -6,7 +6,7 @@ use utoipa::openapi::OpenApi;
 
 use super::problem::{MEDIA_TYPE, Problem};
 
-pub fn complete(calls: OpenApi) -> Value {
+pub fn complete(calls: &OpenApi) -> Value {
     let mut api = json!(calls);
     api["info"] = json!({
         "title": "Kestrel",

@@ -10,6 +10,7 @@ mod problem;
 mod reports;
 
 use std::io;
+use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
@@ -43,14 +44,16 @@ impl Site {
     /// Serves for ever.
     pub async fn serve(self, listener: TcpListener, token: &str) -> io::Result<()> {
         let (calls, description) = self.calls.split_for_parts();
-        let description = get(move || std::future::ready(Json(describe::complete(description.clone()))));
+        let description = Arc::new(description);
+        let description = get(move || std::future::ready(Json(describe::complete(&description))));
         let routes = calls
             .route_layer(middleware::from_fn_with_state(blake3::hash(token.as_bytes()), guard::authorise))
             .merge(self.open)
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))
             .layer(middleware::from_fn_with_state(listener.local_addr()?.ip().is_loopback(), guard::surround));
-        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes).await
+        // A bare router would be copied for each connection, description and all, on the thread that carries the links.
+        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes.into_make_service()).await
     }
 }
 
