@@ -4,7 +4,6 @@
 //! *of its own account*. What an honest device relays has been charged already, and is never held up again. So
 //! honest devices always come to agree, no merge is slowed, and no block that another needs is kept from it.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Acct, Address, BlockStore, Lattice, Ref, StoredProof};
@@ -15,6 +14,8 @@ use crate::{Meter, Timer};
 const BURST: u32 = 1 << 17;
 /// Every reconciliation lists an account's branches, and nothing but a cheat or a restored backup makes one.
 const BRANCH: u64 = 256;
+/// A block with more rivals than this is charged as a new branch, without a search for one that shares its parent.
+const MOST_RIVALS: usize = 64;
 /// An aggregate of one's own takes as much disk as this many blocks.
 const AGGREGATE: u64 = 64;
 /// Lost and waiting blocks stay on the heap for good. Past this many, all of an account's blocks cost so much more.
@@ -59,13 +60,13 @@ impl Budgets {
         };
         let winners = lattice.winners(account).iter().rev().take_while(|at| at.0 >= since);
         let new = winners.chain(lattice.others(account).filter(|at| at.0 >= since));
-        let (mut cost, mut followed) = (0, BTreeSet::new());
+        let mut cost = 0;
         for at in new {
             let record = lattice.record(at);
-            let is_rival = |other: Ref| other != at;
+            let is_older_sibling = |other: Ref| other < at && lattice.record(other).prev == record.prev;
+            let mut rivals = lattice.at_seq(account, record.seq);
             let branches = lattice.is_forked(account)
-                && record.prev.is_some_and(|prev| prev.0 < since || !followed.insert(prev))
-                && lattice.at_seq(account, record.seq).any(is_rival);
+                && (rivals.by_ref().take(MOST_RIVALS).any(is_older_sibling) || rivals.next().is_some());
             let is_aggregated = matches!(lattice.stored_proof(at), Some(StoredProof::Aggregated(_)));
             // The payer has paid for it. Otherwise a cheat could use up the budget of whoever it pays.
             let is_claim = !lattice.is_forked(account)
@@ -101,4 +102,34 @@ fn price<S: BlockStore>(lattice: &Lattice<S>, account: Acct) -> u64 {
     // The count takes a pass over all waiting blocks, so it is made only when they are many.
     let waiting = waiting.take(if lattice.waiting().len() > MOST_UNSETTLED / 2 { usize::MAX } else { 0 });
     if lattice.others(account).chain(waiting).nth(MOST_UNSETTLED).is_some() { CROWDED_PRICE } else { 1 }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_lattice::fixture::{Fixture, send};
+    use kestrel_lattice::{Block, BlockId, MemoryStore};
+
+    use super::*;
+
+    #[test]
+    fn a_branch_is_charged_once_however_far_it_runs_beside_another() {
+        let fixture = Fixture::new(1);
+        let (mut lattice, open) = (Lattice::new(fixture.network.clone(), MemoryStore::default()), fixture.open(1));
+        let (mut budgets, root) = (Budgets::default(), fixture.network.id(&open));
+        lattice.insert(&root, &open, None);
+        let mut extend = |head: &mut BlockId, cents| {
+            let (block, since) = (Block::after(head, send(fixture.address(2), cents)), lattice.len());
+            *head = fixture.network.id(&block);
+            lattice.insert(head, &block, None);
+            lattice.update();
+            let before = budgets.allowance(Duration::ZERO, &lattice, &root.account);
+            budgets.charge(Duration::ZERO, &lattice, root.account, since);
+            before - budgets.allowance(Duration::ZERO, &lattice, &root.account)
+        };
+        for (cents, cost) in [(1, 600), (2, 600 + BRANCH), (3, 600 + BRANCH)] {
+            let mut head = root;
+            assert_eq!((0..600).map(|_| extend(&mut head, cents)).sum::<u64>(), cost);
+        }
+        assert!((4..200).all(|cents| extend(&mut { root }, cents) == 1 + BRANCH));
+    }
 }
