@@ -45,6 +45,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [second-audit](second-audit.md) | What a second audit tried against the second rule, and what it fixed. |
 | | [spam](spam.md) | Budgets at the door, never on relays. |
 | | [false-bundles](false-bundles.md) | Limit a bundle by the memory that it is reckoned to take. |
+| | [light-audit](light-audit.md) | What cheats, liars and floods did to light wallets. |
 | | [contacts](contacts.md) | Contact traces, and a phone that walks. |
 | **At scale** | [thousand-phones](thousand-phones.md) | One machine at the peak: fewer wake-ups, and far news only towards the ledger. |
 | | [many-machines](many-machines.md) | True power loss, and 10,000 phones. |

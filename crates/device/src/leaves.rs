@@ -4,11 +4,13 @@
 //! passes its wallets' blocks straight to the ledger, and the ledger's leaves of their accounts straight back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use kestrel_lattice::Address;
 use kestrel_light::{Message as Light, Purpose, Update};
 use kestrel_proof::{Base, Builder, Evidence, Prover};
 use kestrel_store::Disk;
-use kestrel_sync::Peer;
+use kestrel_sync::{Meter, Peer};
 
 use super::{Action, Device, Message};
 
@@ -19,12 +21,26 @@ const MOST_WATCHED: usize = 8192;
 /// So many items of each list of a leaf are shown.
 const SHOWN: usize = 16;
 
-#[derive(Default)]
+/// A message of leaves ends after about this many bytes.
+const PAGE_BYTES: usize = 256 << 10;
+/// The kilobytes of one wallet's blocks that a gateway passes on: at once, and then in a second. It cannot tell which
+/// are new, and they go ahead of its own download.
+const RELAYED_KB: (u32, u32) = (256, 1);
+
 pub(super) struct Leaves {
     /// At a gateway: its uplink, and the accounts that it has asked the ledger to watch there.
     asked: Option<(Peer, BTreeSet<u64>)>,
-    /// At the ledger: for each gateway, the anchored height at which each watched account's leaf was last sent.
-    watched: BTreeMap<Peer, BTreeMap<u64, u32>>,
+    relayed: Meter,
+    /// At the ledger: for each gateway, the checkpoint at which its accounts were last looked at, and the anchored height
+    /// at which each one's leaf was last sent.
+    watched: BTreeMap<Peer, (Option<u64>, BTreeMap<u64, u32>)>,
+}
+
+impl Default for Leaves {
+    fn default() -> Self {
+        let relayed = Meter::new(RELAYED_KB.0, Duration::from_secs(1) / RELAYED_KB.1);
+        Self { asked: None, relayed, watched: BTreeMap::new() }
+    }
 }
 
 impl Leaves {
@@ -47,9 +63,12 @@ impl<D: Disk> Device<D> {
     }
 
     /// Passes on a light wallet's blocks, once they are verified.
-    pub(super) fn relay_blocks(&mut self, evidence: &Evidence) {
-        if let Some(uplink) = self.distant_uplink().filter(|_| !evidence.runs.is_empty()) {
-            self.send(uplink, update(evidence.clone()));
+    pub(super) fn relay_blocks(&mut self, from: Address, evidence: &Evidence) {
+        let is_due = !evidence.runs.is_empty() && self.leaves.relayed.left(self.clock.now(), &from) > 0;
+        if let Some(uplink) = self.distant_uplink().filter(|_| is_due) {
+            let message = update(evidence.clone());
+            self.leaves.relayed.spend(self.clock.now(), from, message.encode().len().div_ceil(1 << 10) as u64);
+            self.send(uplink, message);
         }
     }
 
@@ -75,10 +94,13 @@ impl<D: Disk> Device<D> {
             self.leaves.watched.remove(&peer);
             return;
         }
-        let watched = self.leaves.watched.entry(peer).or_default();
+        let (looked_at, watched) = self.leaves.watched.entry(peer).or_default();
         for account in accounts.iter().take(MOST_WATCHED.saturating_sub(watched.len())) {
             watched.entry(u64::from_be_bytes(*account)).or_default();
         }
+        // The work counts against the asker's share of the thread.
+        *looked_at = None;
+        self.poll_leaves();
     }
 
     pub(super) fn poll_leaves(&mut self) {
@@ -87,13 +109,21 @@ impl<D: Disk> Device<D> {
             return;
         }
         let (lattice, prover) = (&self.lattice, self.roots.prover(&self.lattice));
-        for (peer, watched) in &mut self.leaves.watched {
+        let counted = lattice.last_checkpoint().0;
+        for (peer, (looked_at, watched)) in &mut self.leaves.watched {
+            if looked_at.replace(counted) == Some(counted) {
+                continue;
+            }
             let mut builder = Builder::new(&prover);
             for (prefix, sent) in watched {
                 let height = lattice.accounts_in(*prefix..=*prefix).map(|(_, account)| lattice.anchored(account)).sum();
                 if std::mem::replace(sent, height) != height {
                     let bases = prover.accounts(*prefix).into_iter().filter_map(|account| prover.newest(&account));
                     bases.for_each(|base| builder.add_base((base.head.account, base.number), &[], SHOWN));
+                }
+                if builder.bytes() > PAGE_BYTES {
+                    let page = std::mem::replace(&mut builder, Builder::new(&prover)).finish();
+                    self.actions.push(Action::Send(*peer, update(page)));
                 }
             }
             self.actions.extend((builder.bytes() > 0).then(|| Action::Send(*peer, update(builder.finish()))));

@@ -130,7 +130,16 @@ impl<D: Disk> Device<D> {
             }
             _ => {}
         }
+        let is_question = match &message {
+            kestrel_light::Message::Update(update) => !update.positions.is_empty(),
+            other => matches!(other, kestrel_light::Message::Want(_)),
+        };
         self.serving.exchange.receive(peer, message);
+        // It is answered in its sender's turn, so that the work counts against that key's share of the thread.
+        if is_question {
+            self.lattice.update();
+            self.poll_light_peers();
+        }
         Ok(())
     }
 
@@ -139,7 +148,7 @@ impl<D: Disk> Device<D> {
         self.serving.exchange.hello(peer).is_some()
     }
 
-    /// Sends light wallets what is due. Whatever the owner has signed must be durable.
+    /// Queues what is due to light wallets. A flush lets it out, once whatever the owner has signed is durable.
     pub(super) fn poll_light_peers(&mut self) {
         let (is_caught_up, serving, lattice, clock) = (self.vouches(), &mut self.serving, &self.lattice, &self.clock);
         if serving.exchange.peers().next().is_none() {
@@ -201,14 +210,7 @@ impl<D: Disk> Device<D> {
         evidence.roots.clear();
         evidence.bases.retain(is_new);
         evidence.runs.retain(|run| run.proof.is_some() && (has_budget || run.after.account != sender));
-        evidence.bases.truncate(MOST_OPENS);
-        evidence.runs.truncate(MOST_RUNS);
-        let mut pairings = 0;
-        evidence.runs.retain(|run| {
-            let Some(RunProof::Aggregated(_, keys)) = &run.proof else { return true };
-            pairings += keys.len() + 1;
-            pairings <= MOST_PAIRINGS
-        });
+        evidence.truncate(MOST_OPENS, MOST_RUNS, MOST_PAIRINGS);
         let verified = evidence.verify(&network, |account| lattice.key(lattice.account(account)?), |_| false)?;
         for base in &verified.evidence().bases {
             if let Base::Open(enrolment) = base {
@@ -221,7 +223,7 @@ impl<D: Disk> Device<D> {
             let last = insert(lattice, run).filter(|last| last.0 >= known);
             last.into_iter().for_each(|last| self.gossip.announce(last, None));
         }
-        self.relay_blocks(verified.evidence());
+        self.relay_blocks(sender, verified.evidence());
         Ok(())
     }
 }

@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
-use kestrel_adversary::cheat::{Cheat, minute, send};
+use kestrel_adversary::cheat::{Cheat, as_light_wallet, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::drip::Drip;
 use kestrel_lattice::{Address, Aggregate, BlockId, Body, Checkpoint, Hash};
-use kestrel_light::{Hello, Interest, Position, Purpose, Update};
+use kestrel_light::{Interest, Position, Purpose};
 use kestrel_node::Message;
 use kestrel_proof::{Evidence, Leaf, MerkleProof, RunProof};
 use kestrel_sync::Run;
@@ -409,13 +409,6 @@ fn drip_nor_does_it_keep_a_backlog_out() {
     });
 }
 
-/// What a light wallet says first, and then an update.
-fn as_light_wallet(evidence: Evidence, positions: Vec<Position>) -> [Message; 2] {
-    let hello = Hello { is_light: true, distance: None, salt: 0, cheats: [0; 16] };
-    let update = Update { purpose: Purpose::Owners, evidence, positions };
-    [kestrel_light::Message::Hello(hello), kestrel_light::Message::Update(update.into())].map(Message::Light)
-}
-
 /// The cheat says that he has his own leaf, under the highest root there can be. A sum once overflowed on that.
 #[test]
 fn future_a_leaf_from_the_last_possible_root_crashes_no_node() {
@@ -427,7 +420,7 @@ fn future_a_leaf_from_the_last_possible_root_crashes_no_node() {
     let tag = *blake3::hash(&[&[0; 8][..], &digest.0].concat()).as_bytes().first_chunk().unwrap();
     let (account, base) = (cheat.head.account.prefix().to_be_bytes(), Some((u64::MAX, cheat.head.seq, tag)));
     let position = Position { account, interest: Interest::Owner, base, ..Position::default() };
-    let messages = as_light_wallet(Evidence::default(), vec![position]);
+    let messages = as_light_wallet(Purpose::Owners, Evidence::default(), vec![position]);
     for node in [&ledger, &gateway] {
         let began = Instant::now();
         cheat.say(node, &messages, || node.status().is_object() && began.elapsed().as_secs() >= 3);
@@ -454,7 +447,7 @@ fn pairings_one_update_of_a_light_wallet_is_checked_only_as_far_as_an_honest_one
         }
     };
     let (evidence, before) = (Evidence { runs: (0..RUNS).map(sign).collect(), ..Evidence::default() }, blocks(&ledger));
-    cheat.say(&ledger, &as_light_wallet(evidence, Vec::new()), || blocks(&ledger) > before);
+    cheat.say(&ledger, &as_light_wallet(Purpose::Owners, evidence, Vec::new()), || blocks(&ledger) > before);
     assert!(blocks(&ledger) - before < RUNS / 4);
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
 }

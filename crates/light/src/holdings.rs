@@ -11,13 +11,15 @@ use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Network, PublicKey};
 use kestrel_proof::{Builder, PartialLattice, Prover, StateRoot, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::exchange::{CHEAT_BYTES, MOST_CHEATS};
+use crate::exchange::{MOST_CHEATS, add_cheats};
 use crate::{Entry, Owner, PROOF_BYTES};
 
 /// The bytes of evidence that a wallet keeps as a witness. They take about five times as much heap.
 const WITNESSED_BYTES: usize = 768 << 10;
-/// Of those, one payer may take this many.
-const WITNESSED_BYTES_A_PAYER: usize = 3 * PROOF_BYTES / 2;
+/// One payer may take a quarter of what the others have left, so that a few keys cannot take it all.
+const WITNESSED_BYTES_A_PAYER: usize = WITNESSED_BYTES / 4;
+/// The bytes of the proofs of one payer's payments to the owner, beyond those that her own payments need.
+const PAID_BYTES_A_PAYER: usize = 8 * PROOF_BYTES;
 /// Enough for any chain of the owner's.
 const ANY_SIZE: usize = 1 << 30;
 
@@ -89,17 +91,18 @@ impl Holdings {
     }
 
     /// The bytes of evidence that witnessing a block would take, if it is held with its past and there is room.
-    pub fn can_witness(&self, id: &BlockId) -> Option<usize> {
+    /// There always is for a payment to the owner, since she keeps its proof anyway.
+    pub fn can_witness(&self, id: &BlockId, is_to_owner: bool) -> Option<usize> {
         let held = &self.held;
         let start = self.settled_before(id)?;
         let mut builder = Builder::new(held);
         (start < id.seq).then(|| builder.add_run(start + 1, id, WITNESSED_BYTES_A_PAYER)).transpose().ok()?;
         _ = builder.add_payment(id, PROOF_BYTES);
         let others = self.witnessed.iter().filter(|(other, _)| !held.leads_to(other, id));
-        let (all, hers) = others.fold((builder.bytes(), builder.bytes()), |(all, hers), (other, bytes)| {
-            (all + bytes, hers + if other.account == id.account { *bytes } else { 0 })
-        });
-        (all <= WITNESSED_BYTES && hers <= WITNESSED_BYTES_A_PAYER).then_some(builder.bytes())
+        let (hers, theirs): (Vec<_>, Vec<_>) = others.partition(|(other, _)| other.account == id.account);
+        let [hers, theirs] = [hers, theirs].map(|blocks| blocks.into_iter().map(|(_, bytes)| bytes).sum::<usize>());
+        let room = if is_to_owner { WITNESSED_BYTES_A_PAYER } else { WITNESSED_BYTES.saturating_sub(theirs) / 4 };
+        (hers + builder.bytes() <= room).then_some(builder.bytes())
     }
 
     pub fn witness(&mut self, id: BlockId, bytes: usize) {
@@ -178,17 +181,20 @@ impl Holdings {
             let sources = held.blocks_of(me).filter(|(id, _)| !held.is_anchored(id));
             let sources =
                 sources.filter_map(|(_, body)| if let Body::Receive { source } = body { Some(*source) } else { None });
+            let mut rooms = BTreeMap::new();
             for goal in held.heads(&me).into_iter().chain(open.iter().copied()).chain(sources) {
                 match held.listed_at(&me, &goal) {
                     Some(number) => builder.add_base((me, number), &[goal], 0),
                     None if goal.account == me => keep_payment(held, builder, &goal, ANY_SIZE),
-                    None => keep_payment(held, builder, &goal, 8 * PROOF_BYTES),
+                    None => {
+                        let (room, before) = (rooms.entry(goal.account).or_insert(PAID_BYTES_A_PAYER), builder.bytes());
+                        keep_payment(held, builder, &goal, *room);
+                        *room = room.saturating_sub(builder.bytes().saturating_sub(before));
+                    }
                 }
             }
             self.witnessed.keys().for_each(|id| keep_payment(held, builder, id, WITNESSED_BYTES_A_PAYER));
-            for proof in held.cheats().iter().take(MOST_CHEATS) {
-                _ = proof.iter().try_for_each(|id| builder.add_alone(id, CHEAT_BYTES));
-            }
+            add_cheats(builder, held.cheats().iter().take(MOST_CHEATS));
 
             let mut carried: Vec<Address> = held.addresses().collect();
             let rank = |it: &Address| (self.times_handed_over(it) > 1, Reverse(self.touched.get(it).copied()));
@@ -212,17 +218,18 @@ impl Holdings {
 /// Keeps a payment's proof of funds, or failing that the block, and its payer's newest leaf.
 fn keep_payment(held: &PartialLattice, builder: &mut Builder<PartialLattice>, send: &BlockId, most: usize) {
     if builder.add_payment(send, builder.bytes() + most).is_err() && held.start_before(send).is_none() {
-        _ = builder.add_alone(send, PROOF_BYTES);
+        _ = builder.add_alone(send, most.clamp(1 << 10, PROOF_BYTES));
     }
     held.newest(&send.account).into_iter().for_each(|base| builder.add_base((send.account, base.number), &[*send], 0));
 }
 
-/// Keeps an account's newest base, and its branches that this does not show to be anchored.
+/// Keeps an account's newest base, and its branches that this does not show to be anchored, in `most` bytes.
 fn keep_account(held: &PartialLattice, builder: &mut Builder<PartialLattice>, account: &Address, most: usize) {
     let Some(base) = held.newest(account) else { return };
     builder.add_base((*account, base.number), &[], 16);
+    let end = builder.bytes() + most;
     for head in held.heads(account).iter().filter(|head| !held.is_anchored(head)) {
         let from = if held.leads_to(&base.head, head) { base.head.seq + 1 } else { 1 };
-        _ = builder.add_run(from, head, most);
+        _ = builder.add_run(from, head, end.saturating_sub(builder.bytes()));
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Hash, SecretKey, Verdict};
-use kestrel_proof::{Judgement, Leaf, Lookup, PartialLattice, Payment, Prover};
+use kestrel_proof::{Judgement, Leaf, Lookup, MerkleProof, PartialLattice, Payment, Prover};
 use kestrel_wallet::{LogEntry, Order, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -264,6 +264,11 @@ impl Owner {
         }
         (self.head, self.gap) = (head, crate::past::missing(held, &head, Some(&self.read_to)));
         self.read_to = if self.gap.is_none() { head } else { self.read_to };
+        // A leaf's waiting receives are claims too, which she may never have seen, and which later leaves no longer show.
+        let first = held.leaves(&me).find(|proof| proof.number == self.remembers_since);
+        if first.is_some_and(|proof| proof.leaf.waiting != MerkleProof::Empty) {
+            self.remembers_since = leaf.map_or(self.remembers_since, |proof| proof.number);
+        }
 
         let (mut claims, mut sends) = (BTreeMap::new(), Vec::new());
         for (id, body) in held.blocks_of(me) {

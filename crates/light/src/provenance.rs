@@ -74,7 +74,7 @@ impl Chains for LightChains<'_> {
         };
         match block.body {
             Body::Send { .. } => Step::Pay(id, held.judge(&id).moved),
-            Body::Receive { source } if !held.is_second_receive(&id) => self.receive(&account, source),
+            Body::Receive { source } if !held.is_void_receive(&id) => self.receive(&account, source),
             _ => Step::Settled(0),
         }
     }

@@ -24,6 +24,9 @@ const FURTHEST: u8 = 8;
 const CARRIED_KB: (u32, u32) = (8 << 10, 3 << 10);
 /// The kilobytes of evidence that it takes from one key: at once, and then in a second.
 const HEARD_KB: (u32, u32) = (8 << 10, 16);
+/// So many bases, keys under aggregate signatures, and positions of one update are read, and four times as many runs.
+/// An honest one has fewer.
+const MOST_READ: usize = 1024;
 /// It takes on no new payment to its owner past this much heap, nor more than so many unsettled ones from one payer.
 const MOST_HEAP: usize = 64 << 20;
 const MOST_OPEN_A_PAYER: usize = 256;
@@ -228,7 +231,7 @@ impl LightWallet {
     /// Handles a message of so many bytes.
     pub fn receive(&mut self, clock: &Clock, peer: Peer, mut message: Message, bytes: usize) -> Result<(), Forged> {
         let Some(&from) = self.links.get(&peer) else { return Ok(()) };
-        let (kilobytes, mut spoken_of) = (bytes.div_ceil(1 << 10) as u64, Vec::new());
+        let (kilobytes, mut spoken_of) = (bytes.div_ceil(1 << 10) as u64, BTreeSet::new());
         let is_hello = matches!(message, Message::Hello(_));
         match &mut message {
             Message::Root(root)
@@ -239,6 +242,8 @@ impl LightWallet {
                 self.records.push(Record::Root(*root));
             }
             Message::Update(update) => {
+                update.evidence.truncate(MOST_READ, 4 * MOST_READ, MOST_READ);
+                update.positions.truncate(MOST_READ);
                 if self.heard.left(clock.now(), &from) > 0 {
                     self.heard.spend(clock.now(), from, kilobytes);
                     match self.holdings.held.verify(std::mem::take(&mut update.evidence)) {
@@ -353,12 +358,14 @@ impl LightWallet {
 
     /// The blocks that it now keeps as a witness. Their receipts may leave once its records are durable.
     pub fn witness(&mut self) -> Vec<(Peer, BlockId)> {
+        self.review();
         self.holdings.release();
         let mut kept = Vec::new();
         // A block's past may still be on its way.
         let is_whole = |_: &Peer, id: &mut BlockId| self.holdings.settled_before(id).is_some();
         for (peer, id) in Vec::from_iter(self.to_witness.extract_if(.., is_whole)) {
-            if let Some(bytes) = self.holdings.can_witness(&id) {
+            let is_hers = self.owner.entry(&id).is_some();
+            if let Some(bytes) = self.holdings.can_witness(&id, is_hers) {
                 self.holdings.witness(id, bytes);
                 self.records.push(Record::Witnessed(id, bytes));
                 kept.push((peer, id));

@@ -99,6 +99,17 @@ impl Evidence {
         self.bases.is_empty() && self.runs.is_empty()
     }
 
+    /// Drops what would take too long to check: all but so many bases, runs, and keys under aggregate signatures.
+    pub fn truncate(&mut self, bases: usize, runs: usize, mut pairings: usize) {
+        self.roots.truncate(bases);
+        self.bases.truncate(bases);
+        self.runs.truncate(runs);
+        self.runs.retain(|run| {
+            let Some(RunProof::Aggregated(_, keys)) = &run.proof else { return true };
+            pairings.checked_sub(keys.len() + 1).map(|left| pairings = left).is_some()
+        });
+    }
+
     /// Checks all of it. `key` gives the enrolled keys that the reader holds, and `is_anchored` says whether it knows an
     /// id to be. A run that needs a key or a leaf that the reader lacks is left out, since the reader may have
     /// dropped what the sender thought it had.

@@ -16,6 +16,8 @@ const ITEM_BYTES: usize = 150;
 const LOOK_AHEAD: usize = 32;
 /// So many blocks are shown to link the winner of a fork to a leaf.
 const FORK_DEPTH: usize = 256;
+/// A page ends once so many blocks have been read for it. Those that the reader says it holds take no bytes.
+const MOST_READ: usize = 1 << 16;
 /// So many items of each list of a leaf are shown unasked.
 const SHOWN: usize = 4;
 
@@ -39,6 +41,8 @@ pub struct Builder<'a, P> {
     runs: BTreeMap<(BlockId, BlockId), Run>,
     progress: Progress,
     bytes: usize,
+    /// How many blocks it has read to choose sources.
+    read: usize,
 }
 
 /// What a reader has been shown, so that a long proof can come in pages with nothing twice.
@@ -73,7 +77,7 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     /// Starts on the next page.
     pub fn resume(prover: &'a P, progress: Progress) -> Self {
-        Self { prover, bases: BTreeMap::new(), runs: BTreeMap::new(), progress, bytes: 0 }
+        Self { prover, bases: BTreeMap::new(), runs: BTreeMap::new(), progress, bytes: 0, read: 0 }
     }
 
     /// The reader holds this block's chain.
@@ -141,6 +145,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             self.progress.needed.push(*send);
         }
         while self.bytes < page
+            && self.read < MOST_READ
             && let Some(send) = self.progress.needed.pop()
         {
             if !self.progress.proved.contains(&send) {
@@ -182,13 +187,17 @@ impl<'a, P: Prover> Builder<'a, P> {
         }
         self.add_base((send.account, start.number), &[], 0);
         self.progress.proved.insert(*send);
+        let chain = chain(prover, send, start.head.seq + 1);
+        self.read += chain.len();
         if prover.judge(send).verdict == Verdict::Lost {
+            let ids = chain.iter().rev().map(|(id, _)| *id);
+            self.progress.proved.extend(ids.take_while(|id| prover.judge(id).verdict == Verdict::Lost));
             return Ok(Vec::new());
         }
 
         let (mut balance, mut chosen) = (i128::from(start.balance), Vec::new());
         let (mut unpriced, mut cheapest) = (start.waiting.clone(), BinaryHeap::new());
-        for (id, body) in chain(prover, send, start.head.seq + 1) {
+        for (id, body) in chain {
             match body {
                 Body::Receive { source } => unpriced.push(source),
                 Body::Mint { amount } => balance += i128::from(amount.cents()),
@@ -208,15 +217,24 @@ impl<'a, P: Prover> Builder<'a, P> {
             }
         }
         let late: BTreeSet<&BlockId> = start.waiting.iter().collect();
+        let is_short = prover.judge(send).verdict == Verdict::Unfunded;
         chosen.retain(|source| {
             if self.progress.proved.contains(source) && !late.contains(source) {
                 return false;
             }
             let listed = prover.listed_at(&send.account, source);
+            // These two leaves may be all that shows that an old proof of the source is void.
+            let covering = prover.newest(&source.account).filter(|it| is_short && source.seq <= it.head.seq);
+            if let Some(payer) = covering.filter(|_| listed.is_none()) {
+                self.add_base((source.account, payer.number), &[], 0);
+                self.add_base((send.account, start.number), &[*source], 0);
+            }
             let shown_by = listed.or(late.contains(source).then_some(start.number));
             shown_by.into_iter().for_each(|number| self.add_base((send.account, number), &[*source], 0));
             listed.is_none()
         });
+        // The last of one payer's sends is taken first, and its chain is read once for them all.
+        chosen.sort_by_key(|source| source.seq);
         Ok(chosen)
     }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredProof};
+use kestrel_light::{Hello, Position, Purpose, Update};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
+use kestrel_proof::{Evidence, FullProver, State};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer};
 use kestrel_sync::transfer::Sketch;
@@ -29,6 +31,13 @@ pub fn send(to: Address, cents: u64, minute: u32) -> Body {
 /// The minute that an honest wallet would put in a send now.
 pub fn minute() -> u32 {
     (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 60) as u32
+}
+
+/// What a light wallet says first, and then an update.
+pub fn as_light_wallet(purpose: Purpose, evidence: Evidence, positions: Vec<Position>) -> [Message; 2] {
+    let hello = Hello { is_light: true, distance: None, salt: 0, cheats: [0; 16] };
+    let update = Update { purpose, evidence, positions };
+    [kestrel_light::Message::Hello(hello), kestrel_light::Message::Update(update.into())].map(Message::Light)
 }
 
 impl Cheat {
@@ -104,6 +113,13 @@ impl Cheat {
         });
     }
 
+    /// Sends a node light wallets' messages, and waits until it has read as many bytes of those.
+    pub fn show(&self, node: &Process, messages: &[Message]) {
+        let heard = || node.status()["heard_bytes"]["light"].as_u64().unwrap_or(0);
+        let due = heard() + messages.iter().map(|message| message.encode().len() as u64).sum::<u64>();
+        self.say(node, messages, || heard() >= due);
+    }
+
     /// Sends a node one message, and waits until it has read as many bytes of that kind.
     pub fn tell(&self, node: &Process, message: &Message) {
         let heard = || node.status()["heard_bytes"][message.purpose()].as_u64().unwrap_or(0);
@@ -123,6 +139,20 @@ impl Cheat {
                 lattice.insert(&prev, &block, (count == run.bodies.len()).then_some(&proof));
             }
         });
+    }
+
+    /// The proof of funds of a send that it has put there, as of the last checkpoint that it has heard of, if any.
+    pub fn prove(&self, send: &BlockId) -> Evidence {
+        let (lattice, mut state) = (self.device.lattice(), State::new(self.device.lattice()));
+        state.update(lattice, 1 << 20);
+        let tree = self.device.state_root().map(|root| (&state, root));
+        kestrel_proof::prove(&FullProver::new(lattice, tree), send, usize::MAX).unwrap()
+    }
+
+    /// The send that gave it its grant.
+    pub fn grant(&self) -> BlockId {
+        let lattice = self.device.lattice();
+        lattice.block(lattice.find(&self.head).unwrap()).source_id().unwrap()
     }
 
     /// The sketch of a bundle of all that it has put there.

@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Ref, StoredProof};
 use kestrel_node::Device;
+use kestrel_proof::{State, StateRoot};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{Config, MissingSet};
 use kestrel_wallet::Identity;
@@ -72,6 +73,13 @@ impl World {
         let mut lattice = Lattice::new(self.fixture.network.clone(), MemoryStore::default());
         self.fill(&mut lattice, blocks);
         lattice
+    }
+
+    /// A lattice's state tree, and the ledger's signature on it.
+    pub fn tree(&self, lattice: &Lattice<impl BlockStore>) -> (State, StateRoot) {
+        let (mut state, Fixture { network, ledger, .. }) = (State::new(lattice), &self.fixture);
+        let hash = state.update(lattice, 1000).unwrap();
+        (state, StateRoot::sign(network, ledger, lattice.last_checkpoint().0, hash, 0))
     }
 
     pub fn open_device(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {

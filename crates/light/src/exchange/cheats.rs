@@ -10,8 +10,11 @@ use kestrel_sync::Peer;
 
 use crate::{CheatTag, Message, Request};
 
-/// A larger proof, such as one under an aggregate signature, goes only to those who hold the cheat's blocks.
-pub(crate) const CHEAT_BYTES: usize = 2 << 10;
+/// The bytes of a usual proof, for each of its two blocks.
+const CHEAT_BYTES: usize = 2 << 10;
+/// A cheat can make his proof as long as he likes, by signing only the far ends of his branches. Such proofs share this
+/// many bytes, in an answer and in a wallet.
+const LONG_PROOF_BYTES: usize = 512 << 10;
 /// So many proofs are asked for at a time: about a second of a radio link.
 const PAGE: usize = 32;
 /// A wallet keeps the proofs of so many cheats.
@@ -40,6 +43,16 @@ fn tag(bytes: &[u8]) -> CheatTag {
         let hash = blake3::derive_key("kestrel 2027 cheat tag", bytes);
         move |i| hash[i]
     })
+}
+
+/// Adds all the short proofs among these, and then the shortest of the rest.
+pub(crate) fn add_cheats<'a>(builder: &mut Builder<impl Prover>, proofs: impl Iterator<Item = &'a [BlockId; 2]>) {
+    let add = |builder: &mut Builder<_>, id: &BlockId, most| builder.add_alone(id, most).is_ok();
+    let mut long: Vec<&BlockId> = proofs.flatten().filter(|id| !add(builder, id, CHEAT_BYTES)).collect();
+    let end = builder.bytes() + LONG_PROOF_BYTES;
+    for most in [LONG_PROOF_BYTES / 16, LONG_PROOF_BYTES] {
+        long.retain(|id| !add(builder, id, most.min(end.saturating_sub(builder.bytes()))));
+    }
 }
 
 impl Cheats {
@@ -71,9 +84,7 @@ impl Cheats {
     }
 
     pub fn prove(&self, builder: &mut Builder<impl Prover>, tags: &[CheatTag]) {
-        for proof in tags.iter().take(PAGE).filter_map(|tag| self.known.get(tag)) {
-            _ = proof.iter().try_for_each(|id| builder.add_alone(id, CHEAT_BYTES));
-        }
+        add_cheats(builder, tags.iter().take(PAGE).filter_map(|tag| self.known.get(tag)));
     }
 
     /// Offers what is new, and if this end `takes` proofs, asks for a page of them. `agreed` is the version at which

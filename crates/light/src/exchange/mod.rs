@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use cheats::Cheats;
-pub(crate) use cheats::{CHEAT_BYTES, MOST_CHEATS};
+pub(crate) use cheats::{MOST_CHEATS, add_cheats};
 use difference::Watched;
 pub(crate) use difference::{RETURNED_BLOCKS, add_past};
 use kestrel_lattice::{Address, BlockId};
@@ -184,7 +184,13 @@ impl Exchange {
 
     /// This device may now want something of these accounts, from this peer.
     pub fn consider(&mut self, peer: Peer, accounts: impl IntoIterator<Item = u64>) {
-        self.links.get_mut(&peer).into_iter().zip([accounts]).for_each(|(link, accounts)| link.dirty.extend(accounts));
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        for account in accounts {
+            // A peer that never asks for the next page must not make these pile up.
+            if link.dirty.len() + link.accounts.len() < 4 * MOST_WATCHED || link.accounts.contains_key(&account) {
+                link.dirty.insert(account);
+            }
+        }
     }
 
     /// The known cheats may have changed.

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::PartialLattice;
 use crate::{AccountProof, Leaf, Lookup, Rejected, Unclaimed};
 
+/// So many earlier receives of one send are looked at. Only a cheat has any.
+const MOST_CLAIMS: usize = 8;
+
 /// What is known of a send.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Judgement {
@@ -43,7 +46,8 @@ impl Judgement {
 pub(super) struct After {
     /// Of that block. Only a loss is recorded for one that is no send.
     judgement: Judgement,
-    /// The number of the base that the rest is counted from, or None if the blocks do not reach back to one.
+    /// The number of the base that the rest is counted from, or None if the blocks do not reach back to one. A lost
+    /// block has that of the start of its branch.
     pub base: Option<u64>,
     pub balance: u64,
     pub has_waiting_receive: bool,
@@ -90,10 +94,11 @@ impl PartialLattice {
         }
     }
 
-    /// Whether this is a receive of a send that its account is known to have received before.
-    pub fn is_second_receive(&self, id: &BlockId) -> bool {
+    /// Whether this is a receive of a send that its account is known to have received before, or to have no claim to.
+    pub fn is_void_receive(&self, id: &BlockId) -> bool {
         let Some((held, prev)) = self.held(id).zip(self.prev(id)) else { return false };
-        matches!(&held.body, Body::Receive { source } if self.is_repeat(id, source, self.after(&prev).base))
+        let (Body::Receive { source }, base) = (&held.body, self.after(&prev).base) else { return false };
+        self.solve(|| self.void_step(id, source, base)) == Some(Verdict::BadSource)
     }
 
     /// The verdict on a held block of any kind.
@@ -101,7 +106,7 @@ impl PartialLattice {
         let (judged, is_anchored) = (self.judge_payment(&id.account, id), self.is_anchored(id));
         match self.held(id).map(|held| &held.body) {
             _ if judged.verdict == Verdict::Lost => judged,
-            Some(Body::Receive { .. }) if self.is_second_receive(id) => {
+            Some(Body::Receive { .. }) if self.is_void_receive(id) => {
                 Judgement::of(Outcome::nothing(Verdict::BadSource), is_anchored)
             }
             Some(Body::Receive { source }) => {
@@ -236,12 +241,15 @@ impl PartialLattice {
         let settled = if let Body::Send { to, .. } = held.body { self.settled(&to, id) } else { None };
         let mut after = self.after_step(&prev)?;
         if anchor.is_none() {
+            let loses = Ok(After { judgement: Judgement::LOST, base: after.base, ..UNKNOWN });
             match settled {
                 Some(settled) if settled.verdict == Verdict::Lost => return lost(settled),
                 Some(_) => {}
                 None if after.judgement == Judgement::DEAD => return lost(Judgement::DEAD),
-                None if after.judgement == Judgement::LOST => return lost(Judgement::LOST),
-                None if self.children(prev).next() != Some(*id) => return lost(Judgement::LOST),
+                // The ledger has filled this place, and with a cheat there is no telling by which block.
+                None if self.is_cheat(&id.account) && self.covered_since(id).is_some() => return Ok(UNKNOWN),
+                None if after.judgement == Judgement::LOST => return loses,
+                None if self.children(prev).next() != Some(*id) => return loses,
                 None => {}
             }
         }
@@ -258,8 +266,10 @@ impl PartialLattice {
                     after.judgement.verdict == Verdict::Waiting || after.judgement.moved > balance;
                 after.balance = balance.saturating_sub(after.judgement.moved);
             }
-            Body::Receive { source } if self.is_repeat(id, &source, after.base) => {}
-            Body::Receive { source } => after.receive(self.claim_step(&id.account, &source)?),
+            Body::Receive { source } => after.receive(match self.void_step(id, &source, after.base)? {
+                Some(verdict) => Outcome::nothing(verdict),
+                None => self.claim_step(&id.account, &source)?,
+            }),
             Body::Mint { amount } => after.balance = after.balance.saturating_add(amount.cents()),
             Body::Open(_) => {}
         }
@@ -283,16 +293,28 @@ impl PartialLattice {
         }
     }
 
-    /// Whether an earlier receive of this account is known to name the same id.
-    fn is_repeat(&self, receive: &BlockId, source: &BlockId, base: Option<u64>) -> bool {
+    /// `bad-source` if a receive is known to bring nothing whatever an old proof says of its source, and `waiting` if it
+    /// may be a second one.
+    fn void_step(&self, receive: &BlockId, source: &BlockId, base: Option<u64>) -> Step<Option<Verdict>> {
         let leaf = base.and_then(|number| self.accounts[&receive.account].leaves.get(&number));
         let is_waiting =
             |it: &AccountProof| matches!(it.leaf.waiting.get(&Leaf::key_of_send(source)), Lookup::Present(_));
-        let mut earlier = self.claims(receive.account, *source).take_while(|claim| claim.seq < receive.seq).peekable();
-        let Some(first) = earlier.peek().copied() else { return leaf.is_some_and(is_waiting) };
-        let earlier: BTreeSet<BlockId> = earlier.collect();
-        let lineage = std::iter::successors(self.prev(receive), |id| self.prev(id));
-        leaf.is_some_and(is_waiting) || lineage.take_while(|id| id.seq >= first.seq).any(|id| earlier.contains(&id))
+        if leaf.is_some_and(is_waiting) || self.is_unlisted(&receive.account, source, receive.seq) {
+            return Ok(Some(Verdict::BadSource));
+        }
+        let mut earlier = self.claims(receive.account, *source).take_while(|claim| claim.seq < receive.seq);
+        let mut is_in_doubt = false;
+        for claim in earlier.by_ref().take(MOST_CLAIMS) {
+            if self.is_anchored(&claim) {
+                return Ok(Some(Verdict::BadSource));
+            }
+            match self.reached(Goal::Block(claim))? {
+                after if after.judgement.verdict == Verdict::Lost => {}
+                after if base.is_some() && after.base == base => return Ok(Some(Verdict::BadSource)),
+                _ => is_in_doubt = true,
+            }
+        }
+        Ok((is_in_doubt || earlier.next().is_some()).then_some(Verdict::Waiting))
     }
 
     /// A send's final verdict, if some leaf of its payer's or its payee's shows that.
@@ -332,12 +354,22 @@ impl PartialLattice {
         })
     }
 
-    /// If a send's place is anchored, and a leaf of its payee's from then or later does not list it though it covers
-    /// none of her blocks from `claimed_at` on: the verdict that is left, or `waiting` if the payer's leaf hides that.
-    fn unlisted(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> Option<Judgement> {
-        let since = self.leaves(&send.account).filter(|proof| proof.leaf.head.seq >= send.seq).last()?.number;
+    /// The number of the oldest leaf that shows this place to be anchored, to whatever block.
+    fn covered_since(&self, id: &BlockId) -> Option<u64> {
+        self.leaves(&id.account).filter(|proof| proof.leaf.head.seq >= id.seq).last().map(|proof| proof.number)
+    }
+
+    /// Whether a send's place is anchored, and a leaf of its payee's from then or later does not list it though it covers
+    /// none of her blocks from `claimed_at` on. It has then lost, moved nothing, or been claimed before.
+    fn is_unlisted(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> bool {
+        let Some(since) = self.covered_since(send) else { return false };
         let mut leaves = self.leaves(payee).filter(|proof| proof.number >= since && proof.leaf.head.seq < claimed_at);
-        leaves.find(|proof| proof.leaf.unclaimed.get(&Leaf::key_of_send(send)) == Lookup::Absent)?;
+        leaves.any(|proof| proof.leaf.unclaimed.get(&Leaf::key_of_send(send)) == Lookup::Absent)
+    }
+
+    /// For such a send that was not claimed before: the verdict that is left, or `waiting` if the payer's leaf hides that.
+    fn unlisted(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> Option<Judgement> {
+        self.is_unlisted(payee, send, claimed_at).then_some(())?;
         Some(match self.rejected_at(send, |_| true) {
             Some(Some(Rejected { hash, verdict, moved, .. })) if hash == send.hash => {
                 Judgement { verdict, moved, is_final: true }

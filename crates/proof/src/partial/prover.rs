@@ -76,10 +76,7 @@ impl Prover for PartialLattice {
         if self.judge(id) == Judgement::DEAD {
             return None;
         }
-        // A lost block has no state after it, so its base is that of the start of its branch.
-        let mut lineage = std::iter::successors(self.prev(id), |id| self.prev(id));
-        let last_winner = lineage.find(|id| self.judge(id).verdict != Verdict::Lost)?;
-        self.start(&id.account, self.after(&last_winner).base?)
+        self.start(&id.account, self.after(&self.prev(id)?).base?)
     }
 
     fn newest(&self, account: &Address) -> Option<Start> {

@@ -2,6 +2,7 @@
 
 mod disk;
 mod http;
+mod light;
 mod peer;
 mod wire;
 
@@ -16,7 +17,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 9] = [
+pub const TARGETS: [Target; 12] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -25,6 +26,9 @@ pub const TARGETS: [Target; 9] = [
     Target { name: "coder", run: wire::coder, seeds: wire::coder_seeds },
     Target { name: "folder", run: disk::folder, seeds: scripts },
     Target { name: "file", run: disk::file, seeds: disk::file_seeds },
+    Target { name: "evidence", run: light::evidence, seeds: light::evidence_seeds },
+    Target { name: "liar", run: light::liar, seeds: scripts },
+    Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
 ];
 

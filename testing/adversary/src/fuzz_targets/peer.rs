@@ -33,6 +33,18 @@ impl Pair {
         pair
     }
 
+    /// The victim is a light wallet, and its neighbour has the ledger's last root.
+    pub fn light(disk: MemoryDisk, neighbour: usize) -> Self {
+        let mut victim = WORLD.open_device(VICTIM, disk).unwrap();
+        victim.become_light([1; 32]).unwrap();
+        let devices = [victim, WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
+        let mut pair = Self { devices, link: Peer(0), now: Duration::from_secs(12), heard: Vec::new() };
+        pair.relink();
+        let root = kestrel_light::Message::Root(WORLD.tree(pair.devices[1].lattice()).1);
+        pair.devices[1].receive(pair.link, &Message::Light(root).encode(), pair.now);
+        pair
+    }
+
     /// Both ends do what is due. `tamper` says what the victim gets in place of each message.
     pub fn step(&mut self, mut tamper: impl FnMut(Message) -> Vec<Vec<u8>>) {
         self.now += STEP;
@@ -56,6 +68,26 @@ impl Pair {
     pub fn pay(&mut self, device: usize, request: u8) {
         let (to, amount) = (WORLD.people[PEOPLE - 2].address(), Amount::try_from(1).unwrap());
         _ = self.devices[device].pay(&Order { request: Hash([request; 32]), to, amount, minute: 0 });
+    }
+
+    /// The cheat does as the input says.
+    pub fn stray(&mut self, input: &mut Input) {
+        for _ in 0..60 {
+            match input.below(16) {
+                _ if input.is_empty() => break,
+                0..=2 => self.sign(input),
+                3 => self.pay(input.below(2), input.byte()),
+                4 => self.relink(),
+                5 => self.now += STEP * input.below(256) as u32,
+                6 => self.heard.get(input.below(self.heard.len())).cloned().into_iter().for_each(|old| self.tell(old)),
+                _ => self.step(|message| match input.below(16) {
+                    15 => Vec::new(),
+                    14 => vec![message.encode(); 2],
+                    11.. => vec![mutate(input, message)],
+                    _ => vec![message.encode()],
+                }),
+            }
+        }
     }
 
     fn tell(&mut self, bytes: Vec<u8>) {
@@ -150,22 +182,7 @@ fn rare_messages() -> Vec<Message> {
 /// Afterwards the victim must hold nothing forged, and must come to agree with an honest neighbour.
 pub fn cheat(bytes: &[u8]) {
     let (mut input, mut pair) = (Input(bytes), Pair::new(MemoryDisk::default(), CHEAT));
-    for _ in 0..60 {
-        match input.below(16) {
-            _ if input.is_empty() => break,
-            0..=2 => pair.sign(&mut input),
-            3 => pair.pay(input.below(2), input.byte()),
-            4 => pair.relink(),
-            5 => pair.now += STEP * input.below(256) as u32,
-            6 => pair.heard.get(input.below(pair.heard.len())).cloned().into_iter().for_each(|old| pair.tell(old)),
-            _ => pair.step(|message| match input.below(16) {
-                15 => Vec::new(),
-                14 => vec![message.encode(); 2],
-                11.. => vec![mutate(&mut input, message)],
-                _ => vec![message.encode()],
-            }),
-        }
-    }
+    pair.stray(&mut input);
     pair.devices[1] = WORLD.device(WITNESS, MemoryDisk::default(), usize::MAX);
     pair.relink();
     let view = |device: &Device<MemoryDisk>| (device.lattice().len(), device.lattice().digest());
