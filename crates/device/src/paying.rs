@@ -70,11 +70,12 @@ impl<D: Disk> Device<D> {
     pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
         if let Some(light) = self.light_wallet() {
             let is_send = || light.held().payment(&self.identity.address(), id).is_some();
-            return light
-                .owner()
-                .entry(id)
-                .map(|it| it.judgement)
-                .or_else(|| is_send().then(|| light.held().judge(id)));
+            return match light.owner().entry(id) {
+                // After a lost disk, her old receives name sends that have long settled, and whose fate she is never told.
+                Some(entry) if entry.payment.is_none() && entry.judgement == Judgement::WAITING => None,
+                Some(entry) => Some(entry.judgement),
+                None => is_send().then(|| light.held().judge(id)),
+            };
         }
         let is_send = |at| matches!(self.lattice.fields(at).body, LocalBody::Send { .. });
         self.lattice.find(id).is_some_and(is_send).then(|| FullProver::new(&self.lattice, None).judge(id))

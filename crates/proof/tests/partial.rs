@@ -168,6 +168,10 @@ fn run(seed: u64, cheating: f64) {
             show(&mut stranger, &evidence);
             assert_eq!(decided(stranger.judge_payment(&payee, &send)), decided(claimed));
         }
+        for (id, _) in world.blocks.iter().filter(|(id, _)| wallets[to].block(id).is_some()) {
+            let (judged, at) = (wallets[to].judge_block(id), world.full.find(id).unwrap());
+            assert!(!judged.is_final || judged.moved == world.full.moved(at), "{id:?} did not move {}", judged.moved);
+        }
         for (send, payee) in &sends {
             let (judged, truth) = (wallets[to].judge_payment(payee, send), full.judge(send));
             assert!(!judged.is_final || decided(judged) == decided(truth), "{send:?} is {truth:?}, not {judged:?}");

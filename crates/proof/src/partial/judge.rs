@@ -110,8 +110,12 @@ impl PartialLattice {
                 Judgement::of(Outcome::nothing(Verdict::BadSource), is_anchored)
             }
             Some(Body::Receive { source }) => {
-                let is_final = is_anchored && self.judge_payment(&id.account, source).is_final;
-                Judgement::of(self.solve(|| self.claim_step(&id.account, source)), is_final)
+                let outcome = self.solve(|| self.claim_step(&id.account, source));
+                // One that brings money may repeat a receive that is not held, unless a leaf shows that it was applied.
+                let is_over = |leaf: &Leaf| leaf.waiting.get(&Leaf::key_of_send(source)) == Lookup::Absent;
+                let is_first = outcome.moved == 0 || self.rejected_at(id, is_over) == Some(None);
+                let is_decided = outcome.verdict != Verdict::Waiting && is_first;
+                Judgement::of(outcome, is_decided && is_anchored && self.judge_payment(&id.account, source).is_final)
             }
             Some(Body::Mint { amount }) => Judgement::of(Outcome::of_send(*amount, amount.cents().into()), is_anchored),
             _ => judged,
@@ -281,6 +285,10 @@ impl PartialLattice {
         let is_payment = self.payment(account, source).is_some_and(|payment| payment.to == *account);
         let is_send = self.payment(account, source).is_some();
         let sent = self.payment_step(account, source)?.outcome();
+        // A leaf can show what a send moved and not to whom. Only the send itself tells whether this account got it.
+        if !is_send && sent.moved > 0 {
+            return Ok(Outcome::nothing(Verdict::Waiting));
+        }
         // The verdicts of other kinds of block are not worked out. No money can come of one, whatever it is.
         let is_junk = !is_send && self.held(source).is_some();
         Ok(if is_junk { Outcome::nothing(Verdict::BadSource) } else { Outcome::of_claim(sent, is_payment) })
