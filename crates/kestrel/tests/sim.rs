@@ -189,6 +189,11 @@ fn a_valley_returns_with_losers_while_a_fault_is_aimed_at_a_new_phone() {
 }
 
 #[test]
+fn light_wallets_keep_the_promises_through_kills_and_a_double_spend() {
+    holds(&["light"], &[("crashes", 6), ("forked_accounts", 1)]);
+}
+
+#[test]
 fn the_promises_hold_in_chaos() {
     holds(&["chaos"], &[]);
 }

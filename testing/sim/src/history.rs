@@ -42,6 +42,9 @@ pub enum Event {
         /// Its account; empty for the ledger.
         #[serde(default)]
         address: String,
+        /// Whether it is a light wallet.
+        #[serde(default)]
+        light: bool,
     },
     /// One try of `POST /v1/payments`.
     Pay(Pay),
@@ -288,6 +291,9 @@ pub struct Status {
     pub digest: String,
     /// Beyond the contract: whether its wallet has caught up. A run's clock starts only when all have.
     pub may_sign: Option<bool>,
+    /// Beyond the contract: set on a light wallet, whose counts are of its owner's payments and whose digest means nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub light: Option<LightStatus>,
     /// Beyond the contract: what a ledger is doing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub settlement: Option<String>,
@@ -300,6 +306,13 @@ pub struct Status {
     /// Likewise: the bytes that it received, by purpose.
     #[serde(default)]
     pub heard_bytes: std::collections::BTreeMap<String, u64>,
+}
+
+/// What only a light wallet tells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LightStatus {
+    /// How many cheats it holds proof of.
+    pub cheats: usize,
 }
 
 /// How far the download of a bundle has come.

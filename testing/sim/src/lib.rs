@@ -50,6 +50,9 @@ pub struct Args {
     /// Run this many phones, whatever the scenario says
     #[arg(long, value_name = "N")]
     phones: Option<usize>,
+    /// Only so many of the phones are full nodes, and the rest are light wallets
+    #[arg(long, value_name = "N")]
+    full_nodes: Option<usize>,
     /// Run this many gateways
     #[arg(long, value_name = "N")]
     gateways: Option<usize>,
@@ -137,6 +140,7 @@ impl Args {
     fn adjust(&self, scenario: &mut Scenario) {
         let topology = &mut scenario.topology;
         topology.phones = self.phones.unwrap_or(topology.phones);
+        topology.full_nodes = self.full_nodes.or(topology.full_nodes);
         topology.gateways = self.gateways.unwrap_or(topology.gateways);
         scenario.load.rate = self.rate.map_or(scenario.load.rate, f64::from);
         if let Some(seconds) = self.seconds {

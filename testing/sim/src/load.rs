@@ -16,7 +16,7 @@ use crate::locked;
 use crate::mesh::Mesh;
 use crate::plan::Role;
 use crate::report::PATIENCE_SECONDS;
-use crate::scenario::Load;
+use crate::scenario::{Deadline, Load};
 use crate::spread;
 
 const LOCAL_SHARE: f64 = 0.8;
@@ -118,7 +118,8 @@ impl Clients {
             let (began, mut status) = (mesh.history.now(), paid.status);
             let shortest = (mesh.plan.nodes.len() as f64 / MOST_POLLS_A_SECOND).clamp(0.1, 2.0);
             let _turn = turn.lock().await;
-            while paid.saved || mesh.disks_lost(payer) == disk {
+            // A light wallet does not get all of its history back after it has lost its disk.
+            while paid.saved && !mesh.plan.nodes[payer].light || mesh.disks_lost(payer) == disk {
                 status = mesh.payment_since(payer, &paid.id, Some(status)).await.unwrap_or(status);
                 if status.is_final {
                     break;
@@ -126,6 +127,24 @@ impl Clients {
                 sleep(((mesh.history.now() - began) / 20.0).clamp(shortest, 2.0)).await;
             }
         });
+    }
+
+    /// Waits for the deadline, counted from now, and records as trouble that a payment has missed it.
+    pub async fn hold_to(&self, deadline: Option<Deadline>) {
+        let Some(Deadline { made_before, by }) = deadline else { return };
+        let (mesh, began, mut late) = (&self.mesh, self.mesh.history.now(), Vec::new());
+        sleep(by).await;
+        let mut made = locked(&self.made).clone();
+        made.retain(|made| made.is_saved && made.order.due.is_some_and(|due| due < began + made_before));
+        for Made { payer, id, .. } in &made {
+            let is_final = mesh.payment(*payer, id).await.is_some_and(|told| told.is_final);
+            late.extend((!is_final).then(|| (mesh.name(*payer), id)));
+        }
+        let what = format!("{} of {} early payments are not final after {by} s", late.len(), made.len());
+        println!("{by:6.1} s  {what}");
+        if made.is_empty() || !late.is_empty() {
+            mesh.history.record("", Event::Trouble { what: format!("{what}, first {:?}", late.first()) });
+        }
     }
 
     /// Makes one request that must pay nothing more: a mistake, or a retry, also on a later disk.
@@ -163,6 +182,9 @@ impl Clients {
                 if let Some(made) = made {
                     mesh.payment(if ask_payer { made.payer } else { anyone }, &made.id).await;
                     mesh.advice(made.payee, &made.id).await;
+                    if mesh.plan.nodes[made.payee].light {
+                        mesh.payment(made.payee, &made.id).await;
+                    }
                 }
                 if let Some((id, payee)) = old {
                     mesh.payment(anyone, &id).await;
@@ -171,6 +193,9 @@ impl Clients {
                     }
                 }
                 mesh.account(anyone, owner).await;
+                if mesh.plan.nodes[anyone].light {
+                    mesh.account(anyone, anyone).await;
+                }
                 if let Some(idle) = idle {
                     mesh.account_at(anyone, &mesh.addresses[idle]).await;
                 }
@@ -206,6 +231,13 @@ impl Clients {
                 let rng = &mut ChaCha8Rng::seed_from_u64(node as u64);
                 for (id, _) in payments.choose_multiple(rng, each).collect::<Vec<_>>() {
                     mesh.payment(node, id).await;
+                }
+                if mesh.plan.nodes[node].light {
+                    let is_own =
+                        |(id, payee): &&(String, _)| *payee == Some(node) || id.starts_with(mesh.address(node));
+                    for (id, _) in payments.iter().filter(is_own).take(LAST_QUESTIONS).collect::<Vec<_>>() {
+                        mesh.payment(node, id).await;
+                    }
                 }
                 for (id, _) in
                     payments.iter().filter(|(_, payee)| *payee == Some(node)).take(LAST_QUESTIONS).collect::<Vec<_>>()

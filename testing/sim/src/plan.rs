@@ -39,6 +39,8 @@ pub struct Node {
     pub name: String,
     /// What it is.
     pub role: Role,
+    /// Whether it runs as a light wallet.
+    pub light: bool,
     /// Its account's number in the forged trace. The ledger has none.
     pub account: Option<usize>,
     /// Counted from 1. The ledger is in none.
@@ -82,6 +84,11 @@ impl Node {
         self.role == Role::Phone
     }
 
+    /// Whether this is such a phone, and holds every block.
+    pub(crate) fn is_full_phone(&self) -> bool {
+        self.is_honest_phone() && !self.light
+    }
+
     pub(crate) fn is_newcomer(&self) -> bool {
         self.name.starts_with("newcomer")
     }
@@ -104,6 +111,8 @@ impl Plan {
             .max(topology.newcomers);
         ensure!(most.max(topology.villages.unwrap_or(0)) <= MOST_NODES, "no count may pass {MOST_NODES}");
         ensure!(phones >= 2, "a mesh needs at least 2 phones");
+        let full_nodes = topology.full_nodes.unwrap_or(phones);
+        ensure!(full_nodes <= phones, "there are more full nodes than phones");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
         let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
         ensure!(each >= 1 && phones >= valleys * each, "there are too few phones for every village to have one");
@@ -113,7 +122,14 @@ impl Plan {
         );
 
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let ledger = Node { name: "ledger".into(), role: Role::Ledger, account: None, valley: None, village: None };
+        let ledger = Node {
+            name: "ledger".into(),
+            role: Role::Ledger,
+            light: false,
+            account: None,
+            valley: None,
+            village: None,
+        };
         let mut plan = Self {
             nodes: vec![ledger.clone()],
             links: vec![],
@@ -129,6 +145,7 @@ impl Plan {
             let village = phone * villages.len() / phones;
             plan.accounts += 1;
             villages[village].push(plan.add(format!("phone-{}", phone + 1), Role::Phone, village, each));
+            plan.nodes[phone + 1].light = phone * full_nodes % phones >= full_nodes;
         }
         if topology.line {
             for (near, far) in (1..phones).zip(2..) {
@@ -149,6 +166,7 @@ impl Plan {
             }
         }
         let mut bridge = |plan: &mut Self, near: &[usize], far: &[usize], profile| {
+            let [near, far] = [near, far].map(|side| plan.full_nodes_if_any(side));
             let far: Vec<_> = far.choose_multiple(rng, bridges).collect();
             for (&a, &b) in near.choose_multiple(rng, bridges).zip(far) {
                 plan.join(a, b, profile);
@@ -194,6 +212,12 @@ impl Plan {
             let node = plan.add(format!("newcomer-{newcomer}"), Role::Phone, valley * each - 1, each);
             plan.join(node, by_valley[valley - 1][by_valley[valley - 1].len() - 1], links.ridge);
         }
+        for node in plan.nodes[phones + 1..].iter_mut().filter(|node| node.role != Role::Gateway) {
+            node.light = topology.full_nodes.is_some();
+        }
+        if full_nodes < phones && !topology.line {
+            plan.join_full_nodes(links);
+        }
         let gateways = plan.all(|node| node.role == Role::Gateway);
         if topology.agency {
             plan.nodes.push(Node {
@@ -210,6 +234,23 @@ impl Plan {
         }
         plan.accounts += topology.idle_accounts;
         Ok(plan)
+    }
+
+    fn full_nodes_if_any(&self, nodes: &[usize]) -> Vec<usize> {
+        let full: Vec<_> = nodes.iter().copied().filter(|&node| !self.nodes[node].light).collect();
+        if full.is_empty() { nodes.to_vec() } else { full }
+    }
+
+    /// Light wallets do not gossip every block, so each valley's full nodes get a chain of links of their own.
+    fn join_full_nodes(&mut self, links: &Links) {
+        let mut full = self.all(|node| !node.light && node.village.is_some());
+        full.sort_by_key(|&node| self.nodes[node].village);
+        for pair in full.windows(2) {
+            let (a, b) = (&self.nodes[pair[0]], &self.nodes[pair[1]]);
+            if a.valley == b.valley {
+                self.join(pair[1], pair[0], if a.village == b.village { links.village } else { links.road });
+            }
+        }
     }
 
     /// The numbers of the accounts that have no node.
@@ -236,7 +277,7 @@ impl Plan {
 
     fn add(&mut self, name: String, role: Role, village: usize, villages_a_valley: usize) -> usize {
         let (valley, village) = (Some(village / villages_a_valley + 1), Some(village + 1));
-        self.nodes.push(Node { name, role, account: Some(self.accounts), valley, village });
+        self.nodes.push(Node { name, role, light: false, account: Some(self.accounts), valley, village });
         self.nodes.len() - 1
     }
 
@@ -251,8 +292,8 @@ impl Plan {
         }
     }
 
-    /// The nodes that a target names: one node, `phones`, `gateways`, `cheats`, `cheat-N`, `village-N`, `valley-N` or
-    /// `valley-N..M`; or several of those, with commas between.
+    /// The nodes that a target names: one node, `phones`, `light-phones`, `full-phones`, `gateways`, `cheats`, `cheat-N`,
+    /// `village-N`, `valley-N` or `valley-N..M`; or several of those, with commas between.
     pub fn select(&self, target: &str) -> Result<Vec<usize>> {
         if let Some((first, rest)) = target.split_once(',') {
             return Ok([self.select(first)?, self.select(rest.trim_start())?].concat());
@@ -263,6 +304,8 @@ impl Plan {
         let found = self.all(|node| match target {
             _ if valleys.is_some() => valleys.as_ref().zip(node.valley).is_some_and(|(all, own)| all.contains(&own)),
             "phones" => node.role == Role::Phone,
+            "light-phones" => node.role == Role::Phone && node.light,
+            "full-phones" => node.is_full_phone(),
             "gateways" => node.role == Role::Gateway,
             "cheats" => node.role == Role::Cheat,
             _ if number("valley-").is_some() => node.valley == number("valley-"),

@@ -49,11 +49,12 @@ async fn pay_and_settle(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>,
         merged.map_or(Ok(mesh.history.now() - began), Err)
     };
     let aimed = Vec::from_iter(scenario.aimed.iter().map(|aim| aim.get_ref().clone()));
-    let (overtime, missed, paid, ()) = tokio::join!(
+    let (overtime, missed, paid, (), ()) = tokio::join!(
         overtime,
         aimed::strike(mesh, &aimed, 0.0, mesh.seed, &is_over),
         clients.pay(&scenario.load, scenario.seconds, &is_over),
         faults::inflict(mesh, steps),
+        clients.hold_to(scenario.load.must_be_final),
     );
     paid.and(missed)?.into_iter().for_each(|what| mesh.history.record("", Event::Trouble { what }));
     mesh.notice_deaths();

@@ -217,7 +217,10 @@ impl fmt::Display for Report {
                 self.final_p50_s, self.final_p99_s
             )?;
             if let Self { spread_samples: samples @ 1.., spread_p50_s: p50, spread_worst_s: worst, .. } = self {
-                writeln!(out, "Pay to held by 99% of phones: median {p50} s, worst {worst} s, of {samples} samples.")?;
+                writeln!(
+                    out,
+                    "Pay to held by 99% of full phones: median {p50} s, worst {worst} s, of {samples} samples."
+                )?;
             }
             writeln!(out, "Of those times, the driver's own lateness: p99 {} s.", self.sent_late_p99_s)?;
             let Self { links, link_bytes_per_payment: all, busiest_link_bytes_per_payment: busiest, .. } = self;

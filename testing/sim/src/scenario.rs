@@ -53,6 +53,8 @@ pub struct Scenario {
 pub struct Topology {
     /// Honest phones, each with its own account.
     pub phones: usize,
+    /// If given, only so many of those are full nodes. The rest are light wallets, as are walkers, newcomers and cheats.
+    pub full_nodes: Option<usize>,
     /// More honest phones, whose only links are those of the contact trace.
     pub walkers: usize,
     /// More honest phones, each with one neighbour, an empty disk and an unclaimed grant.
@@ -126,6 +128,20 @@ pub struct Load {
     pub peaks: Vec<Peak>,
     /// The cents that each account starts with.
     pub grant: u32,
+    /// A deadline for finality that falls while the faults still last.
+    pub must_be_final: Option<Deadline>,
+}
+
+/// Each payment that was due before one time, and is saved, must be final on its payer's phone by another.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deadline {
+    /// The first time.
+    #[serde(deserialize_with = "time_or_rate")]
+    pub made_before: f64,
+    /// The second.
+    #[serde(deserialize_with = "time_or_rate")]
+    pub by: f64,
 }
 
 /// A spell with another rate of payments.
@@ -309,6 +325,7 @@ impl Default for Topology {
     fn default() -> Self {
         Self {
             phones: 12,
+            full_nodes: None,
             walkers: 0,
             newcomers: 0,
             agency: false,
@@ -330,7 +347,7 @@ impl Default for Topology {
 
 impl Default for Load {
     fn default() -> Self {
-        Self { rate: 23.0, payers: "phones".into(), peaks: Vec::new(), grant: 5_000_000 }
+        Self { rate: 23.0, payers: "phones".into(), peaks: Vec::new(), grant: 5_000_000, must_be_final: None }
     }
 }
 
@@ -370,6 +387,9 @@ impl Scenario {
             (fault.at, fault.lasts, fault.every) = (fault.at * factor, fault.lasts * factor, fault.every * factor);
         }
         self.aimed.iter_mut().for_each(|aim| aim.get_mut().at *= factor);
+        if let Some(Deadline { made_before, by }) = &mut self.load.must_be_final {
+            (*made_before, *by) = (*made_before * factor, *by * factor);
+        }
         for peak in &mut self.load.peaks {
             (peak.at, peak.lasts) = (peak.at * factor, peak.lasts * factor);
         }

@@ -17,7 +17,8 @@ const MOST_QUESTIONS_AT_ONCE: usize = 512;
 const SECONDS_BETWEEN_NOTES: f64 = 15.0;
 
 impl Mesh {
-    /// Waits until all nodes hold the same blocks, all of them final, and all money that was sent has been claimed.
+    /// Waits until all full nodes hold the same blocks, all of them final, all money that was sent has been claimed, and
+    /// every light wallet shows what a full node does of its account.
     pub async fn settle(self: &Arc<Self>, seconds: f64) -> Result<()> {
         let deadline = self.history.now() + seconds;
         let mut noted = self.history.now();
@@ -38,8 +39,11 @@ impl Mesh {
         let mut owners = self.plan.all(|node| node.account.is_some() && node.role != Role::Agency);
         owners.dedup_by_key(|&mut node| self.plan.nodes[node].account);
         let (mut expected, mut held) = (i128::from(self.grant) * owners.len() as i128, 0);
+        let full = self.plan.all(|node| !node.light && node.role != Role::Ledger)[0];
         for (id, _) in self.forged.sends.iter().filter(|(_, payee)| payee.is_some()) {
-            let Some(moved) = self.payment(1, id).await.and_then(|told| told.moved) else { bail!("{id} is unknown") };
+            let Some(moved) = self.payment(full, id).await.and_then(|told| told.moved) else {
+                bail!("{id} is unknown")
+            };
             expected += i128::from(moved);
         }
         for (node, told) in self.ask_each(owners, |mesh, node| async move { mesh.account(node, node).await }).await {
@@ -47,6 +51,11 @@ impl Mesh {
             held += i128::from(account.balance);
         }
         ensure!(held == expected, "the wallets hold {held} cents of the {expected} that they were granted or sent");
+        let views =
+            |mesh: Arc<Self>, node| async move { (mesh.account(node, node).await, mesh.account(full, node).await) };
+        for (node, (own, true_view)) in self.ask_each(self.plan.all(|node| node.light), views).await {
+            ensure!(own.is_some() && own == true_view, "{} shows {own:?}, and not {true_view:?}", self.name(node));
+        }
         ensure!(self.agreed().await? == before, "blocks are still being signed");
         Ok(())
     }
@@ -57,6 +66,10 @@ impl Mesh {
             let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
             let is_ready = told.may_sign != Some(false) || !self.plan.nodes[node].is_honest_phone();
             ensure!(is_ready, "{} may not sign yet", self.name(node));
+            if self.plan.nodes[node].light {
+                ensure!(told.provisional == 0, "{} has {} provisional payments", self.name(node), told.provisional);
+                continue;
+            }
             views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
         }
         let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
@@ -70,14 +83,14 @@ impl Mesh {
         }
     }
 
-    /// Waits until every node answers, and holds at least so many blocks.
+    /// Waits until every node answers, and every full node holds at least so many blocks.
     pub(crate) async fn await_blocks(self: &Arc<Self>, blocks: usize, seconds: f64) -> Result<()> {
         let deadline = self.history.now() + seconds;
         loop {
             ensure!(!self.notice_deaths(), "a node ended by itself");
             let ask = |mesh: Arc<Self>, node| async move { mesh.status(node).await.told.map(|told| told.blocks) };
             let mut held = self.ask_each(self.plan.all(|_| true), ask).await;
-            held.retain(|_, held| *held < Some(blocks));
+            held.retain(|&node, held| *held < Some(if self.plan.nodes[node].light { 0 } else { blocks }));
             let behind: Vec<_> = held.into_iter().map(|(node, held)| (self.name(node), held)).collect();
             if behind.is_empty() {
                 return Ok(());

@@ -18,6 +18,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy"
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
+    "light" "light-chaos" "light-disks" "light-village"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
 );
 

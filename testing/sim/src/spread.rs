@@ -1,9 +1,9 @@
-//! How long a payment takes to reach 99% of the phones. Asking about every payment would be a load, so a few are sampled.
+//! How long a payment takes to reach 99% of the full phones. Asking about all would be a load, so a few are sampled.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use crate::check::record::Record;
+use crate::check::record::{NodeLog, Record};
 use crate::client::sleep;
 use crate::history::Event;
 use crate::mesh::Mesh;
@@ -20,8 +20,10 @@ fn stragglers(phones: usize) -> usize {
 
 /// Asks the phones about a payment until 99% have told of it.
 pub(crate) async fn follow(mesh: Arc<Mesh>, payer: usize, id: String, due: f64) {
-    mesh.record(payer, Event::Sample { id: id.clone(), due });
-    let mut lacking = VecDeque::from(mesh.plan.all(Node::is_honest_phone));
+    let mut lacking = VecDeque::from(mesh.plan.all(Node::is_full_phone));
+    if !lacking.is_empty() {
+        mesh.record(payer, Event::Sample { id: id.clone(), due });
+    }
     let (allowed, mut noes) = (stragglers(lacking.len()), 0);
     while lacking.len() > allowed {
         let phones = lacking.drain(..lacking.len().min(ASKED_AT_ONCE)).collect();
@@ -49,12 +51,13 @@ pub(crate) fn times(record: &Record, end: f64) -> Vec<f64> {
             samples.insert(id.as_str(), (due, BTreeMap::new()));
         }
     }
-    for seen in record.observations().filter(|seen| record.nodes[seen.node].role == Role::Phone) {
+    let is_full_phone = |node: &NodeLog| node.role == Role::Phone && !node.is_light;
+    for seen in record.observations().filter(|seen| is_full_phone(&record.nodes[seen.node])) {
         if let Some((_, first_told)) = samples.get_mut(seen.id) {
             first_told.entry(seen.node).or_insert(seen.t);
         }
     }
-    let phones = record.nodes.values().filter(|node| node.role == Role::Phone).count();
+    let phones = record.nodes.values().filter(|node| is_full_phone(node)).count();
     let time = |(due, first_told): (&f64, BTreeMap<&str, f64>)| {
         let mut told: Vec<_> = first_told.into_values().collect();
         told.sort_by(f64::total_cmp);

@@ -63,14 +63,15 @@ impl Mesh {
         let settled = |least: i64| async move {
             let (one, other) = (self.status(cheat).await.told?, self.status(twin).await.told?);
             (one.provisional == 0 && one.digest == other.digest).then_some(())?;
-            self.account(cheat, cheat).await.filter(|account| account.final_balance >= least)
+            let (account, twins) = (self.account(cheat, cheat).await?, self.account(twin, twin).await?);
+            (account == twins && account.final_balance >= least).then_some(account)
         };
         if until(STEP_SECONDS, "the cheat's phones to agree", || settled(0)).await?.balance > 0 {
             return Ok(());
         }
         let mut richest = (0, cheat);
         for phone in self.plan.all(Node::is_honest_phone) {
-            richest = richest.max((self.account(cheat, phone).await.map_or(0, |account| account.balance), phone));
+            richest = richest.max((self.account(phone, phone).await.map_or(0, |account| account.balance), phone));
         }
         self.pay_saved(richest.1, cheat, (richest.0 as u64).min(self.grant / 5)).await?;
         until(STEP_SECONDS, "the cheat's money to be final", || settled(1)).await.map(drop)

@@ -56,12 +56,11 @@ pub(crate) async fn tell(mesh: &Arc<Mesh>, say: &dyn Fn(&str)) -> Result<()> {
     let (began, everything) = (mesh.history.now(), [&branches[..], &onward, &honest].concat());
     story.await_agreement(&everything).await?;
     let (count, seconds) = (story.devices.len(), mesh.history.now() - began);
-    say(&format!("The ledger is still out of reach. After {seconds:.1} s, all {count} devices give the same answers:"));
+    say(&format!("The ledger is still out of reach. After {seconds:.1} s, all agree, payers and payees too:"));
     let statuses = story.list(&everything).await?;
     let winners = statuses[..2].iter().filter(|status| status.verdict == Verdict::Applied).count();
     ensure!(winners == 1, "{winners} of the cheat's two payments stand");
-    let views = mesh.ask_each(story.devices.clone(), |mesh, node| async move { mesh.account(node, cheat).await }).await;
-    let warned = views.values().flatten().filter(|account| account.forked).count();
+    let warned = story.count_warned(cheat).await;
     say(&format!(
         "Nobody voted: the lower hash wins. {warned} of {count} devices hold proof that {CHEAT} signed twice."
     ));
@@ -71,7 +70,7 @@ pub(crate) async fn tell(mesh: &Arc<Mesh>, say: &dyn Fn(&str)) -> Result<()> {
     let began = mesh.history.now();
     mesh.settle(STEP_SECONDS).await?;
     let seconds = mesh.history.now() - began;
-    say(&format!("The ledger anchors the winners. After {seconds:.1} s, its checkpoint has reached every device:"));
+    say(&format!("The ledger anchors the winners. After {seconds:.1} s, its word has reached every payer and payee:"));
     story.list(&everything).await?;
     say("The final balances, each from its owner's phone:");
     say(&format!("  {}", story.balances(&[upper, lower, vec![cheat]].concat()).await?));
@@ -101,6 +100,12 @@ impl Story<'_> {
             "{phones} phones, {gateways} gateways and a ledger are running on this machine. Each is a process,"
         ));
         say("with its own disk and key, and they talk over slow radio links that lose packets.");
+        let light = mesh.plan.all(|node| node.light).len();
+        if light > 0 {
+            say(&format!(
+                "{light} of the phones are light wallets, which keep their owners' payments and not everyone's."
+            ));
+        }
         say("The relief agency has paid everyone a grant.");
         say(&format!("  Upper valley: {}", self.balances(&[self.people(1), vec![cheat]].concat()).await?));
         say(&format!("  Lower valley: {}", self.balances(&self.people(2)).await?));
@@ -129,11 +134,11 @@ impl Story<'_> {
         Ok(payment)
     }
 
-    /// Waits until every device holds all of these payments, and all tell one digest.
+    /// Waits until all who answer for these payments have decided them alike, and all full nodes tell one digest.
     async fn await_agreement(&self, payments: &[Branch]) -> Result<()> {
         let agreed = || async {
             let ask = |mesh: Arc<Mesh>, node| async move { mesh.status(node).await.told.map(|told| told.digest) };
-            let views: Vec<_> = self.mesh.ask_each(self.devices.clone(), ask).await.into_values().collect();
+            let views: Vec<_> = self.mesh.ask_each(self.full_nodes(), ask).await.into_values().collect();
             views.iter().all(|view| view.is_some() && *view == views[0]).then_some(())?;
             for payment in payments {
                 self.unanimous(payment).await.filter(|status| status.verdict != Verdict::Waiting)?;
@@ -143,13 +148,34 @@ impl Story<'_> {
         until(STEP_SECONDS, "the valleys to agree", agreed).await
     }
 
-    /// How a payment stands, if every device says the same.
+    /// How many devices hold proof against the cheat.
+    async fn count_warned(&self, cheat: usize) -> usize {
+        let is_warned = |mesh: Arc<Mesh>, node| async move {
+            match mesh.status(node).await.told?.light {
+                Some(light) => (light.cheats > 0).then_some(()),
+                None => mesh.account(node, cheat).await?.forked.then_some(()),
+            }
+        };
+        let count = || async { self.mesh.ask_each(self.devices.clone(), is_warned).await.values().flatten().count() };
+        let all = || async { Some(count().await).filter(|count| *count == self.devices.len()) };
+        match until(STEP_SECONDS, "the proof to spread", all).await {
+            Ok(all) => all,
+            Err(_) => count().await,
+        }
+    }
+
+    fn full_nodes(&self) -> Vec<usize> {
+        self.mesh.plan.all(|node| node.role != Role::Ledger && !node.light)
+    }
+
+    /// How a payment stands, if its payer, its payee and every full node say the same.
     async fn unanimous(&self, payment: &Branch) -> Option<BlockStatus> {
         let ask = |mesh: Arc<Mesh>, node| {
             let id = payment.paid.id.clone();
             async move { mesh.payment(node, &id).await }
         };
-        let answers: Vec<_> = self.mesh.ask_each(self.devices.clone(), ask).await.into_values().collect();
+        let asked = [self.full_nodes(), vec![payment.phone, payment.payee]].concat();
+        let answers: Vec<_> = self.mesh.ask_each(asked, ask).await.into_values().collect();
         answers[0].filter(|_| answers.iter().all(|answer| *answer == answers[0]))
     }
 

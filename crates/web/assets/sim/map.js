@@ -34,7 +34,7 @@ export function drawMap(first, { choose, switchLinks }) {
     });
     mesh.nodes.forEach((node, place) => {
       const { has_proof, is_final, winner } = node.holds ?? {};
-      mark(nodes[place], ["node", sideOf(node), has_proof && "has-proof", is_final && "is-final", place === chosen && "chosen"]);
+      mark(nodes[place], ["node", node.light && "light", sideOf(node), has_proof && "has-proof", is_final && "is-final", place === chosen && "chosen"]);
       nodes[place].querySelector(".letter text").textContent = LETTERS[winner] ?? "";
     });
     if (mesh !== latest) [latest, seenAt] = [mesh, performance.now()];
@@ -73,9 +73,10 @@ function drawNode(node, { x, y }, act) {
     act,
     { transform: `translate(${x} ${y})` },
     svg("circle.halo", { r: 35 }),
-    svg("circle.disc", { r: 27 }),
-    centred(icon(ICONS[node.role]), 30),
-    svg("text.name", { y: 47 }, name),
+    svg("circle.disc", { r: node.light ? 20 : 27 }),
+    centred(icon(ICONS[node.role]), node.light ? 22 : 30),
+    svg("text.name", { y: node.light ? 39 : 47 }, name),
+    node.light ? svg("text.name.kind", { y: 53 }, t("kind-light")) : [],
     badge("letter", { x: -23, y: -21 }, svg("text", { y: 5 })),
     badge("proof", { x: 23, y: -21 }, icon("warning")),
     badge("final", { x: 28, y: 10 }, icon("final")),

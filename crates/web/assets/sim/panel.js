@@ -8,9 +8,9 @@ import { icon, note } from "../common/icons.js";
 import { money, t } from "../common/text.js";
 import { LETTERS, nameOf, sideOf } from "./words.js";
 
-/** Whether all nodes that answer hold the same. */
+/** Whether all full nodes that answer hold the same. */
 export function agreement({ nodes }) {
-  const digests = nodes.flatMap(({ holds }) => (holds ? [holds.digest] : []));
+  const digests = nodes.flatMap(({ holds, light }) => (holds && !light ? [holds.digest] : []));
   const views = new Set(digests).size;
   if (views === 1) return note("good", "yes", t("all-agree", { count: digests.length }));
   return views > 1 && note("care", "wait", t("views-differ", { views }));
@@ -75,8 +75,8 @@ export function switches({ nodes, links, slow }, { switchLinks, switchPace }) {
 
 export function chosenNode({ nodes }, place, { switchNode }) {
   if (place === undefined) return [h("h2", {}, t("nodes-title")), h("p.soft", {}, t("nodes-hint"))];
-  const { role, running, page, holds } = nodes[place];
-  const facts = holds ? t("node-holds", holds) : t(running ? "node-starting" : "node-down");
+  const { role, light, running, page, holds } = nodes[place];
+  const facts = holds ? t(light ? "node-holds-light" : "node-holds", holds) : t(running ? "node-starting" : "node-down");
   const open = t(role === "ledger" ? "open-console" : "open-wallet");
   const switcher = { "data-node": place, onclick: () => switchNode(place, !running) };
   return [

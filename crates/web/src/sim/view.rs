@@ -31,6 +31,8 @@ struct Node {
     /// `ledger`, `gateway`, `phone` or `cheat`.
     #[schema(value_type = String)]
     role: Role,
+    /// Whether it is a light wallet, which judges only the payments from and to its owner.
+    light: bool,
     valley: Option<usize>,
     village: Option<usize>,
     running: bool,
@@ -51,7 +53,7 @@ struct Holds {
     winner: Option<usize>,
     /// Whether that is final.
     is_final: bool,
-    /// Whether it holds both, and so proof of the fraud.
+    /// Whether it holds both, and so proof of the fraud. A light wallet is asked only about its owner's payments.
     has_proof: bool,
 }
 
@@ -109,6 +111,7 @@ async fn describe(mesh: Arc<Mesh>, node: usize, branches: Vec<Branch>) -> Node {
         name: planned.name.clone(),
         person: mesh.plan.person(node),
         role: planned.role,
+        light: planned.light,
         valley: planned.valley,
         village: planned.village,
         running: mesh.reach(node) != Reach::Down,
@@ -121,7 +124,9 @@ async fn ask(mesh: &Mesh, node: usize, branches: &[Branch]) -> Option<Holds> {
     let status = mesh.status(node).await.told?;
     let mut statuses = Vec::new();
     for branch in branches {
-        statuses.push(mesh.payment(node, &branch.paid.id).await);
+        let is_party = branch.payee == node || mesh.address(branch.phone) == mesh.address(node);
+        let answers = is_party || status.light.is_none();
+        statuses.push(if answers { mesh.payment(node, &branch.paid.id).await } else { None });
     }
     let winner = statuses.iter().position(|told| told.is_some_and(|told| told.verdict == Verdict::Applied));
     let has_account = mesh.plan.nodes[node].account.is_some();

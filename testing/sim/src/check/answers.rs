@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::funds::Funds;
+use super::light::{self, Gaps};
 use super::record::{Observation, Record};
 use super::settlement::Balances;
 use super::{Findings, Promise};
@@ -14,9 +15,14 @@ pub(super) fn check(record: &Record, balances: &Balances, funds: &Funds, finding
     final_stands(record, findings);
     final_needs_the_ledger(record, findings);
     empty_nodes_wait(record, funds, findings);
-    let mut digest = None;
+    let (mut digest, gaps) = (None, Gaps::of(record));
     for entry in &record.history {
         match &entry.event {
+            _ if gaps.excuse(entry) => {}
+            Event::Status(call) if record.nodes[&entry.node].is_light => {
+                is_well_formed(record, entry, call, findings);
+                light::check_status(record, entry, call, findings);
+            }
             Event::Payment { id, call } => {
                 is_well_formed(record, entry, call, findings);
                 findings.require(call.told.is_none_or(|told| told.moved.is_some()), Promise::Contract, || {
@@ -74,6 +80,8 @@ fn empty_nodes_wait(record: &Record, funds: &Funds, findings: &mut Findings) {
                     at_the_ledger.entry((Some(node), address)).or_insert(*t);
                 }
             }
+            Event::Account { address, .. } if record.nodes[node].is_light && *address != record.nodes[node].address => {
+            }
             Event::Account { address, call } => {
                 let mut require = |holds, what: &str| {
                     findings.require(holds, Promise::Contract, || format!("at {t:.2} s, of {address}, {node} {what}"));
@@ -110,13 +118,15 @@ fn final_stands(record: &Record, findings: &mut Findings) {
         let last = record.ledger.get(id);
         // A loser can be final on a node before the ledger has heard of it.
         let may_be_underway = last.is_none() && status.verdict == Verdict::Lost && record.settled.is_none();
-        let must_match = (status.is_final && !may_be_underway) || record.is_late(sent);
+        let must_match = (status.is_final && !may_be_underway) || record.is_late(sent) && record.answers_for(node, id);
         findings.require(!must_match || last.is_some_and(|last| last.is_as_told(status)), Promise::Finality, || {
             format!("{node} showed {id} as {status:?} at {t:.2} s, and it ended as {last:?}")
         });
         if status.is_final {
             final_since.insert((node, id, is_history), (sent, t));
-        } else if let Some(&earlier) = final_since.get(&(node, id, is_history)) {
+        } else if let Some(&earlier) = final_since.get(&(node, id, is_history))
+            && record.answers_for(node, id)
+        {
             // A checkpoint is relayed data, which a crash may take back for a while.
             findings.require(!record.nodes[node].must_remember(earlier, (sent, t)), Promise::Finality, || {
                 format!("{node} showed {id} as final at {:.2} s, and as provisional at {t:.2} s", earlier.1)

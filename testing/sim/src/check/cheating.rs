@@ -45,7 +45,9 @@ impl<'a> Untainted<'a> {
             self.check_verdict(id, seen.status.verdict, || format!("{node} at {t:.2} s"), findings);
             if seen.status.verdict != Verdict::Waiting {
                 decided.insert((node, id, seen.is_history), (seen.sent, t));
-            } else if let Some(&earlier) = decided.get(&(node, id, seen.is_history)) {
+            } else if let Some(&earlier) = decided.get(&(node, id, seen.is_history))
+                && record.answers_for(node, id)
+            {
                 findings.require(
                     !record.nodes[node].must_remember(earlier, (seen.sent, t)),
                     Promise::Stability,

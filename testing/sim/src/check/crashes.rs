@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::dumps::Holdings;
+use super::light::Gaps;
 use super::record::{NodeLog, Record};
 use super::{Findings, Promise};
 use crate::history::{Event, Verdict};
@@ -31,11 +32,13 @@ pub(super) fn check(record: &Record, holdings: &BTreeMap<&str, Holdings>, findin
     }
     crashes.left.values_mut().for_each(|left| left.sort_by(|a, b| a.0.total_cmp(&b.0)));
 
+    let gaps = Gaps::of(record);
+    let keeps = |node, id, down, held: &Holdings| held.contains_key(id) || gaps.may_have_let_go(node, id, down);
     for (node, t, id) in record.confirmations() {
         let later = crashes.left.get(node).into_iter().flatten();
         let log = &record.nodes[node];
         for (down, held) in later.filter(|(down, _)| *down > t && log.disk_at(*down) == log.disk_at(t)) {
-            findings.require(held.contains_key(id), Promise::Saved, || {
+            findings.require(keeps(node, id, *down, held), Promise::Saved, || {
                 format!("{node} confirmed {id} at {t:.2} s, and the crash before {down:.2} s took it off its disk")
             });
         }
@@ -44,8 +47,8 @@ pub(super) fn check(record: &Record, holdings: &BTreeMap<&str, Holdings>, findin
         let (node, t, id) = (&entry.node, entry.t, paid.id.as_str());
         // Nobody is told who the witness was, so any node whose disk was not seen may have been.
         let may_hold =
-            |other: &String| other != node && crashes.after(other, t).is_none_or(|(_, held)| held.contains_key(id));
-        findings.require(!paid.saved || record.nodes.keys().any(may_hold), Promise::Saved, || {
+            |other| other != node && crashes.after(other, t).is_none_or(|(down, held)| keeps(other, id, down, held));
+        findings.require(!paid.saved || record.nodes.keys().map(String::as_str).any(may_hold), Promise::Saved, || {
             format!("{node} said \"saved\" at {t:.2} s, and the crashes left {id} on no other disk")
         });
     }

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::cheating::Untainted;
 use super::record::{Block, DUMP, Dump, Record};
-use super::{Findings, Promise, rule};
+use super::{Findings, Promise, light, rule};
 use crate::history::Event;
 
 /// A dump can take hundreds of megabytes of memory, so only so many are read at a time.
@@ -23,8 +23,10 @@ pub(super) fn check<'a>(
 ) -> BTreeMap<&'a str, Holdings<'a>> {
     // Thousands of nodes may end with one file, so each file is read once.
     let (mut files, mut ended) = (BTreeMap::<&str, Vec<&str>>::new(), BTreeSet::new());
+    let mut of_full_nodes = BTreeSet::new();
     for entry in &record.history {
         if let Event::Dump { file, last, .. } = &entry.event {
+            of_full_nodes.extend((!record.nodes[&entry.node].is_light).then_some(file.as_str()));
             files.entry(file).or_default().extend(last.then_some(entry.node.as_str()));
             ended.extend(last.then_some(&entry.node));
         }
@@ -41,9 +43,13 @@ pub(super) fn check<'a>(
         let held = match (*file != DUMP).then(|| record.dump(file)) {
             None => Some(holdings(&record.ledger)),
             Some(Ok(dump)) => {
-                rule::check(file, &dump, &mut found);
                 untainted.check_dump(file, &dump, &mut found);
-                fits_the_ledger(record, file, &dump, last_of, &mut found);
+                if of_full_nodes.contains(file) {
+                    rule::check(file, &dump, &mut found);
+                    fits_the_ledger(record, file, &dump, last_of, &mut found);
+                } else {
+                    light::check_dump(record, file, &dump, last_of, &mut found);
+                }
                 Some(holdings(&dump))
             }
             Some(Err(error)) => {

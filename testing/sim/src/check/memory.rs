@@ -22,6 +22,9 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
             }
             _ => continue,
         };
+        if matches!(event, Event::Payment { .. }) && !record.answers_for(node, about) {
+            continue;
+        }
         if yes {
             known.insert((node, question, about), (sent, *t));
         } else if let Some(&earlier) = known.get(&(node, question, about)).filter(|_| no) {

@@ -6,6 +6,7 @@ mod cheating;
 mod crashes;
 mod dumps;
 mod funds;
+mod light;
 mod memory;
 mod payments;
 pub mod record;

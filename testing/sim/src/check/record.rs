@@ -69,6 +69,7 @@ pub(crate) struct Posting {
 pub(crate) struct NodeLog {
     pub role: Role,
     pub address: String,
+    pub is_light: bool,
     pub crashes: Vec<f64>,
     pub disks_lost: Vec<f64>,
     pub reach: Vec<(f64, Reach)>,
@@ -108,9 +109,16 @@ impl Record {
         let (history, ledger) = (history::read(folder)?, dump(&folder.join(DUMP))?);
         let (mut nodes, mut settled) = (BTreeMap::new(), None);
         for entry in &history {
-            if let Event::Node { role, address } = entry.event.clone() {
-                let log =
-                    NodeLog { role, address, crashes: vec![], disks_lost: vec![], reach: vec![], has_excuse: true };
+            if let Event::Node { role, address, light: is_light } = entry.event.clone() {
+                let log = NodeLog {
+                    role,
+                    address,
+                    is_light,
+                    crashes: vec![],
+                    disks_lost: vec![],
+                    reach: vec![],
+                    has_excuse: true,
+                };
                 nodes.insert(entry.node.clone(), log);
             }
         }
@@ -195,6 +203,13 @@ impl Record {
     /// Reads one of the dumps that the history names.
     pub(crate) fn dump(&self, file: &str) -> Result<Dump> {
         dump(&self.folder.join(file))
+    }
+
+    /// Whether a node must keep track of this payment. A light wallet need do so only for those from and to its owner.
+    pub(crate) fn answers_for(&self, node: &str, id: &str) -> bool {
+        let NodeLog { is_light, address, .. } = &self.nodes[node];
+        let is_payee = || self.ledger.get(id).is_some_and(|send| send.to.as_ref() == Some(address));
+        !is_light || id.split('.').next() == Some(address) || is_payee()
     }
 
     /// Whether a request left after the mesh had settled.

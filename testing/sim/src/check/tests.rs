@@ -450,3 +450,62 @@ fn the_run_must_end_well() {
         ],
     );
 }
+
+/// Phone `a` as a light wallet. Its dump is then a part of the ledger's.
+const LIGHT: Edit = ("history", "'role':'phone','address':'A'", "'role':'phone','address':'A','light':true");
+
+#[test]
+fn a_light_wallet_need_know_only_its_owners_payments() {
+    let ask = |line| [LIGHT, ("history", "", line)];
+    for line in [
+        "{'t':22,'node':'a','event':'payment','id':'C.2.a','sent':21,'status':404}",
+        "{'t':22,'node':'a','event':'payment','id':'G.3.a','sent':21,'status':200,'told':{'moved':0,'verdict':'waiting','final':false}}",
+        "{'t':22,'node':'a','event':'account','address':'B','sent':21,'status':404}",
+    ] {
+        assert_eq!(judge(&ask(line)).breaches, []);
+        assert_ne!(judge(&[("history", "", line)]).breaches, [], "a full node may not answer {line}");
+    }
+    for (promise, words, line) in [
+        (Promise::Contract, "answered", "{'t':22,'node':'a','event':'payment','id':'C.2.f','sent':21,'status':404}"),
+        (Promise::Contract, "denied", "{'t':9,'node':'a','event':'account','address':'A','sent':8,'status':404}"),
+        (
+            Promise::Finality,
+            "ended as",
+            "{'t':22,'node':'a','event':'payment','id':'C.2.f','sent':21,'status':200,'told':{'moved':100,'verdict':'applied','final':false}}",
+        ),
+        (
+            Promise::Finality,
+            "ended as",
+            "{'t':9,'node':'a','event':'payment','id':'C.2.a','sent':8,'status':200,'told':{'moved':100,'verdict':'applied','final':true}}",
+        ),
+        (
+            Promise::Stability,
+            "no cheat in its past",
+            "{'t':9,'node':'a','event':'payment','id':'G.3.a','sent':8,'status':200,'told':{'moved':0,'verdict':'unfunded','final':false}}",
+        ),
+        (
+            Promise::Agreement,
+            "ended with",
+            "{'t':22,'node':'a','event':'status','sent':21,'status':200,'told':{'blocks':5,'provisional':1,'digest':''}}",
+        ),
+    ] {
+        breaks(promise, &[(words, &ask(line))]);
+    }
+}
+
+#[test]
+fn a_light_wallets_dump_may_lack_blocks_but_not_misjudge_them() {
+    assert_eq!(judge(&[LIGHT, ("a.csv", "B.1.a,B,1,B.0.a,receive,,,A.2.a,2,applied,1,10\n", "")]).breaches, []);
+    breaks(
+        Promise::Agreement,
+        &[
+            ("a.csv has", &[LIGHT, ("a.csv", "6,bad-source,1,10", "6,bad-source,1,0")]),
+            ("a.csv has", &[LIGHT, ("a.csv", "send,B,10,,2,applied,1,10", "send,B,10,,2,applied,0,10")]),
+        ],
+    );
+    breaks(Promise::Balances, &[("never got", &[LIGHT, ("a.csv", "", "B.4.a,B,4,B.3.a,send,A,1,,,waiting,0,0")])]);
+
+    let crashed = ("history", "", "{'t':30,'node':'a','event':'dump','file':'before.csv','last':false,'down_at':2.5}");
+    let no_uplink = ("history", "", "{'t':0.5,'node':'l','event':'reach','reach':'alone'}");
+    breaks(Promise::Saved, &[("took it off its disk", &[LIGHT, crashed, no_uplink])]);
+}

@@ -39,7 +39,7 @@ impl Mesh {
         self.folder.join("data").join(if disk == Disk::Mirror { "mirror" } else { self.name(node) })
     }
 
-    /// Gives the node the forged history.
+    /// Gives the node the forged history. A light wallet starts with only its key.
     pub(crate) fn install(&self, node: usize) -> Result<()> {
         machine::replace_folder(&self.disk(node, Disk::Main), self.first_disk(node).as_deref())
     }
@@ -48,7 +48,7 @@ impl Mesh {
         let planned = &self.plan.nodes[node];
         let side = match planned.valley {
             None => self.database.is_none().then(|| "ledger".to_owned())?,
-            Some(_) if planned.is_newcomer() => return None,
+            Some(_) if planned.is_newcomer() || planned.light => return None,
             Some(valley) if self.plan.backlog.is_some() => format!("valley-{valley}"),
             Some(_) => "all".to_owned(),
         };

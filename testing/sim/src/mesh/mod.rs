@@ -147,7 +147,10 @@ impl Mesh {
             plan,
         };
         for (node, planned) in mesh.plan.nodes.iter().enumerate() {
-            mesh.record(node, Event::Node { role: planned.role, address: mesh.address(node).to_owned() });
+            mesh.record(
+                node,
+                Event::Node { role: planned.role, address: mesh.address(node).to_owned(), light: planned.light },
+            );
             if planned.is_newcomer() {
                 mesh.note_lost_disk(node, true);
                 mesh.record(node, Event::NoExcuse);

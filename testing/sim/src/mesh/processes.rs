@@ -32,6 +32,7 @@ impl Mesh {
             (self.launcher.command(if is_ledger(node) { "ledger" } else { "node" }), self.api(node).to_string());
         command.arg("--network").arg(self.network_file()).arg("--key").arg(self.key_file(node));
         command.args(self.database_flag(node)).args(&self.plan.flags);
+        command.args(self.plan.nodes[node].light.then_some("--light"));
         command.arg("--data").arg(self.disk(node, Disk::Main)).args(["--listen", &socket, "--api", &socket]);
         if node == Plan::LEDGER && self.plan.mirror {
             command.arg("--mirror").arg(self.disk(node, Disk::Mirror));

@@ -1,5 +1,5 @@
 sim-title = محاكي كستريل
-all-agree = كل الأجهزة العاملة متفقة ({ $count })
+all-agree = كل العُقد الكاملة العاملة متفقة ({ $count })
 views-differ = الأجهزة مختلفة، وعدد الآراء { $views }
 
 ## The map
@@ -11,6 +11,7 @@ name-gateway = البوابة { $number }
 name-phone = الهاتف { $number }
 name-cheat = المحتال { $number }
 name-twin = { $person } { $number }
+kind-light = خفيفة
 cut-link = اقطع الوصلة بين { $a } و{ $b }
 heal-link = أعد الوصلة بين { $a } و{ $b }
 
@@ -41,6 +42,7 @@ heal-uplinks = أعد وصلات القمر
 nodes-title = الهواتف
 nodes-hint = كل منها برنامج يعمل فعلًا. انقر أحدها لفتح محفظته أو لإيقافه.
 node-holds = عدد الكتل { $blocks }، والمؤقت منها { $provisional }.
+node-holds-light = محفظة خفيفة: تحكم على دفعات صاحبها فقط. عدد الكتل { $blocks }.
 node-starting = لم يُجب بعد.
 node-down = توقف برنامجه، وقرصه محفوظ.
 open-wallet = افتح المحفظة

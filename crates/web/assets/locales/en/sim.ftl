@@ -1,7 +1,7 @@
 sim-title = Kestrel simulator
 all-agree = { $count ->
-    [one] One node is running
-   *[other] All { $count } running nodes agree
+    [one] One full node is running
+   *[other] All { $count } running full nodes agree
 }
 views-differ = { $views } different views
 
@@ -14,6 +14,7 @@ name-gateway = Gateway { $number }
 name-phone = Phone { $number }
 name-cheat = Cheat { $number }
 name-twin = { $person } { $number }
+kind-light = light
 cut-link = Cut the link between { $a } and { $b }
 heal-link = Heal the link between { $a } and { $b }
 
@@ -44,6 +45,7 @@ heal-uplinks = Heal the uplinks
 nodes-title = Phones
 nodes-hint = Each is a real process. Click one to open its wallet, or to kill it.
 node-holds = Holds { $blocks } blocks, { $provisional } of them provisional.
+node-holds-light = A light wallet: it judges only its owner's payments. Holds { $blocks } blocks.
 node-starting = It is not answering yet.
 node-down = Its process is dead. Its disk is kept.
 open-wallet = Open the wallet

@@ -1,0 +1,78 @@
+//! Light wallets: the few things that one need not know, and its dump. All that it does say is held to the same checks
+//! as a full node's answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::record::{Block, Dump, Kind, Record};
+use super::{Findings, Promise};
+use crate::history::{Call, Entry, Event, Status};
+use crate::plan::Role;
+
+/// What light wallets may lack.
+pub(super) struct Gaps<'a> {
+    record: &'a Record,
+    ordered: BTreeMap<&'a str, f64>,
+    /// Each light wallet, with each payment that it has told of, whether in its history, and on which of its disks.
+    told: BTreeSet<(&'a str, &'a str, bool, usize)>,
+}
+
+impl<'a> Gaps<'a> {
+    pub fn of(record: &'a Record) -> Self {
+        let light = record.observations().filter(|seen| record.nodes[seen.node].is_light);
+        let told =
+            light.map(|seen| (seen.node, seen.id, seen.is_history, record.nodes[seen.node].disk_at(seen.t))).collect();
+        Self { record, ordered: record.order_times(), told }
+    }
+
+    /// Whether this is a light wallet's 404 about something that it need not know, even once the mesh has settled.
+    pub fn excuse(&self, Entry { t, node, event }: &Entry) -> bool {
+        let Some(log) = self.record.nodes.get(node).filter(|log| log.is_light) else { return false };
+        let id = match event {
+            Event::Account { address, call } => return call.status == 404 && *address != log.address,
+            Event::Payment { id, call: Call { status: 404, .. } }
+            | Event::History { id, call: Call { status: 404, .. } } => id.as_str(),
+            _ => return false,
+        };
+        // A leaf lists neither the payments that a lost disk had settled, nor those that moved nothing.
+        let was_on_a_lost_disk = log.disk_at(self.ordered.get(id).copied().unwrap_or(0.0)) < log.disk_at(*t);
+        let moved_nothing = self.record.ledger.get(id).is_some_and(|send| send.moved == 0);
+        let is_told = self.told.contains(&(node, id, matches!(event, Event::History { .. }), log.disk_at(*t)));
+        !self.record.answers_for(node, id) || (was_on_a_lost_disk || moved_nothing) && !is_told
+    }
+
+    /// Whether this is a light wallet that can have dropped a block by this time, because the ledger had anchored it.
+    pub fn may_have_let_go(&self, node: &str, id: &str, t: f64) -> bool {
+        let (record, since) = (self.record, self.ordered.get(id).copied().unwrap_or(0.0));
+        let mut ledgers = record.nodes.values().filter(|node| node.role == Role::Ledger);
+        record.nodes[node].is_light
+            && record.ledger.get(id).is_some_and(|block| block.is_final == 1)
+            && ledgers.any(|ledger| !ledger.was_cut_off(since, t))
+            && !record.nodes[node].was_cut_off(since, t)
+    }
+}
+
+/// In the end, none of its owner's payments is provisional.
+pub(super) fn check_status(record: &Record, entry: &Entry, call: &Call<Status>, findings: &mut Findings) {
+    if let Some(told) = call.told.as_ref().filter(|_| record.is_late(call.sent)) {
+        findings.require(told.provisional == 0, Promise::Agreement, || format!("{} ended with {told:?}", entry.node));
+    }
+}
+
+/// Each block is as the ledger has it, and so is each final verdict. A wallet's last disk holds no block that the ledger
+/// never got, and no send of its owner's that is not final.
+pub(super) fn check_dump(record: &Record, file: &str, dump: &Dump, last_of: &[&str], findings: &mut Findings) {
+    let is_last = record.settled.is_some() && !last_of.is_empty();
+    for block in dump.values() {
+        let Some(last) = record.ledger.get(&block.id) else {
+            let is_dropped = is_last || block.is_final == 1 && record.settled.is_some();
+            findings.require(!is_dropped, Promise::Balances, || format!("the ledger never got {block:?} of {file}"));
+            continue;
+        };
+        let is_own =
+            block.kind == Kind::Send && last_of.iter().any(|node| record.nodes[*node].address == block.account);
+        let judged = if block.is_final == 1 || is_last && is_own { block } else { last };
+        let (verdict, is_final, moved) = (judged.verdict, judged.is_final, judged.moved);
+        let is_same = Block { anchored: last.anchored, verdict, is_final, moved, ..block.clone() } == *last;
+        findings.require(is_same, Promise::Agreement, || format!("{file} has {block:?}, the ledger {last:?}"));
+    }
+}
