@@ -14,6 +14,16 @@ const button = (page, name) => page.getByRole("button", { name, exact: true });
 const sees = (page, selector, text) => page.locator(selector, { hasText: words(text) }).first().waitFor();
 const counts = (page, selector, number) => until(async () => (await page.locator(selector).count()) === number);
 const look = (page) => page.evaluate(async () => (await import("/assets/common/api.js")).call("mesh"));
+/** How many nodes outside the ledger judge one of the two payments: full nodes, the cheat's phones and its payee. */
+const judges = ({ nodes, spend }, side, valley) =>
+  nodes.filter((node, at) => node.valley && (!valley || node.valley === valley) && (!node.light || node.role === "cheat" || at === spend.payments[side].payee)).length;
+/** Waits until each valley believes its own payment of a new double spend. */
+async function seesTheSplit(page) {
+  await until(async () => (await look(page)).spend.stage === "staged");
+  const mesh = await look(page);
+  await counts(page, ".node.side-a:not(.is-final)", judges(mesh, 0, 1));
+  await counts(page, ".node.side-b:not(.is-final)", judges(mesh, 1, 2));
+}
 /** Eleven accounts were granted 50.00 each. */
 const showsTheConsole = async (page) => {
   await sees(page, "body", "550.00");
@@ -42,8 +52,9 @@ test("the story leaves a mesh to play with", async (t) => {
   const page = await rig.open(map, DESK);
 
   await t.test("the map shows every node, and is locked without its token", async () => {
-    await sees(page, "#agreement", "All 13 running nodes agree");
+    await sees(page, "#agreement", "All 5 running full nodes agree");
     await counts(page, ".node", 13);
+    await counts(page, ".node.light", 8);
     await shot(page, "sim-calm");
     assert.equal((await fetch(new URL("/v1/double-spend", map), { method: "POST" })).status, 401);
     await sees(await rig.open(new URL("/", map).href, DESK), "#notices", "This page is locked");
@@ -65,8 +76,7 @@ test("the story leaves a mesh to play with", async (t) => {
 
   await t.test("a killed phone misses a double spend, and agreement spreads when the links return", async () => {
     await button(page, "Stage a double spend").click();
-    await counts(page, ".node.side-a", 6);
-    await counts(page, ".node.side-b", 6);
+    await seesTheSplit(page);
     await counts(page, ".node.has-proof", 0);
     await sees(page, "#agreement", "3 different views");
     await button(page, "Asha").click();
@@ -88,7 +98,8 @@ test("the story leaves a mesh to play with", async (t) => {
     await button(page, "Heal the ridge").click();
     await page.locator(".node.has-proof").nth(1).waitFor();
     await shot(page, "sim-spreading");
-    await counts(page, `${winners}.has-proof`, 11);
+    await counts(page, ".node.has-proof:not(.light)", 4);
+    await counts(page, winners, judges({ nodes, spend }, lower));
     await counts(page, ".node.is-final", 0);
     await shot(page, "sim-agreed");
 
@@ -96,8 +107,8 @@ test("the story leaves a mesh to play with", async (t) => {
     await until(async () => !(await look(page)).slow);
     await button(page, "Restart").click();
     await button(page, "Heal the uplinks").click();
-    await counts(page, `${winners}.is-final`, 13);
-    await sees(page, "#agreement", "All 13 running nodes agree");
+    await counts(page, `${winners}.is-final`, judges({ nodes, spend }, lower) + 1);
+    await sees(page, "#agreement", "All 5 running full nodes agree");
     await shot(page, "sim-final");
 
     const wallet = await visit(page, nodes[loser].person);
@@ -114,8 +125,8 @@ test("the story leaves a mesh to play with", async (t) => {
   await t.test("it can be staged again, and fits a phone, right to left", async () => {
     const small = await rig.open(map, { ...PHONE, locale: "ar" });
     await small.locator("#spend button").tap();
-    await counts(small, ".node.side-a:not(.is-final)", 6);
-    await counts(small, ".node.side-b:not(.is-final)", 6);
+    await counts(small, ".node.is-final", 0);
+    await seesTheSplit(small);
     await shot(small, "sim-arabic");
   });
 

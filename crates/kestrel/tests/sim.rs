@@ -40,6 +40,7 @@ fn the_story_is_true() {
     for words in ["REJECTED (provisional): it lost", "REJECTED (final): the money", "12 of 12 devices hold proof"] {
         assert!(printed.contains(words), "{words}: {printed}");
     }
+    assert!(printed.contains("8 of the phones are light wallets"), "{printed}");
     assert_eq!(report["verdicts"]["unfunded"], 1);
 }
 
