@@ -143,6 +143,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             // Its verdict may have changed.
             self.progress.proved.remove(send);
             self.progress.needed.push(*send);
+            self.link_to_leaf(send, page.saturating_sub(self.bytes));
         }
         while self.bytes < page
             && self.read < MOST_READ
@@ -170,6 +171,19 @@ impl<'a, P: Prover> Builder<'a, P> {
             bases.push(base);
         }
         Evidence { roots: roots.into_values().collect(), bases, runs: self.runs.into_values().collect() }
+    }
+
+    /// For a send whose place is anchored and that no leaf lists: the blocks from there to the payer's head, if they fit.
+    /// Nothing else can show its fate to a payee who claimed it on a disk that she has lost.
+    fn link_to_leaf(&mut self, send: &BlockId, most: usize) {
+        let prover = self.prover;
+        if let Some(Body::Send { to, .. }) = prover.block(send).map(|block| block.body)
+            && let Some(payer) = prover.newest(&send.account).filter(|payer| payer.head.seq >= send.seq)
+            && prover.listed_at(&to, send).is_none()
+            && self.add_run(send.seq, &payer.head, most).is_ok()
+        {
+            self.add_base((send.account, payer.number), &[*send], 0);
+        }
     }
 
     /// Adds one send with its own account's past. Returns the sources that must be shown too.
