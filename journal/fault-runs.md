@@ -49,6 +49,18 @@ These failed on the way.
 `power-cuts-bulk` has run once, on two loopback hosts that were killed six times with SIGKILL, and held. That was before it
 drew its targets afresh at each start. No true power cut has been tried under this rule.
 
+## With light wallets
+The first runs of light wallets on real processes, by someone who had not written them. They used debug builds with optimisation,
+on a machine of 32 cores with a load of 55 to 130, while the fixes below were being made. These failed.
+
+| Run | What broke | What was done |
+|---|---|---|
+| `light`, seed 741181282; `light-chaos`, seed 1897375536 | A wallet's dump called a receive final with nothing moved. Its send was partly recovered, and not held. | The system was fixed, and both seeds held. A property test of that then found the same for a second receive, which was fixed too. |
+| `light-disks`, seed 510643700 | A wiped wallet claimed a send a second time, and so branded its owner a cheat. | The deterministic simulation had found it too. With that fix (`e0c30c3`) and the next, the seed held. |
+| `forgetful --full-nodes 2`, seed 196754258 | After a lost disk, payments that had long settled were `waiting` for ever. | The wallet now says that it does not know them, and the seed held. The check now tells the history's answers from the others when it asks whether a wallet has told of a payment. |
+| `light-disks`, seed 2474619238 | Neighbours gave a wiped wallet old payments back, which it could never judge, so the mesh did not settle. | It is now sent the payer's blocks since, up to about 400, and the seed held. Past that limit it is open. |
+| `returning-valley --full-nodes 3 --seconds 30`, seed 548758129 | The same, where a cheat's proof brings the old payment. It shows as `waiting` or `lost`, and provisional, though it was applied. The balance is right. | **This is open.** |
+
 # Under the first rule
 These runs had pruning, and a second fault driver, `bench/storm.py`. Both are gone: [one-fault-driver](one-fault-driver.md) says
 where each case went. Commit `aa378f8` has all that the commands below name.
