@@ -27,7 +27,7 @@ impl Drip {
     pub fn new(Member { network, identity }: &Member, sketch: Sketch) -> Self {
         let hash = |bytes: &[u8]| *blake3::hash(bytes).as_bytes().first_chunk::<16>().unwrap();
         let index = hash(&[0]).repeat(PIECES as usize);
-        let content = (PIECES, 1u32, hash(&index), sketch);
+        let content = (PIECES, 1u32, hash(&index), sketch, None::<u8>);
         let subject = network.subject(&hash(&postcard::to_stdvec(&content).unwrap()));
         let manifest = recode(&(content, &identity.enrolment, identity.key.sign(Domain::Bundle, &subject)));
         Self { manifest, index, began: None, sent: 0 }
