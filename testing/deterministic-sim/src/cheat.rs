@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::mint;
-use kestrel_lattice::{Address, Amount, Block, BlockId, BlsSignature, Body, Hash, Proof};
+use kestrel_lattice::{Address, Amount, Block, BlockId, BlsSignature, Body, Hash, Proof, PublicKey};
 use kestrel_node::Message;
 use kestrel_sync::{Peer, Run};
 use kestrel_wallet::Identity;
@@ -158,16 +158,25 @@ impl World {
     /// Hands over a whole branch under its last signature, so that the victim can vouch for no part of it, and leaves.
     fn visit(&mut self, victim: usize, head: BlockId) {
         trace!(self, "a cheat shows {head:?} to {}", self.hosts[victim].name);
-        let (peer, key) = (Peer(self.serial()), self.cheats[self.owner(&head)].identity.key.public());
+        let key = self.cheats[self.owner(&head)].identity.key.public();
         let (blocks, proof) = self.branch(&head);
         let Block { account, seq, prev, .. } = blocks[0];
         self.coverage.note_if(seq > 0, Event::MadeUpPast);
-        let bodies = blocks.into_iter().map(|block| block.body).collect();
-        let run = Run { account, seq, prev, bodies, proof: Some(proof) };
+        let bodies = blocks.iter().map(|block| block.body.clone()).collect();
+        let messages = match self.plan.is_light(victim) {
+            true => crate::light::hand_over(&self.cheats[self.owner(&head)].identity, head, &blocks, proof),
+            false => vec![Message::Keep(Run { account, seq, prev, bodies, proof: Some(proof) })],
+        };
+        self.drop_in(victim, key, &messages);
+    }
+
+    /// Links to a running host under this key, says these things, and soon leaves.
+    pub fn drop_in(&mut self, victim: usize, key: PublicKey, messages: &[Message]) {
+        let peer = Peer(self.serial());
         let process = self.hosts[victim].process();
         process.links.insert(peer, None);
         process.device.link_up(peer, key);
-        self.deliver(victim, peer, Message::Keep(run).encode(), None, Duration::ZERO);
+        messages.iter().for_each(|message| self.deliver(victim, peer, message.encode(), None, Duration::ZERO));
         let stay = self.random.millis(1..=3000);
         self.part(victim, peer, stay);
     }

@@ -116,6 +116,15 @@ kinds! {
     Unsigned: "checkpoints taken under a later one's signature",
     Posting: "postings",
     Recomputed: "comparisons with the plain rule",
+    Replayed: "replays of old evidence to a light wallet",
+    LightPayment: "payments signed by light wallets",
+    LightClaim: "receives signed by light wallets",
+    LightReceipt: "receipts given by light wallets",
+    LightCutOff: "payments signed by light wallets with no path to a full node",
+    LightFar: "payments signed three or more links from a full node",
+    LightFinal: "payments that became final in a light wallet's history",
+    LightRejected: "those of them that were rejected",
+    LightCompacted: "compactions in which a light wallet let blocks go",
     Outlived: "saved payments settled after the payer's disk lost them",
 }
 

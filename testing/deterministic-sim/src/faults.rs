@@ -40,6 +40,11 @@ impl World {
     pub fn heal(&mut self) -> Checked {
         trace!(self, "THE FAULT PHASE ENDS");
         self.is_healed = true;
+        // A light wallet with no room to carry one account's chain cannot be a relay.
+        self.plan.config.light_carried_bytes = self.plan.config.light_carried_bytes.max(40_000);
+        for process in self.hosts.iter_mut().filter_map(|host| host.process.as_mut()) {
+            process.device.set_config(self.plan.config);
+        }
         for edge in 0..self.edges.len() {
             if self.edges[edge].is_damaged {
                 self.hang_up(edge);

@@ -31,6 +31,10 @@ pub struct Host {
     pub durable: BTreeSet<Hash>,
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
+    /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
+    pub duties: BTreeSet<BlockId>,
+    /// For a light wallet, the blocks that it has signed since its disk was last damaged.
+    pub signed_on_disk: BTreeSet<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -69,6 +73,8 @@ impl Host {
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
+            duties: BTreeSet::new(),
+            signed_on_disk: BTreeSet::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -110,6 +116,9 @@ impl World {
         }
         let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
         let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.random.bytes());
+        let opened = opened.and_then(|mut device| {
+            self.plan.is_light(host).then(|| device.become_light(self.random.bytes())).transpose().map(|_| device)
+        });
         if disk.has_failed() {
             self.coverage.note(Event::CrashInRecovery);
             return self.crash(host);

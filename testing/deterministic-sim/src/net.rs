@@ -129,6 +129,7 @@ impl World {
         path_of(message).into_iter().for_each(|path| self.coverage.note(path));
         ensure!(self.coverage.count(Event::Message) < CHATTER, "the devices will not stop talking");
         self.check_message(from, message)?;
+        self.overhear(from, message);
         let Some(&Some(index)) = self.hosts[from].process().links.get(&peer) else { return Ok(()) };
 
         let edge = &mut self.edges[index];
@@ -138,8 +139,9 @@ impl World {
         let is_cut = is_faulty && edge.cuts[side] > 0;
         let is_lost = !is_cut && is_faulty && self.random.percent(self.plan.loss);
         let is_dropped = edge.link != Some(peer) || (is_cut || is_lost) && !self.plan.has_reliable_links;
+        let described = || crate::light::describe(&self.fixture.network, message);
         let fate = if is_dropped { " (lost)" } else { "" };
-        trace!(self, "  {} > {}{fate}: {:.300}", self.hosts[from].name, self.hosts[to].name, format!("{message:?}"));
+        trace!(self, "  {} > {}{fate}: {}", self.hosts[from].name, self.hosts[to].name, described());
         self.coverage.note_if(is_lost && is_dropped, Event::Dropped);
         if is_dropped {
             edge.is_damaged |= edge.link == Some(peer);

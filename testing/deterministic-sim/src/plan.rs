@@ -8,11 +8,13 @@ use kestrel_sync::Config;
 use crate::faults::FAULTS;
 use crate::random::Random;
 
-/// Hosts are numbered: wallets (gateways first), then ledgers, then the forger if there is one.
+/// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one.
 #[derive(Debug)]
 pub struct Plan {
     pub wallets: usize,
     pub gateways: usize,
+    /// The other wallets are full nodes, and have paths to each other that pass through none of these.
+    pub light_wallets: usize,
     pub ledgers: usize,
     pub has_forger: bool,
     pub cheats: usize,
@@ -26,6 +28,7 @@ pub struct Plan {
     pub bursts: u64,
     pub cheatings: u64,
     pub attacks: u64,
+    pub replays: u64,
     pub has_long_branch: bool,
     pub cheats_guess_salts: bool,
     pub faults: u64,
@@ -47,6 +50,7 @@ impl Plan {
         let mut plan = Self {
             wallets,
             gateways: 1 + random.below(wallets.min(3)),
+            light_wallets: 0,
             ledgers: 1 + usize::from(random.percent(25)),
             has_forger: random.percent(25),
             cheats,
@@ -86,6 +90,7 @@ impl Plan {
             bursts: random.within(4..=20),
             cheatings: cheats as u64 * random.skewed(0..=5),
             attacks: cheats as u64 * random.within(0..=3),
+            replays: 0,
             has_long_branch: cheats > 0 && random.below(70) == 0,
             cheats_guess_salts: random.percent(50),
             faults: random.within(2..=24),
@@ -110,6 +115,30 @@ impl Plan {
         }
         plan.link(random);
         plan
+    }
+
+    /// In some seeds, turns the last wallets into light ones. `random` is a stream of its own, so that the other seeds
+    /// tell the same stories as they would with no light wallets in the simulation.
+    pub fn with_light_wallets(mut self, random: &mut Random) -> Self {
+        if self.wallets > self.gateways && !self.has_long_branch && random.percent(50) {
+            let most = self.wallets - self.gateways;
+            self.light_wallets = most - random.skewed(0..=most as u64 - 1) as usize;
+            self.replays = random.sometimes(1..=12);
+            if random.percent(60) {
+                self.config.light_slack_bytes = random.skewed(2000..=40_000) as usize;
+                self.config.light_carried_bytes = random.sometimes(1000..=20_000) as usize;
+            }
+        }
+        self
+    }
+
+    pub fn is_light(&self, host: usize) -> bool {
+        (self.wallets - self.light_wallets..self.wallets).contains(&host)
+    }
+
+    /// The honest hosts that hold every block.
+    pub fn full_nodes(&self) -> impl DoubleEndedIterator<Item = usize> + Clone {
+        (0..self.honest()).filter(|host| !self.is_light(*host))
     }
 
     /// How many hosts follow the protocol.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
+use kestrel_proof::Evidence;
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
@@ -34,6 +35,8 @@ pub struct World {
     pub replicas: Replicas,
     /// The gateway whose checkpoints the last restore of a backup relied on.
     pub last_copy: Option<usize>,
+    /// All the evidence that has been sent on light links.
+    pub overheard: Vec<Evidence>,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -45,11 +48,12 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut random);
+        let plan = Plan::draw(&mut random).with_light_wallets(&mut Random::new(!seed));
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
                 _ if index < plan.gateways => ("gateway", resident(1 + index as u64)),
+                _ if plan.is_light(index) => ("light", resident(1 + index as u64)),
                 _ if index < plan.wallets => ("phone", resident(1 + index as u64)),
                 _ if index < plan.honest() => ("ledger", Identity { key: fixture.ledger.clone(), enrolment: None }),
                 _ => ("forger", resident(1 + index as u64)),
@@ -65,6 +69,7 @@ impl World {
             now: Duration::ZERO,
             is_healed: false,
             last_copy: None,
+            overheard: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
@@ -81,6 +86,7 @@ impl World {
         trace!(self, "{:?}", self.plan);
         self.hosts.iter().for_each(|host| trace!(self, "{} is {:?}", host.name, host.address));
         self.cheats.iter().for_each(|cheat| trace!(self, "a cheat is {:?}", cheat.address));
+        self.oracle.has_light_wallets = self.plan.light_wallets > 0;
         self.hand_out_money();
         for host in 0..self.hosts.len() {
             let delay = self.random.millis(0..=500);
@@ -93,6 +99,7 @@ impl World {
         self.scatter(self.plan.has_long_branch.into(), Self::long_branch);
         self.scatter(self.plan.faults, Self::fault);
         self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
+        self.scatter(self.plan.replays, Self::replay_evidence);
         self.after(self.plan.fault_phase, Self::heal);
         while let Some(((at, _), event)) = self.events.pop_first() {
             self.now = at;
@@ -123,7 +130,7 @@ impl World {
         }
     }
 
-    /// The history before the fault phase: the agency pays everybody. At least two hosts have it.
+    /// The history before the fault phase: the agency pays everybody. At least two full nodes have it.
     fn hand_out_money(&mut self) {
         let wallets = self.hosts[..self.plan.wallets].iter().map(|host| host.identity.clone());
         let agency = Identity { key: self.fixture.key(0), enrolment: Some(self.fixture.enrolment(0)) };
@@ -145,9 +152,13 @@ impl World {
             sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
         }
         let witness = 1 + self.random.below(self.plan.honest() - 1);
+        let witness = if self.plan.is_light(witness) { self.plan.wallets } else { witness };
         for (index, host) in self.hosts.iter_mut().enumerate() {
             if index == 0 || index == witness || self.random.percent(80) {
-                host.provision(&self.fixture.network, &history);
+                match self.plan.is_light(index) {
+                    true => host.provision_light(&self.fixture.network, &history),
+                    false => host.provision(&self.fixture.network, &history),
+                }
             } else {
                 // It starts empty, and so has forgotten what was signed in its name.
                 host.forgotten.extend(history.iter().map(|(id, ..)| id.hash));

@@ -36,7 +36,8 @@ impl Oracle {
         let (mut queue, mut seen) = (vec![*id], BTreeSet::new());
         while let Some(past) = queue.pop() {
             let is_forked = self.exposed.contains(&past) && self.exposed.range(super::place(&past)).nth(1).is_some();
-            if is_forked || self.forced.contains(&past) || self.may_flip.contains(&past) {
+            let is_misleading = self.has_light_wallets && self.is_second_receive(&past);
+            if is_forked || is_misleading || self.forced.contains(&past) || self.may_flip.contains(&past) {
                 self.may_flip.insert(*id);
                 return true;
             }
@@ -45,6 +46,11 @@ impl Oracle {
             }
         }
         false
+    }
+
+    fn is_second_receive(&self, id: &BlockId) -> bool {
+        let mut sources = self.chain(id).map(|(_, block)| block.source_id());
+        sources.next().flatten().is_some_and(|source| sources.any(|earlier| earlier == Some(source)))
     }
 }
 

@@ -8,6 +8,7 @@ use kestrel_node::Message;
 use kestrel_store::{Log, MemoryDisk, WalletLog};
 use kestrel_wallet::LogEntry;
 
+use crate::host::Host;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -16,9 +17,19 @@ impl World {
         if let Message::Receipt(receipt) = message
             && host < self.plan.honest()
         {
+            if self.plan.is_light(host) {
+                self.coverage.note(Event::LightReceipt);
+                // Its duty ends once the ledger has the block, which may be so already.
+                if self.oracle.is_anchored(&receipt.id) {
+                    return Ok(());
+                }
+                self.hosts[host].duties.insert(receipt.id);
+                // It may have let go of what it once carried.
+                self.hosts[host].durable.clear();
+            }
             let holds = self.holds_chain(host, &receipt.id, false);
             ensure!(holds, "{} gave a receipt for {:?} before it was durable", self.hosts[host].name, receipt.id);
-            let is_provable = self.oracle.is_provable(self.hosts[host].process().device.lattice(), &receipt.id);
+            let is_provable = self.can_prove(host, &receipt.id);
             ensure!(
                 is_provable,
                 "{} gave a receipt for {:?}, and could not pass it on",
@@ -70,6 +81,9 @@ impl World {
     /// Does something to a stopped host's disk that must not cost it anything durable.
     pub fn survives(&mut self, host: usize, crash: impl FnOnce(&mut Self)) -> Checked {
         let mut promised = std::mem::take(&mut self.hosts[host].durable);
+        if self.plan.is_light(host) {
+            promised = self.unsettled_duties(host).map(|id| id.hash).collect();
+        }
         promised.extend(self.recoverable(host));
         crash(self);
         self.hosts[host].durable = self.recoverable(host);
@@ -85,7 +99,12 @@ impl World {
         self.hosts[host].durable = self.recoverable(host);
         let lost: Vec<Hash> = before.difference(&self.hosts[host].durable).copied().collect();
         self.oracle.losses += u32::from(!lost.is_empty());
-        self.hosts[host].forgotten.extend(lost);
+        self.hosts[host].signed_on_disk.clear();
+        let witnessed = self.witnessed_on_disk(host);
+        let Host { forgotten, duties, durable, address, .. } = &mut self.hosts[host];
+        forgotten.extend(lost);
+        duties.retain(|duty| duty.account == *address || witnessed.contains(duty));
+        duties.retain(|duty| self.oracle.chain(duty).all(|(id, _)| durable.contains(&id.hash)));
     }
 
     /// What a host's disk holds, synced or not.
@@ -104,7 +123,7 @@ impl World {
         chain.len() == head.seq as usize + 1 && chain.iter().all(holds)
     }
 
-    fn is_durable(&mut self, host: usize, hash: &Hash) -> bool {
+    pub(super) fn is_durable(&mut self, host: usize, hash: &Hash) -> bool {
         if !self.hosts[host].durable.contains(hash) {
             let found = self.recoverable(host);
             self.hosts[host].durable.extend(found);
@@ -120,7 +139,8 @@ impl World {
     fn blocks_on(&self, mut disk: MemoryDisk, host: usize) -> BTreeSet<Hash> {
         let (network, owner) = (&self.fixture.network, &self.hosts[host].address);
         disk.set_fuse(None);
-        let mut blocks = stored_on(disk.clone());
+        let mut blocks =
+            if self.plan.is_light(host) { self.in_light_log(disk.clone(), host) } else { stored_on(disk.clone()) };
         for note in WalletLog::open(&mut disk, owner).map(|(_, notes)| notes).unwrap_or_default() {
             if let LogEntry::Signed { block, .. } = note {
                 blocks.insert(network.id(&block).hash);
@@ -131,7 +151,7 @@ impl World {
 }
 
 /// A copy of a disk, as it would be if the power failed now.
-fn synced(disk: &MemoryDisk) -> MemoryDisk {
+pub(super) fn synced(disk: &MemoryDisk) -> MemoryDisk {
     let disk = disk.copy();
     disk.tamper(|_, bytes, synced| bytes.truncate(synced));
     disk

@@ -34,8 +34,9 @@ struct Liveness {
 
 impl World {
     pub fn expect_agreement(&mut self) {
-        let survivors = (0..self.plan.honest()).flat_map(|host| self.on_disk(host)).collect();
-        self.oracle.stored = (0..self.plan.honest()).flat_map(|host| self.in_store(host)).collect();
+        let duties = (0..self.plan.wallets).flat_map(|host| self.unsettled_duties(host)).map(|id| id.hash);
+        let survivors = self.plan.full_nodes().flat_map(|host| self.on_disk(host)).chain(duties).collect();
+        self.oracle.stored = self.plan.full_nodes().flat_map(|host| self.in_store(host)).collect();
         for host in 0..self.plan.wallets {
             self.on(host, Duration::ZERO, move |world| world.pay_when_ready(host));
         }
@@ -87,7 +88,8 @@ impl World {
     fn restart_forgetful(&mut self, liveness: &mut Liveness) -> Checked {
         for host in 0..self.plan.wallets {
             let (owner, process) = (self.hosts[host].address, self.hosts[host].process.as_ref().expect("all are up"));
-            let is_gone = |id: &BlockId| id.account == owner && process.observed.get(id).is_none();
+            let observed = if self.plan.is_light(host) { self.observed_at_ledger() } else { &process.observed };
+            let is_gone = |id: &BlockId| id.account == owner && observed.get(id).is_none();
             let is_waiting = !process.device.may_sign() && self.oracle.blocks.keys().any(is_gone);
             if is_waiting && self.losses() >= 2 && liveness.restarted.insert(host) {
                 let on_disk = self.on_disk(host);
@@ -106,7 +108,7 @@ impl World {
         Ok(())
     }
 
-    fn observed_at_ledger(&self) -> &Observed {
+    pub(super) fn observed_at_ledger(&self) -> &Observed {
         &self.hosts[self.plan.wallets].process.as_ref().expect("all are up").observed
     }
 
@@ -121,16 +123,19 @@ impl World {
                 Some(format!("{name} ({}, {proof})", lattice.status(at).verdict))
             });
             let held: Vec<String> = held.collect();
-            if (1..self.plan.honest()).contains(&held.len()) {
+            if (1..self.plan.full_nodes().count()).contains(&held.len()) {
                 trace!(self, "{id:?} is held only by {}", held.join(", "));
             }
         }
     }
 
-    /// Fails until every device holds all that outlived the fault phase, and the same verdicts.
+    /// Fails until every full node holds all that outlived the fault phase, and the same verdicts.
     fn is_agreed(&self, survivors: &BTreeSet<Hash>) -> Checked {
-        let processes =
-            self.hosts[..self.plan.honest()].iter().map(|host| (host, host.process.as_ref().expect("all are up")));
+        let processes = self
+            .plan
+            .full_nodes()
+            .map(|host| &self.hosts[host])
+            .map(|host| (host, host.process.as_ref().expect("all are up")));
         let (_, ledger) = processes.clone().next_back().expect("there is a ledger");
         for (host, process) in processes {
             let (name, lattice) = (&host.name, process.device.lattice());
@@ -162,7 +167,12 @@ impl World {
         for Host { name, process, .. } in &self.hosts[..self.plan.honest()] {
             ensure!(process.as_ref().is_some_and(|process| process.device.is_caught_up()), "{name} has not caught up");
         }
-        for host in (0..self.plan.wallets).filter(|host| !stranded.contains(host)).map(|host| &self.hosts[host]) {
+        for host in (0..self.plan.wallets).filter(|host| !stranded.contains(host)) {
+            if self.plan.is_light(host) {
+                self.is_light_wallet_done(host)?;
+                continue;
+            }
+            let host = &self.hosts[host];
             let process = host.process.as_ref().expect("all are up");
             let (name, device, lattice) = (&host.name, &process.device, process.device.lattice());
             let mut own = process.observed.index.keys().filter(|id| id.account == host.address);

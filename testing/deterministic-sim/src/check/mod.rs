@@ -3,6 +3,7 @@
 mod bounces;
 mod cheating;
 mod durable;
+mod light;
 mod liveness;
 mod policy;
 mod postings;
@@ -15,7 +16,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
+use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
 use kestrel_sync::Peer;
 pub use policy::View;
 
@@ -56,6 +57,10 @@ pub struct Oracle {
     opinions: BTreeMap<(u128, u64), blake3::Hash>,
     /// What the logs of honest hosts held when the fault phase ended.
     stored: BTreeSet<Hash>,
+    /// Each light wallet's settled balance at each checkpoint, by the full nodes.
+    settled: BTreeMap<(u64, Address), u64>,
+    /// Whether a second receive may have misled somebody. A full node always sees through one.
+    pub has_light_wallets: bool,
     /// How many times a disk has lost what was durable.
     losses: u32,
 }
@@ -82,6 +87,8 @@ pub struct Observed {
     pub answers: Vec<BlockId>,
     /// Its wallet has been ready to pay since the fault phase ended.
     pub has_resumed: bool,
+    /// A light wallet has this in place of `held`.
+    light: light::Shown,
 }
 
 struct Held {
@@ -194,10 +201,15 @@ impl Oracle {
         self.anchors.contains_key(id)
     }
 
+    /// Whether a checkpoint has anchored a rival of this block, or of one before it.
+    fn is_dead(&self, id: &BlockId) -> bool {
+        let past = self.chain(id).filter_map(|(_, block)| block.prev_id());
+        past.chain([*id]).any(|id| self.anchors.range(place(&id)).any(|(anchor, _)| *anchor != id))
+    }
+
     /// Whether a send was rejected for the sake of a rival that no checkpoint anchors yet. No backup can keep that.
     pub fn relies_on_unanchored_rival(&self) -> bool {
-        let is_dead = |id: &BlockId| self.anchors.range(place(id)).any(|(anchor, _)| anchor != id);
-        self.written_off.iter().any(|loser| !self.chain(loser).any(|(id, _)| is_dead(id)))
+        self.written_off.iter().any(|loser| !self.is_dead(loser))
     }
 
     /// The last checkpoint that any device has held.
@@ -226,9 +238,14 @@ impl World {
         if host >= self.plan.honest() {
             return Ok(());
         }
-        self.check_new_blocks(host)?;
-        self.check_checkpoints(host)?;
-        self.check_verdicts(host)?;
+        if self.plan.is_light(host) {
+            self.check_light_wallet(host)?;
+        } else {
+            self.check_new_blocks(host)?;
+            self.check_checkpoints(host)?;
+            self.check_verdicts(host)?;
+            self.note_settled(host);
+        }
         for id in std::mem::take(&mut self.hosts[host].process().observed.answers) {
             if self.hosts[host].process().device.is_saved(&id) == Some(true) {
                 self.check_saved(host, &id)?;
