@@ -234,6 +234,7 @@ impl Owner {
         self.revision += 1;
         self.entries.insert(send, entry);
         if entry.closed_at.is_none() {
+            self.closed.remove(&entry.number);
             self.open.insert(send);
             return;
         }
@@ -291,6 +292,10 @@ impl Owner {
             });
         }
 
+        // Her claim of one that is closed may have been on a branch that lost.
+        let unclaimed = leaf.iter().flat_map(|proof| proof.leaf.unclaimed.items()).map(|item| item.send);
+        self.open.extend(unclaimed.filter(|send| self.entries.contains_key(send)));
+
         let reviewed =
             self.open_entries().map(|(send, old)| (*send, self.reviewed(held, send, *old, claims.get(send))));
         let changed: Vec<_> = reviewed.filter(|(send, entry)| self.entries[send] != *entry).collect();
@@ -309,6 +314,9 @@ impl Owner {
         let payment = old.payment.or_else(|| held.payment(&self.address, send));
         let is_incoming = payment.is_none_or(|payment| payment.to == self.address);
         let claim = claim.copied().or(old.claim.filter(|claim| held.judge(claim).verdict != Verdict::Lost));
+        // A leaf that covers the claim's place, and still lists the send, shows that something else has that place.
+        let is_listed = |leaf: &Leaf| matches!(leaf.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_));
+        let claim = claim.filter(|claim| leaf.is_none_or(|it| it.leaf.head.seq < claim.seq || !is_listed(&it.leaf)));
         let judgement = match payment {
             _ if old.judgement.is_final => old.judgement,
             Some(_) if is_incoming && claim.is_none() => held.judge_unclaimed(send, self.is_fresh(held, send)),
