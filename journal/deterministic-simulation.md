@@ -68,6 +68,39 @@ on six threads of a very busy machine. So did 3,000 (from 300,000) on d6ad5e9.
 | 24 | **A loser won again at the ledger.** A process that learned a checkpoint from a gateway never read that entry's evidence. | about 1 in 4,000 |
 | 25 | A bundle with an aggregate signature that nobody could repair kept the job permit, and its duplicate waited behind it. The phone counted no more checkpoints. Only that seed has tested the fix. | seen once |
 
+## Light wallets
+In about a third of the seeds, the last wallets of the mesh are light. They lie up to seven links from a full node, and meet the
+same faults, partitions and cheats. The full nodes always have paths of their own to each other. In most of those seeds the light
+log is compacted after every few kilobytes, often keeping nothing that is only carried. When the faults end, each wallet gets room
+to carry 40 KB, since one with none cannot be a relay. An eavesdropper also replays evidence that was sent earlier on any link.
+
+| After every flush (`check/light.rs`) | Promise |
+|---|---|
+| A receipt, and a new block with the send that it claims, would survive a power cut. Nothing signed or witnessed is let go before a checkpoint decides it. | 1, 3 |
+| It holds only what was signed. It never signs a second receive or pays one key twice, and forks only if a fault took the rival and no peer had shown it. | 3 |
+| A final verdict and amount are the ledger's, and are not taken back. The settled balance is the one that the leaf's checkpoint left. | 2, 4, 5 |
+| A decided verdict changes, or differs from another device's, only with a fork, a second receive or a forced send in its past. | 6 |
+| The balance is no more than the signed amounts give. | 7 |
+
+In the end each wallet's chain, both balances and history must be the ledger's, with everything saved and claimed. There are two excuses.
+The history need not have what a lost disk took, and may lack the amount of a payment that was claimed before the disk was damaged.
+
+The first 2,000 seeds had 43 failures. None of the seeds that were run has shown a wrong final verdict, or money from nothing.
+
+| | What went wrong | Found by |
+|---|---|---|
+| 26 | **One key paid twice.** After a lost disk, a wallet behind another light wallet got only its leaf back, and not the payments below it. | 1 of 2,000 |
+| 27 | **A second receive.** Two leaves with unseen blocks between them counted as one remembered chain. | reading, for bug 26 |
+| 28 | **A full node forked**, though a light wallet had shown it its own later blocks. It dropped them for want of those before. | 4 of 2,000 |
+| 29 | **Money was never claimed**, if the first claim was on a branch that lost below a leaf. | 1 of 1,000 |
+| 30 | **A witness let a loser go** that no full node had, because one had taken the winner. | 1 of 1,000 |
+| 31 | Blocks never reached the ledger. A relay had compacted them away, or held a block without its past and so seemed to have it all, or a losing branch was sent without its first block. | about 1 in 100 |
+| 32 | A rejected payment was asked for once, and never became final in the history. | about 1 in 200 |
+| 33 | A full node that swallowed blocks, or never answered, stopped the wallets nearest to it. They now turn to the others after 30 to 60 s. | 3 of 2,000 |
+| 34 | A full disk dropped a greeting or a receipt for good. A known loser found no light witness. A payment that a full node could not take yet was not sent again. | about 1 in 500 |
+| 35 | A position was overtaken by an older one in another lane. Echoes of heads circled between two wallets for ever. | 1 of 1,500; seen in traces |
+| 36 | A verdict went back to `waiting` with no cheat, when a leaf hid it or a compaction dropped its proof. | 2 of 1,000 |
+
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
 that is in `crates/`. All go into one build, each behind a switch, so the 29 take about five minutes. A seed counts only if it
