@@ -110,6 +110,9 @@ At 742a2e6 each of them was caught, 25 within the first 200 seeds. Three change 
 that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at seed 5,133. Read what each failure says: a
 switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
 
+Three more are in the light wallets: a receipt before its sync, a compaction that drops a duty, and a rejection taken for applied.
+Seed 9 caught each. A fourth, for bug 26, got away for the 649 seeds that it ran, and was not kept.
+
 ## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
 receipt for a block that cannot be passed on...", and 70,000 on "Judge what a peer knew when it was asked...". Four
@@ -174,6 +177,9 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 ## Still open
 - **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
   chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
+- **Light wallets** still fail about one fresh seed in 1,000. In the last such sweep, one payment was never claimed, and one verdict
+  went back to `waiting` with no cheat. Neither was traced.
+- A lying full node can hide incoming payments from the light wallets that have it for their nearest.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
 - Not simulated: a ledger's equivocation and its new key, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods, and the length of a wallet's wait after its start, which
