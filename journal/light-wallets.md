@@ -72,6 +72,21 @@ long one comes in pages.
 
 The two full nodes took 549 s to agree in that run, one of them while it served the wallets.
 
+That run was the kindest. In a smaller economy a larger share of the payers are stalls, and where people are poor every payment rests
+on many others. These are three seeds each on a quiet machine at `086c94e`, as the range of the medians and then of the p90s.
+
+| | `halves` at 20% | `halves` at 10%, with grants of 50.00 |
+|---|---|---|
+| Seconds to join | 12.7; 13.4-13.9 | 12.7-13.1; **over 60** |
+| KB to join | 27-53; 758-1,223 | **311-704**; 1,589-1,649 |
+| Seconds to `applied`, with two wallets alone | 0.7-1.0; **4.0-4.6** | **2.0-3.4; over 20** |
+| Seconds until a loser shows | 6.9-7.8; 8.3-10.2 | 7.5-8.5; 10.1-26.4, and **one or more never in two runs** |
+| MB of heap | 7-9; 16-**21** | 11-12; **22-23** |
+
+The bottleneck is the size of the evidence: 1.6 MB is 80 s of the link. Evidence travels as plain blocks of about 60 bytes and a
+base of 1.1 KB for each account, where a bundle needs about 2 bytes a block. A wallet also proves its whole provisional balance
+before it signs. Neither has been worked on yet.
+
 ## What went wrong
 - We guessed that the median would be the hard figure. It was met at once, and all the trouble was in the busiest stalls, who are
   also the likeliest to be drawn as a payer's source.

@@ -37,11 +37,13 @@ Whether a receive is a repeat depends only on its own chain. So the index from s
 `cargo test --release -p kestrel-store --features folder --test flips -- --ignored --nocapture`. One double spend with 10,000
 dependents among five million blocks. The times are to reject them, to change only the amounts recovered, and to restore them.
 
-| Shape | Blocks visited | On a machine at load 20 |
+| Shape | Blocks visited | Worst of three runs on a quiet machine, at `70a2006` |
 |---|---|---|
-| chain | 50,007 | 13.3, 9.2 and 7.4 ms |
-| fan-out | 50,007 | 11.0, 2.6 and 6.5 ms |
-| merchant with 100,000 blocks | 230,007 | **44, 40 and 39 ms** |
+| chain | 50,007 | 10.0, 8.1 and 5.3 ms |
+| fan-out | 50,007 | 8.5, 1.4 and 5.6 ms |
+| merchant with 100,000 blocks (two runs) | 230,007 | **24.3, 23.0 and 22.2 ms** |
+
+The merchant misses the aim of 20 ms, because her whole provisional chain is replayed from the first receive that changed.
 
 ## What went wrong
 - The property test failed at its 2,426th case: a receive named the very rival that displaced it. The claim was moved to the new
@@ -53,6 +55,7 @@ dependents among five million blocks. The times are to reject them, to change on
   of their own, by whole address.
 
 ## Holes in the rule
-Both are in [promises.md](../docs/promises.md#where-promise-7-stops), and both come from forcing. Money that arrives after a forced send
+Two are in [promises.md](../docs/promises.md#where-promise-7-stops), and [the second audit](second-audit.md) found a third. All but
+one come from forcing. Money that arrives after a forced send
 goes to the payer, and not to the payee whom that send left short. Passing late money on to the payees of forced sends would close
 them, at the price of a `moved` that changes after it is final.
