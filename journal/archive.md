@@ -92,11 +92,16 @@ So **the start after a crash misses its limit.** Most of it is the replay of 1.3
 | Read 4 million archived blocks in order, as a dump does | 6.2 µs each |
 | Serve a peer that is a month behind its first 1,048,592 blocks, which it verified and settled | 3.46 MB, after 0.42 MB to reconcile |
 
-That bundle kept the node busy for 40 s, and **one step of its reconciliation held the node for 10.7 s.** We believe that
-is recomputing an old hash for each of 400,000 accounts, but have not profiled it. Copying went in slices of at most 0.14 s, and the
+That bundle kept the node busy for 40 s, and **one step of its reconciliation held the node for 10.7 s.** Copying went in slices of at most 0.14 s, and the
 bundle's sketch took 2.6 s in one. The whole month would take over a hundred such bundles, and we did not send them all.
 With 100,000 accounts and 12 million blocks, four in a row each took 7 to 10 s, with steps of up to 2.1 s, and an old fork
 and a second claim of an old send were judged in 66 µs.
+
+We took that long step for the recomputing of old hashes, but a profile with 80,000 accounts gave those only 7% of a
+reconciliation. Half was walking back from every sixteenth winner, up to 15 reads for each account, which three steps each did:
+to find the base, to filter the suspects, and to confirm. Now a base that is only the `open` needs no walk, and the confirmation
+reuses the filter's fingerprints. **The filter's walk remains, in one step, so the longest step is not much shorter.** It was three
+quarters as long as the confirmation, by the profile. It needs slices, and the month was not run again.
 
 ## What went wrong
 - We reckoned a settled block at 22 bytes, and worried about the disk. It is 20, and it was the writes that had no room.

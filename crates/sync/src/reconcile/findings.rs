@@ -17,8 +17,8 @@ pub(super) struct Findings {
     /// A bit for each block: the peer is missing it, or it is deferred.
     unshared: Vec<u64>,
     /// For each slot whose missing blocks are too old to list, and so have no bits: how many of its blocks the peer
-    /// has.
-    far_behind: BTreeMap<usize, u32>,
+    /// has, and their fingerprint if that is known. Finding it takes up to 15 reads from the archive.
+    far_behind: BTreeMap<usize, (u32, Option<u64>)>,
     pub deferred: BTreeSet<Ref>,
     /// The prefixes of accounts that only the peer has.
     pub peer_only: Vec<u64>,
@@ -41,9 +41,14 @@ impl Findings {
     /// The peer is missing all of a slot's blocks from this sequence number on, and no others.
     pub fn unshare_from(&mut self, lattice: &Lattice<impl BlockStore>, view: &View, slot: usize, seq: u32) {
         match view.chain(lattice, slot) {
-            Some(chain) if seq < chain.archived() => _ = self.far_behind.insert(slot, seq),
+            Some(chain) if seq < chain.archived() => _ = self.far_behind.insert(slot, (seq, None)),
             _ => self.unshare(view.blocks_from(lattice, slot, seq).map(|(_, at)| at)),
         }
+    }
+
+    /// Notes the fingerprint of the blocks that [`Findings::unshare_from`] has left shared.
+    pub fn note_shared(&mut self, slot: usize, fingerprint: u64) {
+        self.far_behind.entry(slot).and_modify(|(_, known)| *known = Some(fingerprint));
     }
 
     pub fn is_unshared(&self, at: Ref) -> bool {
@@ -53,9 +58,9 @@ impl Findings {
     /// What we believe that both ends hold, and the outcome if the peer believes the same.
     pub fn conclude(mut self, lattice: &Lattice<impl BlockStore>, view: &View, peer: &Hello) -> (Confirm, Outcome) {
         let unshared: u32 = self.unshared.iter().map(|word| word.count_ones()).sum();
-        let unlisted: u32 = self.far_behind.iter().map(|(slot, seq)| view.height(lattice, *slot) - seq).sum();
+        let unlisted: u32 = self.far_behind.iter().map(|(slot, (seq, _))| view.height(lattice, *slot) - seq).sum();
         let shared = |slot| match self.far_behind.get(&slot) {
-            Some(height) => view.below(lattice, slot, *height),
+            Some((height, known)) => known.unwrap_or_else(|| view.below(lattice, slot, *height)),
             None => view.part(lattice, slot, |at| !self.is_unshared(at)).fingerprint,
         };
         let confirm = Confirm {
@@ -81,7 +86,7 @@ impl Findings {
 
     fn next_checkpoints(&self, lattice: &Lattice<impl BlockStore>, view: &View, none: &MissingSet) -> MissingSet {
         let mut heights = vec![u32::MAX; lattice.store().addresses() as usize];
-        for (slot, height) in &self.far_behind {
+        for (slot, (height, _)) in &self.far_behind {
             view.accounts(lattice, *slot).for_each(|Acct(account)| heights[account as usize] = *height);
         }
         let is_missing = |at, fields: &Fields| self.is_unshared(at) || fields.seq >= heights[fields.account.0 as usize];

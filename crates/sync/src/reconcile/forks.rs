@@ -49,6 +49,8 @@ pub(super) struct Suspect {
 pub(super) struct Search {
     findings: Findings,
     suspects: Vec<Suspect>,
+    /// Each suspect's fingerprint below the common height, if the filter has needed them.
+    fingerprints: Vec<u64>,
     trees: Vec<Tree>,
     /// How many steps we have written.
     pub steps: u32,
@@ -85,16 +87,19 @@ enum Summary {
 
 impl Search {
     pub fn new((findings, suspects): (Findings, Vec<Suspect>)) -> Self {
-        Self { findings, suspects, trees: Vec::new(), steps: 0 }
+        Self { findings, suspects, fingerprints: Vec::new(), trees: Vec::new(), steps: 0 }
     }
 
     /// An IBLT of what each suspect has below the common height, if that is cheaper than ranges.
-    pub fn filter(&self, lattice: &Lattice<impl BlockStore>, view: &View) -> Option<Iblt> {
+    pub fn filter(&mut self, lattice: &Lattice<impl BlockStore>, view: &View) -> Option<Iblt> {
         let in_doubt =
             self.suspects.iter().map(|suspect| u64::from(suspect.common.saturating_sub(suspect.base_height)));
-        let item = |suspect: &Suspect| (view.prefix(suspect.slot), view.below(lattice, suspect.slot, suspect.common));
-        (self.suspects.len() > FEW_SUSPECTS || in_doubt.sum::<u64>() > FEW_IN_DOUBT)
-            .then(|| Iblt::new(view.salt(), self.suspects.iter().map(item).collect(), 64))
+        if self.suspects.len() <= FEW_SUSPECTS && in_doubt.sum::<u64>() <= FEW_IN_DOUBT {
+            return None;
+        }
+        self.fingerprints = self.suspects.iter().map(|it| view.below(lattice, it.slot, it.common)).collect();
+        let prefixes = self.suspects.iter().map(|suspect| view.prefix(suspect.slot));
+        Some(Iblt::new(view.salt(), prefixes.zip(self.fingerprints.iter().copied()).collect(), 64))
     }
 
     /// If many of the suspects are forked, the filter costs more than it saves.
@@ -109,8 +114,8 @@ impl Search {
         view: &View,
         filtered: Option<Found>,
     ) -> Result<Self, Error> {
-        let mut archived = 0;
-        for suspect in std::mem::take(&mut self.suspects) {
+        let (mut archived, fingerprints) = (0, std::mem::take(&mut self.fingerprints));
+        for (index, suspect) in std::mem::take(&mut self.suspects).into_iter().enumerate() {
             let prefix = view.prefix(suspect.slot);
             if filtered.as_ref().is_none_or(|found| found.different.binary_search(&prefix).is_ok()) {
                 let chain = view.chain(lattice, suspect.slot);
@@ -121,6 +126,7 @@ impl Search {
                 self.trees.push(Tree::new(lattice, view, suspect));
             } else {
                 self.findings.unshare_from(lattice, view, suspect.slot, suspect.common);
+                self.findings.note_shared(suspect.slot, fingerprints[index]);
             }
         }
         Ok(self)

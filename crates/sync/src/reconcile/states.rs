@@ -193,7 +193,7 @@ impl Context {
     }
 
     fn filter_suspects(&mut self, lattice: &Lattice<impl BlockStore>, heights: Heights) -> Result<State, Error> {
-        let search = Search::new(heights.conclude(lattice, &self.view));
+        let mut search = Search::new(heights.conclude(lattice, &self.view));
         Ok(match search.filter(lattice, &self.view) {
             Some(iblt) => State::SuspectCells(search, self.send_cells(iblt)),
             None => self.search(lattice, search.begin(lattice, &self.view, None)?),

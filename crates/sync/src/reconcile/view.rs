@@ -206,6 +206,10 @@ impl View {
         if part.height > 0 && !self.slots[slot].twins {
             return part;
         }
+        // A search for the `open` would walk back to it through the archive.
+        if let Some(chain) = self.chain(lattice, slot) {
+            return Part { fingerprint: self.below(lattice, slot, 1), height: 1, is_whole: chain.len() == 1 };
+        }
         let opens: Vec<Ref> = self.accounts(lattice, slot).filter_map(|account| lattice.winner(account, 0)).collect();
         self.part(lattice, slot, |at| at.0 < cut || opens.contains(&at))
     }
