@@ -49,6 +49,33 @@ seconds. The traces had fresh seeds, and every run passed its check against the 
 The takeover is worse by a piece and a half, which may be what was on its way to the dead phone. One run cannot tell.
 Nothing was measured at full size, so the cost of requested continuations to a backlog of twelve million blocks is unknown.
 
+## Is `ridge` slower? No
+On a quiet machine, three runs of `ridge` at scale 0.1 took 12.8 to 13.0 s, against 12.2 to 12.7 s at `aa378f8`. That is 4.9%
+more, where 3% was allowed. We guessed at an extra round trip or a wait in the new state machine, and that was wrong. With no
+loss, the two put the same flights on the link at the same times.
+
+The spread comes from *which* packet is lost. If it is the last of a flight of the reconciliation, nothing behind it shows the
+gap, and QUIC's probe and retransmission take up to 1.3 s. `merge.py` always dropped the same places in the sequence of
+packets, so a build that sends one acknowledgement more or fewer tends to repeat its own luck. Which end leads also
+counts for 0.2 s, and that follows from the keys, which are new in each run. `merge.py` now has `--seed`.
+
+These are `aa378f8` and `c5e3e10`, side by side on one fresh trace (seed 686132656), with each end leading in half of the runs.
+The load was 55 to 130 on 32 cores, which lengthens the unpacking. Agreement was judged by the digests alone.
+
+| Seconds, as mean and median | Before | After |
+|---|---|---|
+| No loss, 10 runs each: from the first packet to the end of the reconciliation | 2.60, 2.61 | 2.64, 2.65 |
+| The same: from there to the last byte (mean) | 8.94 | 8.87 |
+| 2% loss, 50 seeds each: to the end of the reconciliation | 2.78, 2.66 | 2.82, 2.66 |
+| The same: to agreement | 13.25, 13.13 | 13.24, 13.09 |
+| The same: least and most | 12.08, 15.16 | 11.85, 15.53 |
+
+An earlier 24 seeds, with an earlier build and without the exchange of leaders, gave means of 13.04 and 13.35 s, and medians of
+12.98 and 13.12. One run has a standard deviation of 0.7 to 0.8 s here, so three cannot show 3%. We changed no code for this.
+
+Both builds leave the link idle for a round trip, 0.3 s, between a manifest and its first piece. The giver could send that piece
+unasked, but it travels on another lane and may overtake the manifest. That was not built.
+
 ## Which special cases pay
 Each was switched off in turn, with whole devices on virtual time (the rig of `crates/device/tests/merge`). *Uneven* is two
 valleys of 30,000 and 120,000 blocks, each with a second phone. *Ring* is six phones with four histories. In *six*, one phone
