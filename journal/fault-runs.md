@@ -59,7 +59,20 @@ on a machine of 32 cores with a load of 55 to 130, while the fixes below were be
 | `light-disks`, seed 510643700 | A wiped wallet claimed a send a second time, and so branded its owner a cheat. | The deterministic simulation had found it too. With that fix (`e0c30c3`) and the next, the seed held. |
 | `forgetful --full-nodes 2`, seed 196754258 | After a lost disk, payments that had long settled were `waiting` for ever. | The wallet now says that it does not know them, and the seed held. The check now tells the history's answers from the others when it asks whether a wallet has told of a payment. |
 | `light-disks`, seed 2474619238 | Neighbours gave a wiped wallet old payments back, which it could never judge, so the mesh did not settle. | It is now sent the payer's blocks since, up to about 400, and the seed held. Past that limit it is open. |
-| `returning-valley --full-nodes 3 --seconds 30`, seed 548758129 | The same, where a cheat's proof brings the old payment. It shows as `waiting` or `lost`, and provisional, though it was applied. The balance is right. | **This is open.** |
+| `returning-valley --full-nodes 3 --seconds 30`, seed 548758129 | The same, where a cheat's proof brings the old payment. It shows as `waiting` or `lost`, and provisional, though it was applied. The balance is right. | **This is open.** It failed four times. It held once at `9219a96`, with no fix aimed at it. |
+
+`bench/promises.py` then ran on `9219a96` without the fixes of `54c7428`. With them, `light`, `light-chaos`, `light-disks` and the
+story held again on fresh seeds. In two earlier runs of `light-village`, all 216 and 232 early payments were final by the deadline.
+
+| Command | Payments saved | Crashes | Disks lost | Took | Result |
+|---|---|---|---|---|---|
+| `kestrel sim light --seed 3370281327` | 220 | 6 | 0 | 35 s | held |
+| `kestrel sim light-chaos --seed 3817174886` | 350 | 11 | 1 | 49 s | held |
+| `kestrel sim story --seed 811876091` | 0 | 0 | 0 | 38 s | held |
+| `kestrel sim light-disks --seed 3772577661` | 669 | 8 | 6 | 82 s | held |
+| `kestrel sim chaos --seed 3061626823` | 338 | 10 | 1 | 50 s | held |
+| `kestrel sim forgetful --seed 2750380281` | 595 | 5 | 5 | 35 s | held |
+| `kestrel sim light-village --seed 1099815851` | 740 | 0 | 0 | 182 s | held |
 
 # Under the first rule
 These runs had pruning, and a second fault driver, `bench/storm.py`. Both are gone: [one-fault-driver](one-fault-driver.md) says
