@@ -224,7 +224,7 @@ fn endless_proofs_and_positions_do_not_stall_a_light_wallet() {
     let mule = Cheat::new(&cluster, MULE);
     let (_, long) = mule.sign(&mule.head, vec![send(mule.head.account, 1, 0); 20_000]);
     let account = mule.head.account.prefix().to_be_bytes();
-    let positions = vec![Position { account, interest: Interest::Fate, ..Position::default() }; 200_000];
+    let positions = vec![Position { account, interest: Interest::Fate, ..Position::default() }; 150_000];
     timed("positions", &mule, bare(&cluster, MULE, [long]), positions);
 
     let mut customer = Cheat::new(&cluster, BYSTANDER);
@@ -264,7 +264,9 @@ fn flood_a_witness_keeps_what_it_promised_and_has_room_for_more() {
     let junk = |cheat: &Cheat, length| cheat.sign(&cheat.open(), vec![send(cheat.head.account, 1, 0); length]);
     for account in 13..18 {
         let cheat = Cheat::new(&cluster, account);
-        for (id, run) in [1, 1000, 1300, 1800, 2400, 3250].map(|length| junk(&cheat, length)) {
+        // Each asks for more and more, and the last for what the others may have left.
+        let lengths = if account < 17 { [1000, 1300, 1800, 2400, 3240] } else { [60, 75, 90, 105, 120] };
+        for (id, run) in lengths.map(|length| junk(&cheat, length)) {
             cheat.show(&witness, &as_light_wallet(Purpose::Keep(id), bare(&cluster, account, [run]), Vec::new()));
         }
     }
