@@ -177,8 +177,10 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 ## Still open
 - **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
   chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
-- **Light wallets** still fail about one fresh seed in 1,000. In the last such sweep, one payment was never claimed, and one verdict
-  went back to `waiting` with no cheat. Neither was traced.
+- **Light wallets** failed one of 2,500 fresh seeds (from 20,000) on b3fc9b3. In seed 21852 a wallet holds a cheat's branch that forks
+  below his leaf, without its first blocks. No full node can take it, so her receive waits at the ledger, and she sends the branch every 20 s.
+- Just before that commit, a claimed payment went from `applied` back to `waiting` with no cheat, probably because a compaction
+  dropped its proof (seed 11202). That seed passes now, but nothing was done to fix it.
 - A lying full node can hide incoming payments from the light wallets that have it for their nearest.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
 - Not simulated: a ledger's equivocation and its new key, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
