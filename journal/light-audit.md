@@ -11,12 +11,12 @@ so the times show only the order of size. The tests are `crates/kestrel/tests/li
 | He claims his grant a second time, from a new leaf | The same | The first claim was below the leaf. | The same rule. |
 | A liar hides the waiting receives of a restored wallet's first leaf | She would have claimed one of them again, and been branded | Only the newest leaf was asked about waiting receives. | Her memory starts at the first leaf that has none. |
 | He signs only the far ends of two branches of 1,000 blocks | No light wallet heard of his fork | Proofs over 2 KB went to nobody, and he chooses the size. | Long proofs share 512 KB. |
-| 200,000 positions for one account of 20,000 blocks | The wallet was silent for over 180 s | Each position walked the account. | 0.2 s |
+| 200,000 positions for one account of 20,000 blocks | The wallet was silent for over 180 s | Each position walked the account. | 0.2 s. The test now sends 150,000, since positions have grown. |
 | 58,000 claims of one send | Silent for over 180 s | Each claim walked back over the others. | 0.5 s |
 | 11,000 aggregate signatures in one update | 13 s | Only full nodes limited them. | 0.7 s |
 | 64 requests for proofs along a chain that the asker says he holds | The ledger was silent for 12 s | A page ended by bytes, and answers were made in the flush, which no key is charged for. | 0.3 s. A page also ends by blocks read, and is made in the asker's turn. |
 | Dust that never settles, each with 2,000 blocks before its signature | All 80,000 blocks were kept, about 48 MB of heap | The limits were for each payment and each branch. | They are for each payer and each account. |
-| Five keys ask a witness to keep long chains | Not measured | Each could take a quarter of all the room. | Each can take a quarter of what is left, and a payment to the owner always has room. |
+| Five keys ask a witness to keep long chains | The next honest payment was not saved | Each could take a quarter of all the room. | Each can take a quarter of what is left, and a payment to the owner always has room. |
 
 Three more were found by reading, and changed without a test. The ledger looked at every watched account in every flush, and
 could put 8,192 leaves in one message, which is over a link's limit. A gateway that was behind passed any amount of old evidence
