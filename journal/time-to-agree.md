@@ -1,5 +1,59 @@
 # Time to agree: every case
 
+## Under the second rule, against aa378f8
+On a 32-core virtual machine that ran nothing else, over the standard link (below). Every merge passed its checks.
+The aim is a time within 3% of aa378f8's. The commits took turns on the same traces at scale 0.1, each with its own
+`bench/merge.py`, and the three cases ran at once. The seeds were 238228, 406186 and 837372 for 70a2006, and 705117, 413689
+and 971735 for 54c7428. The later change to reconciliation in 8caaf01 is not in these figures.
+
+| Case | Commit | aa378f8 (s) | The commit (s) | Medians | aa378f8 (KB one way) | The commit (KB) |
+|---|---|---|---|---|---|---|
+| `halves` | 54c7428 | 39.6, 39.1, 39.1 | 39.4, 38.7, 39.2 | +0.3% | 680, 683, 681 | 680, 680, 683 |
+| `ridge` | 54c7428 | 13.2, 13.0, 13.3 | 13.0, 13.0, 12.8 | -1.5% | 186, 182, 182 | 184, 183, 183 |
+| `halves --links 4` | 54c7428 | 16.9, 16.5, 16.2 | 16.8, 16.8, 16.2 | +1.8% | 195, 200, 196 | 199, 214, 197 |
+| `halves` | 70a2006 | 39.0, 39.5, 39.2 | 38.6, 38.6, 38.6 | -1.5% | 682, 682, 683 | 684, 684, 680 |
+| `ridge` | 70a2006 | 12.7, 12.2, 12.3 | 12.9, 13.0, 12.8 | **+4.9%** | 184, 184, 184 | 186, 183, 184 |
+| `halves --links 4` | 70a2006 | 16.4, 16.8, 16.6 | 16.6, 16.8, 16.5 | 0% | 197, 198, 198 | 200, 199, 202 |
+
+Old and new alike, a node took 11.8 to 13.2 CPU-seconds and 52 to 54 MB of heap on `halves`, and 2.5 to 2.7 s and 26 to
+29 MB on `ridge`. Every start took 0.5 s or less. Full size was not run again.
+
+**The one miss is probably chance.** Those runs all lose packets by the same seed, and 3% of `ridge` is about one round trip.
+A trace of each commit shows the same exchanges. We ran `ridge` in 15 simultaneous pairs, on three traces (the seeds
+below) and with another loss seed for each pair. The means differ by 0.4%, with a standard error of 1.7%. The first pairs
+of each five shared the cores with the signing of the others' traces.
+
+| Commit | Loss seeds 11 to 15 | 21 to 25 | 31 to 35 | Mean (s) |
+|---|---|---|---|---|
+| aa378f8 | 14.0, 12.7, 13.4, 12.0, 13.4 | 14.6, 13.0, 12.3, 12.5, 12.0 | 14.6, 14.5, 12.9, 12.1, 13.2 | 13.15 |
+| 086c94e | 15.8, 14.0, 12.3, 12.1, 12.2 | 14.6, 13.0, 12.1, 12.2, 12.1 | 14.8, 14.0, 12.4, 12.3, 14.1 | 13.20 |
+
+**The four cases at scale 0.05**, at 086c94e on seeds 821569, 318706 and 853636: `halves` took 21.1, 21.8 and 21.3 s,
+`ridge` 7.0, 7.2 and 7.2, `trickle` 2.4, 2.5 and 2.5, and `cascade` 4.2, 4.5 and 4.1.
+
+**Light wallets**, at the same commit and seeds and at the same time: `resident.py --limit 60`, with about 50 wallets.
+"Poor" is `halves` at scale 0.1 with `GRANT = 5000` in `economy.py`. Each cell has the median, p90 and worst. A dash means
+not within 60 s to join, 20 s to be applied, or 30 s after the merge for a loss to show. No wallet gave a wrong answer.
+These runs came before the fixes of e0c30c3 and 54c7428.
+
+| Economy | Join (s) | Join (KB) | Offline, to applied (s) | A loss shows (s) | Heap (MB) |
+|---|---|---|---|---|---|
+| The aim, at full size | p90 20 | median 100 | median 1, p90 3 | worst 60 | 20 |
+| `halves` 0.2 | 12.7, 13.9, 50.6 | 42, 1223, 1382 | 1.0, **4.6**, - | 6.9, 10.0, 10.0 | 9, **21**, **22** |
+| | 12.7, 13.4, 24.9 | 53, 811, 917 | 0.9, **4.5**, 6.8 | 7.6, 10.2, 11.9 | 7, 16, 18 |
+| | 12.7, 13.5, 18.6 | 27, 758, 855 | 0.7, **4.0**, 7.0 | 7.8, 8.3, 13.7 | 7, 16, 18 |
+| Poor | 13.1, **-**, - | **311**, 1589, 1700 | **3.4**, **-**, - | 7.6, 10.3, **-** | 11, **22**, **23** |
+| | 12.7, **-**, - | **558**, 1622, 1784 | **2.6**, **-**, - | 8.5, 10.1, **-** | 12, **22**, **29** |
+| | 12.8, **-**, - | **704**, 1649, 1707 | **2.0**, **-**, - | 7.5, 26.4, 26.5 | 11, **23**, **26** |
+
+**The ledger** (`--example settle -- --backlog 500000 --rounds 1`, SQLite) settled 87,811, 80,564 and 82,386 blocks a second
+of its first 1.2 million at 70a2006, and 66,687, 54,750 and 56,336 of the next half million. That is above the aim of 50,000,
+but aa378f8 did 91,883, 83,645 and 93,842, and then 75,014, 78,554 and 84,089. A longer history was not tried.
+
+**[Flips](second-rule.md)** among five million blocks, at 70a2006, took at most 10.0 ms on the chain and 8.5 ms on the fan-out.
+The merchant **misses** the limit of 20 ms: 24.3, 19.0 and 19.3 ms, then 23.3, 23.0 and 22.2. Our timeout cut its third run short.
+
+## Before the second rule
 The standard link: 20,000 B/s each way, a 300 ms round trip, 2% loss. Every run is on real processes and a fresh seed, and
 every merge passed the check of its dumps, unless it says otherwise. Figures are from commit 98076c4, unless marked as
 older, and every finished run on it is listed. A few small fixes followed, and the cases were not run again on them,
