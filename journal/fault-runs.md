@@ -47,7 +47,7 @@ These failed on the way.
 | `ledger-backup`, seed 2928290752 | The ledger signed a checkpoint while all uplinks were cut, and the fault destroyed its only copies. No other node had seen it. | The scenario was wrong. It now lets one gateway hear everything first, and the checker is unchanged. The seed held, and the scenario's second fault still makes `aa378f8` sign a number twice. |
 
 `power-cuts-bulk` has run once, on two loopback hosts that were killed six times with SIGKILL, and held. That was before it
-drew its targets afresh at each start. No true power cut has been tried under this rule.
+drew its targets afresh at each start. True power cuts are [below](#true-power-cuts).
 
 ## With light wallets
 The first runs of light wallets on real processes, by someone who had not written them. They used debug builds with optimisation,
@@ -73,6 +73,113 @@ story held again on fresh seeds. In two earlier runs of `light-village`, all 216
 | `kestrel sim chaos --seed 3061626823` | 338 | 10 | 1 | 50 s | held |
 | `kestrel sim forgetful --seed 2750380281` | 595 | 5 | 5 | 35 s | held |
 | `kestrel sim light-village --seed 1099815851` | 740 | 0 | 0 | 182 s | held |
+
+## An independent check on separate machines
+By someone who wrote none of the system, with release builds on quiet virtual machines whose speeds differ by up to two times.
+**With full nodes alone, every promise held on the last code. With light wallets, some did not.**
+
+### The deterministic simulation
+At `60560b4`, before it had light wallets, 4,000 seeds from 2243168591 held. At `8c2b0c7`, **55 of 93,000 fresh seeds failed**:
+20,000 from 1349641691, 27,000 from 3378179740, 22,500 from 2096370994 and 23,500 from 1700063696. Each of the 55 has a light
+wallet. **All are open**, and none has been traced to its cause, so some may be faults of the check.
+
+| Seeds | What broke | For example |
+|---|---|---|
+| 18 | A light wallet's verdict went from `applied` to `waiting` with no cheat (promise 6). | 1349642560, 3378180168 |
+| 2 | The same, from `unfunded` to `applied`. | 3378205373, 2096390749 |
+| 4 | A light wallet gave a receipt for a block that its disk did not hold (promise 1). | 3378193682, 1700070834 |
+| 2 | A retry was called saved, and no other device had it. Both payments were already shown as final. | 1349653278, 2096384801 |
+| 2 | A light wallet's balance was above what the signed amounts give (promise 7). | 2096375062, 2096393083 |
+| 15 | A full node still might not sign, 300 s after the faults. In the first example, a light neighbour never answered its recall. | 3378184662, 3378181119 |
+| 2 | The same for a light wallet. | 1349653945, 3378195717 |
+| 4 | A light wallet's `open` never reached the ledger. | 1349642745, 3378192434 |
+| 5 | A payment never became final, on a light wallet or at the ledger. | 2096386366, 2096380682, 1349642078, 3378189145 |
+| 1 | The ledger showed a checkpoint that its database lacked, just after the database's only copy was rolled back. | 1700072672 |
+
+### True power cuts
+`power-cuts` had six cuts, three of them of everything: 92 crashes. `power-cuts-bulk` had nine cuts of both its hosts: 108 crashes.
+
+| Commit | Run | Payments saved | Settled after | Result |
+|---|---|---|---|---|
+| `60560b4` | `power-cuts`, seed 2203535412 | 34,434 of 34,562 | | **Did not settle by itself.** The copied ledger waited for a gateway of the set-up (fixed in `c5e3e10`). Overruled by hand, it held. |
+| `60560b4` | `power-cuts-bulk`, seed 2474225059 | 14,385 of 17,171 | 233 s | held, but see the budget below |
+| `86d930a` with the two fixes below | The same | 15,812 of 17,103 | 9 s | held |
+| The same | `power-cuts`, seed 2855528822 | 34,388 of 34,394 | 32 s | held |
+| The same, with no fsync | The same for 45 s, with one cut | | | Broken 16,205 times, as it should be. |
+| `8c2b0c7` | `power-cuts-bulk`, seed 303422163 | 11,829 of 17,441 | 27 s | held |
+| `9219a96` | `power-cuts --full-nodes 4`, seed 2918479455, hosts of 2 cores | **11,778 of 34,508** | never | **Broken:** not settled in 600 s. No other check failed, but those of the end could not run. |
+| `8c2b0c7` | The same, seed 2511536304, hosts of 8 cores | | | **Not settled** after 340 s, when this was written. |
+
+**Light wallets do not bear this load, and that is open.** Here a phone pays about ten times a second. In the first of those runs,
+light wallets still filled their processors seven minutes after the load, and half gave no status in 8 s. Samples of the busiest
+were in `PartialLattice::reach` and `leads_to`, under `flush`. No run without power cuts was made to compare.
+
+**The budget.** A forked key was charged for a new branch with each block that it added beside a longer one. So a cheat's phone
+ran out, and its last 117 losers waited for minutes. A wallet that forked by accident could have too. Fixed in `31eecea`.
+
+### The fail-over seed
+`failover --seed 3450730218` ran 13 times. None of these passed 30 s, so the two earlier failures were not reproduced, and stay open.
+A busy machine had 30 spinning processes on 8 cores.
+
+| Commit | Machine | Runs | Longest outage | Missed payments, of 30,036 | Result |
+|---|---|---|---|---|---|
+| `60560b4` | quiet | 1 | 25.2 s | 0 | held |
+| `60560b4` | busy | 6 | 28.1 s | 0, 0, 326, 2,635, 3,674, 6,555 | 5 held, **1 broken** |
+| `86d930a` with the two fixes | busy | 5 | 26.5 s | 0 in each | held |
+| `8c2b0c7` | quiet | 1 | 25.4 s | 0 | held |
+
+The misses were gateways that answered nothing for up to 110 s. The HTTP server copied its router and the whole OpenAPI document for
+each new connection, on the links' thread, and clients that timed out made ever more connections. In the broken run, such a gateway
+signed three old requests after the mesh was taken for settled. Fixed in `505ee06`.
+
+### Every scenario of one machine
+`bench/promises.py` held in 27 of 27 at `60560b4`, and in 31 of 31 at `9219a96`. This is `8c2b0c7`. There, the open
+`returning-valley --full-nodes 3 --seconds 30 --seed 548758129` held once more, with no fix aimed at it.
+
+| Command | Payments saved | Crashes | Disks lost | Took | Result |
+|---|---|---|---|---|---|
+| `kestrel sim far-bulk --seed 2788552835` | 5218 | 26 | 5 | 133 s | held |
+| `kestrel sim walker --seed 747083526` | 744 | 0 | 0 | 172 s | held |
+| `kestrel sim returning-valley --seed 761771416` | 3280 | 2 | 2 | 62 s | held |
+| `kestrel sim light-chaos --seed 374468818` | 369 | 12 | 1 | 51 s | held |
+| `kestrel sim hasty-lossy --seed 955506504` | 44 | 1 | 1 | 58 s | held |
+| `kestrel sim story --seed 1288969896` | 0 | 0 | 0 | 34 s | held |
+| `kestrel sim far --seed 590289463` | 4785 | 30 | 5 | 104 s | held |
+| `kestrel sim merge --seed 1478802960` | 1153 | 7 | 0 | 70 s | held |
+| `kestrel sim light-village --seed 385131543` | 799 | 0 | 0 | 182 s | held |
+| `kestrel sim hasty-old --seed 4222401489` | 286 | 1 | 1 | 25 s | held |
+| `kestrel sim chaos --seed 3077458035` | 361 | 11 | 1 | 53 s | held |
+| `kestrel sim far-archive --seed 3474117501` | 5019 | 26 | 5 | 101 s | held |
+| `kestrel sim failover --seed 3291554404` | 29874 | 0 | 0 | 158 s | held |
+| `kestrel sim merge-wipe --seed 2375847617` | 1218 | 4 | 1 | 65 s | held |
+| `kestrel sim higher-hash --seed 2540023032` | 221 | 0 | 0 | 20 s | held |
+| `kestrel sim light --seed 1224235002` | 214 | 6 | 0 | 35 s | held |
+| `kestrel sim flood --seed 519792361` | 573 | 0 | 0 | 94 s | held |
+| `kestrel sim drain --seed 280051179` | 3256 | 24 | 1 | 141 s | held |
+| `kestrel sim grants --seed 3416106609` | 423 | 4 | 2 | 50 s | held |
+| `kestrel sim alone --seed 3437443469` | 225 | 1 | 0 | 21 s | held |
+| `kestrel sim forgetful --seed 3790070358` | 626 | 5 | 5 | 35 s | held |
+| `kestrel sim light-disks --seed 2713979572` | 685 | 8 | 6 | 81 s | held |
+| `kestrel sim ledger-backup --seed 3700825232` | 2588 | 2 | 4 | 123 s | held |
+| `kestrel sim steady --seed 2106610340` | 662 | 0 | 0 | 61 s | held |
+| `kestrel sim gateway-storm --seed 1884191965` | 174 | 70 | 10 | 41 s | held |
+| `kestrel sim lost-sender --seed 3631570732` | 213 | 2 | 1 | 26 s | held |
+| `kestrel sim chaos-far --seed 1656547647` | 2322 | 19 | 3 | 86 s | held |
+| `kestrel sim ledger-disks --seed 1507069307` | 563 | 5 | 4 | 36 s | held |
+| `kestrel sim hasty --seed 2488025466` | 279 | 1 | 1 | 31 s | held |
+| `kestrel sim failover-bulk --seed 1895584127` | 5201 | 28 | 5 | 162 s | held |
+| `kestrel sim lost-witness --seed 3738164714` | 249 | 2 | 1 | 26 s | held |
+
+### A second reading of the tests that changed
+`66df98f` restored these: all crashed disks are judged, a witness is also asked during a link's first session, runs with no proof
+have a flood, `Bloat` fills a message, and a gateway that takes no continuation holds up no other. These stay weaker than at `aa378f8`:
+
+- A ledger's crashed disk is excused from a disk loss until it anchors a newer payment, even if only the mirror was lost.
+- Aimed faults do not kill a node that is paused or cut off.
+- A link that has lost a message need not make progress until it is replaced. Real links end instead of losing one.
+- `has_rotted` excuses a node's archived blocks from proof for the rest of a seed, even after a wipe.
+
+A witness gives its receipt without the payer's sources while a large bundle is coming, or after 3 s of a session. No test bounds that.
 
 # Under the first rule
 These runs had pruning, and a second fault driver, `bench/storm.py`. Both are gone: [one-fault-driver](one-fault-driver.md) says
