@@ -108,7 +108,7 @@ wallet. **All are open**, and none has been traced to its cause, so some may be 
 | The same, with no fsync | The same for 45 s, with one cut | | | Broken 16,205 times, as it should be. |
 | `8c2b0c7` | `power-cuts-bulk`, seed 303422163 | 11,829 of 17,441 | 27 s | held |
 | `9219a96` | `power-cuts --full-nodes 4`, seed 2918479455, hosts of 2 cores | **11,778 of 34,508** | never | **Broken:** not settled in 600 s. No other check failed, but those of the end could not run. |
-| `8c2b0c7` | The same, seed 2511536304, hosts of 8 cores | | | **Not settled** after 340 s, when this was written. |
+| `8c2b0c7` | The same, seed 2511536304, hosts of 8 cores | **17,727 of 34,283** | 370 s | held, with half of the payments missed |
 
 **Light wallets do not bear this load, and that is open.** Here a phone pays about ten times a second. In the first of those runs,
 light wallets still filled their processors seven minutes after the load, and half gave no status in 8 s. Samples of the busiest
