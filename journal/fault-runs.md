@@ -96,6 +96,9 @@ wallet. **All are open**, and none has been traced to its cause, so some may be 
 | 5 | A payment never became final, on a light wallet or at the ledger. | 2096386366, 2096380682, 1349642078, 3378189145 |
 | 1 | The ledger showed a checkpoint that its database lacked, just after the database's only copy was rolled back. | 1700072672 |
 
+[All 55 are listed](failing-seeds.txt). In both examples of a receipt, the block was a cheat's dead one, which a gateway had already
+said it held. The witness probably lets go of it in the flush that signs the receipt. That was read from the traces, and not confirmed.
+
 ### True power cuts
 `power-cuts` had six cuts, three of them of everything: 92 crashes. `power-cuts-bulk` had nine cuts of both its hosts: 108 crashes.
 
