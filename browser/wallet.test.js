@@ -41,6 +41,14 @@ async function toConfirm(page, payee, amount) {
   await page.locator("button.sign:enabled").waitFor();
 }
 
+/** The payment reaches the wallet, and its answer never reaches the page. */
+async function payAndLoseTheAnswer(page, payee, amount) {
+  await toConfirm(page, payee, amount);
+  await page.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.locator("button.sign").tap();
+  await sees(page, "[role=alert]", "No answer came");
+}
+
 describe("the wallet", { concurrency: 3 }, () => {
   test("a photo of a request pays once, is judged at the stall, and becomes final", async (t) => {
     const { rig, stall, resident, ledger } = await market(t, { withLedger: true });
@@ -138,10 +146,7 @@ describe("the wallet", { concurrency: 3 }, () => {
   test("a payment with no witness is sending, and one whose answer is lost is not paid twice", async (t) => {
     const { rig, stall, resident } = await market(t);
     const purse = await rig.open(resident.link);
-    await toConfirm(purse, stall, "4");
-    await purse.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-    await purse.locator("button.sign").tap();
-    await sees(purse, "[role=alert]", "No answer came");
+    await payAndLoseTheAnswer(purse, stall, "4");
     await purse.goto(resident.link.split("#")[0]);
     await sees(purse, ".note", "got no answer");
     await toConfirm(purse, stall, "4");
@@ -261,10 +266,7 @@ describe("the wallet", { concurrency: 3 }, () => {
   test("a retry after the phone has lost its disk says that it may have been paid", async (t) => {
     const { rig, stall, resident } = await market(t);
     const purse = await rig.open(resident.link);
-    await toConfirm(purse, stall, "4");
-    await purse.route("**/v1/payments", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-    await purse.locator("button.sign").tap();
-    await sees(purse, "[role=alert]", "No answer came");
+    await payAndLoseTheAnswer(purse, stall, "4");
     await resident.stop("SIGKILL");
     for (const name of readdirSync(join(rig.dir, resident.data))) if (name !== "api-token") rmSync(join(rig.dir, resident.data, name), { recursive: true });
     await resident.start([stall]);
