@@ -39,6 +39,12 @@ pub enum Domain {
     Entry,
     /// The agency names a new ledger key.
     Handover,
+    /// The agency certifies a full node.
+    NodeCertificate,
+    /// A light wallet asks a full node this.
+    Query,
+    /// A full node's answer.
+    Confirmation,
 }
 
 impl Domain {
@@ -57,6 +63,9 @@ impl Domain {
             Self::Checkpoint => b"kestrel checkpoint\0",
             Self::Entry => b"kestrel entry\0",
             Self::Handover => b"kestrel handover\0",
+            Self::NodeCertificate => b"kestrel node certificate\0",
+            Self::Query => b"kestrel query\0",
+            Self::Confirmation => b"kestrel confirmation\0",
         };
         [tag, &subject.0].concat()
     }

@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod block;
+mod certified;
 mod chain;
 mod checkpoint;
 pub mod fixture;
@@ -21,6 +22,7 @@ pub mod town;
 
 pub use aggregate::{Aggregate, BlsSignature, Proof, Signed, StoredProof};
 pub use block::{Block, Body, Certificate, Enrolment};
+pub use certified::NodeCertificate;
 pub use chain::Chain;
 pub use checkpoint::Checkpoint;
 pub use handover::{Handover, Successor};
