@@ -65,12 +65,13 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
     let name = |address| lattice.account(&address).map_or_else(|| address.to_string(), |n| names[n.0 as usize].clone());
     let rows = (0..).map(Ref).zip(anchors).map(|(at, anchor)| {
         let BlockStatus { verdict, is_final } = lattice.status(at);
-        (lattice.id(at), lattice.block(at), anchor, Judgement { verdict, is_final, moved: lattice.moved(at) })
+        let judgement = Judgement { verdict, is_final, moved: lattice.moved(at) };
+        Row { id: lattice.id(at), block: lattice.block(at), anchor, judgement, forfeited: Some(lattice.forfeited(at)) }
     });
     write(rows, name)
 }
 
-/// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` is always empty.
+/// Prints the blocks in a light wallet's evidence. It knows of no checkpoint, so `anchored` and `forfeited` are empty.
 fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
     let (_, records) = RecordLog::open(folder, format!("light-{owner}.log"))?;
     let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
@@ -85,17 +86,26 @@ fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
     }
     let ids = held.addresses().flat_map(|account| held.blocks_of(account)).map(|(id, _)| id);
     let judge = |id| entries.get(&id).copied().unwrap_or_else(|| held.judge_block(&id));
-    write(ids.filter_map(|id| Some((id, held.block(&id)?, 0, judge(id)))), |address| address.to_string())
+    let row = |id| Some(Row { id, block: held.block(&id)?, anchor: 0, judgement: judge(id), forfeited: None });
+    write(ids.filter_map(row), |address| address.to_string())
 }
 
-/// Each row is a block, the number of the checkpoint that anchored it or 0, and its verdict.
-fn write(rows: impl Iterator<Item = (BlockId, Block, u32, Judgement)>, name: impl Fn(Address) -> String) -> Result<()> {
+struct Row {
+    id: BlockId,
+    block: Block,
+    /// The number of the checkpoint that anchored it, or 0.
+    anchor: u32,
+    judgement: Judgement,
+    forfeited: Option<u64>,
+}
+
+fn write(rows: impl Iterator<Item = Row>, name: impl Fn(Address) -> String) -> Result<()> {
     let text =
         |id: Option<BlockId>| id.map_or(String::new(), |id| format!("{}.{}.{}", name(id.account), id.seq, id.hash));
 
     let mut out = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
-    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved")?;
-    for (id, block, anchor, Judgement { verdict, is_final, moved }) in rows {
+    writeln!(out, "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited")?;
+    for Row { id, block, anchor, judgement: Judgement { verdict, is_final, moved }, forfeited } in rows {
         let (kind, to, amount) = match block.body {
             Body::Open(_) => ("open", String::new(), String::new()),
             Body::Mint { amount } => ("mint", String::new(), amount.cents().to_string()),
@@ -105,9 +115,11 @@ fn write(rows: impl Iterator<Item = (BlockId, Block, u32, Judgement)>, name: imp
         let anchored = Some(anchor).filter(|number| *number > 0).map_or(String::new(), |n| n.to_string());
         let (id, prev, source) = (text(Some(id)), text(block.prev_id()), text(block.source_id()));
         let (account, seq, is_final) = (name(block.account), block.seq, u8::from(is_final));
+        let forfeited = forfeited.map_or(String::new(), |cents| cents.to_string());
         writeln!(
             out,
-            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved}"
+            "{id},{account},{seq},{prev},{kind},{to},{amount},{source},{anchored},{verdict},{is_final},{moved},\
+             {forfeited}"
         )?;
     }
     Ok(out.flush()?)

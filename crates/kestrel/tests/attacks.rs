@@ -416,7 +416,8 @@ fn future_a_leaf_from_the_last_possible_root_crashes_no_node() {
     let [ledger, gateway, phone] = mainland(&cluster);
     let cheat = Cheat::new(&cluster, CHEAT);
     let (unclaimed, waiting, rejected) = (MerkleProof::Empty, MerkleProof::Empty, MerkleProof::Empty);
-    let digest = Leaf { head: cheat.head, balance: GRANT, unclaimed, waiting, rejected }.digest();
+    let digest =
+        Leaf { head: cheat.head, balance: GRANT, shortfall: 0, minted: 0, unclaimed, waiting, rejected }.digest();
     let tag = *blake3::hash(&[&[0; 8][..], &digest.0].concat()).as_bytes().first_chunk().unwrap();
     let (account, base) = (cheat.head.account.prefix().to_be_bytes(), Some((u64::MAX, cheat.head.seq, tag)));
     let position = Position { account, interest: Interest::Owner, base, ..Position::default() };

@@ -29,6 +29,7 @@ pub use keys::{Batch, Domain, PublicKey, SecretKey, Signature};
 pub use network::{Inadmissible, Network};
 pub use posting::{LateCredit, Posting};
 pub use rule::{
-    BlockStatus, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Verdict, Winners,
+    BlockStatus, Forcing, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Verdict,
+    Winners,
 };
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

@@ -22,6 +22,8 @@ pub struct Outcome {
     pub statuses: BTreeMap<BlockId, BlockStatus>,
     /// The cents that each block took or gave, unless that is zero.
     pub moved: BTreeMap<BlockId, u64>,
+    /// The cents that each send took from its payer beyond that, unless that is zero.
+    pub forfeited: BTreeMap<BlockId, u64>,
     /// The balance and settled balance of each account that has a winner.
     pub balances: BTreeMap<Address, (u64, u64)>,
 }
@@ -34,6 +36,7 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
         counted: lattice.last_checkpoint().0,
         statuses: held().map(|at| (lattice.id(at), lattice.status(at))).collect(),
         moved: held().map(|at| (lattice.id(at), lattice.moved(at))).filter(|(_, moved)| *moved > 0).collect(),
+        forfeited: held().map(|at| (lattice.id(at), lattice.forfeited(at))).filter(|(_, cents)| *cents > 0).collect(),
         balances: accounts
             .filter(|account| lattice.height(*account) > 0)
             .map(|account| (lattice.address(account), (lattice.balance(account), lattice.final_balance(account))))
@@ -49,6 +52,7 @@ pub fn said_and_due<S: BlockStore>(lattice: &Lattice<S>) -> (Outcome, Outcome) {
 struct Account {
     balance: u64,
     /// Each winner's change to the balance, with the checkpoint from which that counts towards the settled balance.
+    /// A send counts at its full amount, and no balance goes below zero. That is the lien.
     changes: Vec<(u64, i128)>,
     claimed: BTreeSet<BlockId>,
     has_waiting_receive: bool,
@@ -58,7 +62,8 @@ struct Account {
 impl Account {
     fn settled_at(&self, checkpoint: u64) -> u64 {
         let settled = self.changes.iter().filter(|(since, _)| *since <= checkpoint).map(|(_, change)| change);
-        u64::try_from(settled.sum::<i128>()).expect("no settled balance is negative")
+        let balance = settled.fold(0, |balance: i128, change| (balance + change).max(0));
+        u64::try_from(balance).expect("no balance is more than all the money there is")
     }
 
     fn send(&mut self, amount: u64, anchored_by: u64) -> (Verdict, u64) {
@@ -111,8 +116,20 @@ pub fn decide(blocks: &Blocks, checkpoints: &[Checkpoint]) -> Outcome {
                 }
             }
         };
-        let change = i128::from(moved) * if matches!(blocks[&id].body, Body::Send { .. }) { -1 } else { 1 };
-        account.balance = u64::try_from(i128::from(account.balance) + change).expect("no balance is negative");
+        let change = match &blocks[&id].body {
+            Body::Send { amount, .. } if verdict != Verdict::Waiting => {
+                let taken = amount.cents().min(account.balance);
+                account.balance -= taken;
+                if taken > moved {
+                    outcome.forfeited.insert(id, taken - moved);
+                }
+                -i128::from(amount.cents())
+            }
+            _ => {
+                account.balance += moved;
+                i128::from(moved)
+            }
+        };
         account.changes.push((settled_by, change));
         outcome.statuses.insert(id, BlockStatus { verdict, is_final });
         outcome.moved.extend((moved > 0).then_some((id, moved)));

@@ -22,19 +22,22 @@ pub struct Posting {
 pub struct LateCredit {
     /// Whose balance it changes.
     pub payee: Address,
-    /// All that the send moved. Never zero.
+    /// What it adds to that balance.
     pub cents: u64,
+    /// What the lien on her account kept back. The two add up to what the send moved, which is never zero.
+    pub forfeited: u64,
 }
 
 impl Posting {
     /// The first line of the CSV.
-    pub const HEADER: &str = "checkpoint,account,seq,id,change,late";
+    pub const HEADER: &str = "checkpoint,account,seq,id,change,late,forfeited";
 }
 
 impl fmt::Display for Posting {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { checkpoint, id: BlockId { account, seq, hash }, change, late } = self;
         let (account, late) = (account.to_string(), late.map_or(0, |late| late.cents));
-        write!(f, "{checkpoint},{account},{seq},{account}.{seq}.{hash},{change},{late}")
+        let forfeited = self.late.map_or(0, |late| late.forfeited);
+        write!(f, "{checkpoint},{account},{seq},{account}.{seq}.{hash},{change},{late},{forfeited}")
     }
 }

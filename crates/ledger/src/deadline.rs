@@ -10,23 +10,25 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, BlockStore, Hash, Lattice, Ref};
+use kestrel_lattice::{BlockId, BlockStore, Forcing, Hash, Lattice, Ref};
 
+use crate::Settings;
 use crate::database::{Note, NoteCache};
 
-/// A wait is saved after this share of the deadline, which is the most that a crash can add to it.
+/// A wait is saved after this share of the deadline that applies to it, which is the most that a crash can add to it.
 const SAVES_A_DEADLINE: u32 = 1000;
 
 pub(crate) struct Deadline {
     limit: Duration,
+    cheat_limit: Duration,
     looked_at: Option<Duration>,
     /// The sends that waited at the last look, each with how long it had.
     waits: BTreeMap<BlockId, Duration>,
 }
 
 impl Deadline {
-    pub fn new(limit: Duration) -> Self {
-        Self { limit, looked_at: None, waits: BTreeMap::new() }
+    pub fn new(settings: &Settings) -> Self {
+        Self { limit: settings.deadline, cheat_limit: settings.cheat_deadline, looked_at: None, waits: BTreeMap::new() }
     }
 
     /// Notes the sends that have begun to wait, and forgets those that are final. It does so once in a `gap`.
@@ -44,10 +46,11 @@ impl Deadline {
         over.into_iter().for_each(|note| cache.remove(note));
 
         let before = std::mem::take(&mut self.waits);
-        for id in lattice.waiting_sends().map(|at| lattice.id(at)) {
+        for send in lattice.waiting_sends() {
+            let id = lattice.id(send);
             let saved = Duration::from_millis(cache.notes.get(&Note::Waiting(id)).copied().unwrap_or(0));
             let waited = before.get(&id).map_or(saved, |waited| saved.max(*waited + elapsed));
-            if waited > saved + self.limit / SAVES_A_DEADLINE {
+            if waited > saved + self.own_limit(lattice, send) / SAVES_A_DEADLINE {
                 cache.set(Note::Waiting(id), waited.as_millis() as u64);
             }
             self.waits.insert(id, waited);
@@ -55,12 +58,25 @@ impl Deadline {
     }
 
     /// Whether this waiting send is to be anchored now. Forcing a send forces those before it in its account.
-    pub fn is_overdue<S: BlockStore>(&self, lattice: &Lattice<S>, cache: &NoteCache, send: Ref) -> bool {
+    ///
+    /// Only the full deadline passes upstream. A cheat's hour or the agency's order says nothing of how long the
+    /// honest payers before him have had.
+    pub fn forcing<S: BlockStore>(&self, lattice: &Lattice<S>, cache: &NoteCache, send: Ref) -> Forcing {
         let id = lattice.id(send);
+        let has_waited = |limit| self.waits.get(&id).is_some_and(|waited| *waited >= limit);
         let last = BlockId { seq: u32::MAX, hash: Hash::MAX, ..id };
-        lattice.is_cheat(lattice.record(send).account)
-            || cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some()
-            || self.waits.get(&id).is_some_and(|waited| *waited >= self.limit)
+        let is_ordered = cache.notes.range(Note::Forced(id)..=Note::Forced(last)).next().is_some();
+        if has_waited(self.limit) {
+            Forcing::WithUpstream
+        } else if is_ordered || has_waited(self.own_limit(lattice, send)) {
+            Forcing::Alone
+        } else {
+            Forcing::NotYet
+        }
+    }
+
+    fn own_limit<S: BlockStore>(&self, lattice: &Lattice<S>, send: Ref) -> Duration {
+        if lattice.is_cheat(lattice.fields(send).account) { self.limit.min(self.cheat_limit) } else { self.limit }
     }
 
     /// The sends that wait, oldest first, each with how long it has.

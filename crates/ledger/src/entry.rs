@@ -34,8 +34,14 @@ pub(crate) struct Anchored {
     pub block: Block,
     /// What it does to its own account's balance.
     pub change: i64,
-    /// Whether it is a send whose payee gets the money at once, because her receive is posted already.
-    pub is_late: bool,
+    /// Present if it is a send whose money reaches the payee at once, because her receive is posted already.
+    pub late: Option<Late>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Late {
+    /// How much of that money the lien on her account keeps back.
+    pub forfeited: u64,
 }
 
 impl Content {
@@ -66,9 +72,11 @@ impl Entry {
     /// One posting for each block that it anchors, in the order applied.
     pub fn postings(&self, network: &Network) -> impl ExactSizeIterator<Item = Posting> {
         let checkpoint = self.checkpoint().number;
-        self.content.anchored.iter().map(move |Anchored { block, change, is_late }| {
-            let late = match block.body {
-                Body::Send { to, .. } if *is_late => Some(LateCredit { payee: to, cents: change.unsigned_abs() }),
+        self.content.anchored.iter().map(move |Anchored { block, change, late }| {
+            let late = match (&block.body, *late) {
+                (Body::Send { to, .. }, Some(Late { forfeited })) => {
+                    Some(LateCredit { payee: *to, cents: change.unsigned_abs() - forfeited, forfeited })
+                }
                 _ => None,
             };
             Posting { checkpoint, id: network.id(block), change: *change, late }

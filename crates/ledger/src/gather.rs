@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdict};
 
-use crate::entry::{Anchored, Content};
+use crate::entry::{Anchored, Content, Late};
 
 /// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the database.
 ///
@@ -53,7 +53,7 @@ pub fn gather<S: BlockStore>(
     let anchored = |(at, posting): &(Ref, Posting)| Anchored {
         block: lattice.block(*at),
         change: posting.change,
-        is_late: posting.late.is_some(),
+        late: posting.late.map(|late| Late { forfeited: late.forfeited }),
     };
     let content = Content {
         checkpoint,

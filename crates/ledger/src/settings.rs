@@ -15,6 +15,8 @@ pub struct Settings {
     pub wait_for_gateways: Duration,
     /// How long a send may wait for its money before it is anchored all the same. Longer than any partition.
     pub deadline: Duration,
+    /// The same for a proven cheat's own send. Long enough for money that is merely on its way to arrive.
+    pub cheat_deadline: Duration,
 }
 
 impl Settings {
@@ -25,6 +27,7 @@ impl Settings {
         listen: Duration::ZERO,
         wait_for_gateways: Duration::from_secs(30),
         deadline: Duration::from_secs(14 * 24 * 3600),
+        cheat_deadline: Duration::from_secs(3600),
     };
     /// For a single copy. A gateway finds a restored link within five seconds.
     pub const ALONE: Self = Self { listen: Duration::from_secs(6), ..Self::REDUNDANT };

@@ -67,7 +67,7 @@ impl Settlement {
             has_read_notes: false,
             linked: BTreeMap::new(),
             listening: Some(Listening::new(now)),
-            deadline: Deadline::new(settings.deadline),
+            deadline: Deadline::new(&settings),
             kept: BTreeSet::new(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
@@ -289,8 +289,11 @@ impl Settlement {
 
     fn sign<S: BlockStore>(&mut self, lattice: &Lattice<S>, tip: Tip, is_admitting: bool) -> Option<Request> {
         assert_eq!(lattice.last_checkpoint(), (tip.number, tip.hash), "the ledger's own last checkpoint counts");
-        let is_overdue = |send| !is_admitting && self.deadline.is_overdue(lattice, &self.notes, send);
-        let proposal = lattice.propose_forcing(self.settings.most, is_overdue);
+        let proposal = if is_admitting {
+            lattice.propose(self.settings.most)
+        } else {
+            lattice.propose_forcing(self.settings.most, |send| self.deadline.forcing(lattice, &self.notes, send))
+        };
         if proposal.postings.is_empty() {
             return None;
         }

@@ -62,7 +62,7 @@ impl Chains for LightChains<'_> {
         let Some(leaf) = self.held().leaves(&account).find(|proof| proof.number == number).map(|it| &it.leaf) else {
             return Opening { next_seq: 1, settled: 0, late: Vec::new() };
         };
-        let late = leaf.waiting.items().take(most).map(|it| (leaf.head.seq, self.receive(&account, it.0)));
+        let late = leaf.waiting.items().take(most).map(|it| (leaf.head.seq, self.receive(&account, it.source)));
         Opening { next_seq: leaf.head.seq + 1, settled: leaf.balance, late: late.collect() }
     }
 

@@ -12,6 +12,10 @@ pub struct Leaf {
     pub head: BlockId,
     /// Its settled balance.
     pub balance: u64,
+    /// The sum of `amount - moved` over its anchored sends.
+    pub shortfall: u128,
+    /// What its anchored mints moved. Only the agency has any.
+    pub minted: u64,
     /// The anchored sends that moved money for it, and that none of its anchored receives names.
     pub unclaimed: MerkleProof<Unclaimed>,
     /// What its anchored receives name at places that are not anchored yet.
@@ -33,9 +37,16 @@ pub struct Unclaimed {
     pub moved: u64,
 }
 
-/// The source of an anchored receive, whose money may come late.
+/// An anchored receive whose money may come late.
+///
+/// The lien lets the sends after it take some of that money: at most [`Leaf::shortfall`] less `shortfall_before`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Waiting(pub BlockId);
+pub struct Waiting {
+    /// The id that it names.
+    pub source: BlockId,
+    /// [`Leaf::shortfall`] as it stood at the account's first receive of that id.
+    pub shortfall_before: u128,
+}
 
 /// An anchored block that is not applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +87,8 @@ impl AccountProof {
 impl Leaf {
     /// Covers all of it, and is the same whatever its lists show.
     pub fn digest(&self) -> Hash {
-        hash_item(&(b'l', self.head, self.balance, self.unclaimed.root(), self.waiting.root(), self.rejected.root()))
+        let lists = (self.unclaimed.root(), self.waiting.root(), self.rejected.root());
+        hash_item(&(b'l', self.head, self.balance, self.shortfall, self.minted, lists))
     }
 
     /// The key of a send in [`Leaf::unclaimed`] and [`Leaf::waiting`].
@@ -114,7 +126,7 @@ impl Item for Unclaimed {
 
 impl Item for Waiting {
     fn key(&self) -> Hash {
-        Leaf::key_of_send(&self.0)
+        Leaf::key_of_send(&self.source)
     }
 
     fn hash(&self) -> Hash {

@@ -29,6 +29,8 @@ pub struct State {
     rejected: Lists,
     /// The receives in `waiting`, each after the place that it waits for.
     waiting_for: BTreeSet<(Address, u32, Ref)>,
+    /// For each item in `waiting`, the sequence number of its receive. Only the first receive of an id brings money.
+    first_receives: BTreeMap<(Acct, BlockId), u32>,
 }
 
 impl State {
@@ -45,6 +47,7 @@ impl State {
             waiting: Lists::default(),
             rejected: Lists::default(),
             waiting_for: BTreeSet::new(),
+            first_receives: BTreeMap::new(),
         };
         lattice.anchored_exceptions().for_each(|at| state.list(lattice, at));
         state
@@ -93,8 +96,10 @@ impl State {
         Some(Leaf {
             head,
             balance: lattice.final_balance(account),
+            shortfall: lattice.shortfall_before(account, lattice.anchored(account)),
+            minted: if head.account == lattice.network().agency().address() { lattice.settled_minted() } else { 0 },
             unclaimed: self.unclaimed.prove(account, keys(&self.unclaimed), |at| unclaimed(lattice, at)),
-            waiting: self.waiting.prove(account, keys(&self.waiting), |at| Waiting(source_id(lattice, at))),
+            waiting: self.waiting.prove(account, keys(&self.waiting), |at| waiting(lattice, at)),
             rejected: self.rejected.prove(account, places.collect(), |at| rejected(lattice, at)),
         })
     }
@@ -156,8 +161,14 @@ impl State {
                 self.unclaimed.remove(account, &Leaf::key_of_send(&source));
                 if lattice.account(&source.account).is_none_or(|payer| lattice.anchored(payer) <= source.seq) {
                     self.waiting_for.insert((source.account, source.seq, at));
-                    return self.waiting.insert(account, &Waiting(source), at);
+                    let first = self.first_receives.entry((account, source)).or_insert(record.seq);
+                    if record.seq <= *first {
+                        *first = record.seq;
+                        self.waiting.insert(account, &waiting(lattice, at), at);
+                    }
+                    return;
                 }
+                self.first_receives.remove(&(account, source));
                 self.waiting.remove(account, &Leaf::key_of_send(&source));
             }
         }
@@ -169,6 +180,11 @@ impl State {
 
 fn source_id(lattice: &Lattice<impl BlockStore>, receive: Ref) -> BlockId {
     lattice.block(receive).source_id().expect("a receive has a source")
+}
+
+fn waiting(lattice: &Lattice<impl BlockStore>, at: Ref) -> Waiting {
+    let fields = lattice.fields(at);
+    Waiting { source: source_id(lattice, at), shortfall_before: lattice.shortfall_before(fields.account, fields.seq) }
 }
 
 fn unclaimed(lattice: &Lattice<impl BlockStore>, at: Ref) -> Unclaimed {

@@ -7,8 +7,8 @@ use std::sync::LazyLock;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
-    Block, BlockId, BlockStore, Body, Checkpoint, Domain, Hash, Lattice, MemoryStore, SecretKey, Signed, StoredProof,
-    Verdict,
+    Block, BlockId, BlockStore, Body, Checkpoint, Domain, Forcing, Hash, Lattice, MemoryStore, SecretKey, Signed,
+    StoredProof, Verdict,
 };
 use kestrel_proof::{Base, Evidence, Forged, FullProver, Judgement, PartialLattice, Prover, State, StateRoot, prove};
 use proptest::prelude::{ProptestConfig, proptest};
@@ -91,8 +91,10 @@ impl World {
         }
         self.ledger.update();
         let forces = self.rng.random_bool(self.cheating);
-        let (heads, (number, prev)) =
-            (self.ledger.propose_forcing(20, |_| forces).heads, self.ledger.last_checkpoint());
+        let (heads, (number, prev)) = (
+            self.ledger.propose_forcing(20, |_| if forces { Forcing::Alone } else { Forcing::NotYet }).heads,
+            self.ledger.last_checkpoint(),
+        );
         let checkpoint = Checkpoint::sign(&FIXTURE.0.network, &FIXTURE.0.ledger, number + 1, prev, heads);
         for lattice in [&mut self.ledger, &mut self.full] {
             lattice.insert_checkpoint(&checkpoint);

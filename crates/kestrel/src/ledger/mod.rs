@@ -40,6 +40,9 @@ pub struct Args {
     /// Anchor a send whose money has not come after this long. The default is 14 days
     #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.deadline.as_secs() as u32)]
     deadline: u32,
+    /// The same for a send of a proven cheat
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::ALONE.cheat_deadline.as_secs() as u32)]
+    cheat_deadline: u32,
 }
 
 /// Where the database is.
@@ -54,7 +57,8 @@ pub struct Place {
     database: Option<String>,
 }
 
-pub fn run(Args { device, mirror, database, unreplicated, wait_for_gateways, deadline }: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
+    let Args { device, mirror, database, unreplicated, wait_for_gateways, deadline, cheat_deadline } = args;
     let mut config = device.config(Vec::new())?;
     let network = &config.network;
     // Opening the database may repair it, which must not happen under a process that is using it.
@@ -76,9 +80,9 @@ pub fn run(Args { device, mirror, database, unreplicated, wait_for_gateways, dea
     // Only the database knows whether it belongs to the network's first ledger key or a later one.
     config.network = database.network().clone();
     ensure!(config.identity.key.public() == *config.network.ledger(), "that is not the key of this network's ledger");
-    let [wait_for_gateways, deadline] =
-        [wait_for_gateways, deadline].map(|seconds| Duration::from_secs(seconds.into()));
-    let settings = Settings { wait_for_gateways, deadline, ..settings };
+    let [wait_for_gateways, deadline, cheat_deadline] =
+        [wait_for_gateways, deadline, cheat_deadline].map(|seconds| Duration::from_secs(seconds.into()));
+    let settings = Settings { wait_for_gateways, deadline, cheat_deadline, ..settings };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
         kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))

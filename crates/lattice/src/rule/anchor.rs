@@ -1,7 +1,8 @@
 //! Steps 3 and 4. What a checkpoint anchors, and what becomes final when it counts.
 //!
 //! Each anchored block is settled once, in causal order. A send is judged by its account's settled balance, and is
-//! final from then on. A receive adds to that balance when both it and its source are anchored.
+//! final from then on. A receive adds to that balance when both it and its source are anchored, less what
+//! the `lien` of later sends keeps back.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -152,13 +153,24 @@ impl<S: BlockStore> Lattice<S> {
                     self.apply_as(at, &record, outcome);
                 }
                 self.of_mut(account).settled_balance -= outcome.moved;
+                if outcome.moved < amount.cents() {
+                    self.add_short_send(account, record.seq, amount.cents() - outcome.moved);
+                }
                 self.set_final(at, &record);
             }
             LocalBody::Open | LocalBody::Mint { .. } => {
-                self.of_mut(account).settled_balance += self.outcome(at, &record.fields()).moved;
+                let minted = self.outcome(at, &record.fields()).moved;
+                self.of_mut(account).settled_balance += minted;
+                self.settled_minted += minted;
                 self.set_final(at, &record);
             }
-            LocalBody::Receive { .. } => self.to_review.push(at),
+            LocalBody::Receive { .. } => {
+                // Its money is in the balance already. From here on, the lien must know of it too.
+                if self.liens.contains_key(&account) {
+                    self.pass_through_lien(account, record.seq, self.moved(at).into());
+                }
+                self.to_review.push(at);
+            }
         }
         self.of_mut(account).anchored += 1;
         self.statuses.set_anchored(at);

@@ -3,14 +3,14 @@
 //! It lists only *claims*: winning receives that are the first of their account to name their source. A later receive
 //! of the same id is `bad-source` whatever becomes of that id, so any number of them costs nothing here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Lattice;
 use super::column::Column;
 use super::snapshot::{put, put_number, take};
+use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, Fields, Hash, LocalBody, Record, Ref};
 
 /// In the place of a claim: the block is a send that has none, or is no send.
@@ -25,6 +25,9 @@ pub(super) struct Claims {
     by_others: BTreeMap<(Ref, Acct), Ref>,
     /// Claims of ids that are neither held nor dead.
     of_missing: BTreeMap<(BlockId, Acct), Ref>,
+    /// The ids that an account named while they were dead and not held. No money can come of those: they are kept
+    /// only so that a second receive shows a cheat in any order of arrival.
+    of_dead: BTreeSet<(BlockId, Acct)>,
 }
 
 /// What a receive names.
@@ -39,7 +42,7 @@ pub(super) enum Source {
     Other(Ref),
     Missing(BlockId),
     /// An id that is not held, and whose place is anchored to another block.
-    Dead,
+    Dead(BlockId),
 }
 
 impl Claims {
@@ -106,7 +109,9 @@ impl Claims {
             (Source::Other(block), None) => _ = self.by_others.remove(&(block, account)),
             (Source::Missing(id), Some(claim)) => _ = self.of_missing.insert((id, account), claim),
             (Source::Missing(id), None) => _ = self.of_missing.remove(&(id, account)),
-            (Source::Dead, _) => {}
+            (Source::Dead(id), Some(_)) => _ = self.of_dead.insert((id, account)),
+            // A receive stops winning only in a forked account, whose owner is a cheat anyway.
+            (Source::Dead(_), None) => {}
         }
     }
 }
@@ -123,7 +128,7 @@ impl<S: BlockStore> Lattice<S> {
             Source::Payment { send, .. } => self.claim(send),
             Source::Other(block) => self.claims.by_others.get(&(block, account)).copied(),
             Source::Missing(id) => self.claims.of_missing.get(&(id, account)).copied(),
-            Source::Dead => None,
+            Source::Dead(_) => None,
         }
     }
 
@@ -136,7 +141,7 @@ impl<S: BlockStore> Lattice<S> {
         let id = self.block(at).source_id()?;
         Some(match self.find(&id) {
             Some(held) => Source::held(held, self.sent_to(fields.account, held)),
-            None if self.is_dead(&id) => Source::Dead,
+            None if self.is_dead(&id) => Source::Dead(id),
             None => Source::Missing(id),
         })
     }
@@ -158,10 +163,22 @@ impl<S: BlockStore> Lattice<S> {
     /// Lists a new winner, if it is a claim.
     pub(super) fn add_claim(&mut self, at: Ref, record: &Record) {
         let Some(source) = self.source_of(at, &record.fields()) else { return };
-        match self.claim_by(source, record.account) {
-            None => self.claims.set(source, record.account, Some(at)),
-            Some(_) => _ = self.cheats.insert(record.account),
+        if self.claim_by(source, record.account).is_some() || self.was_named_while_dead(source, record.account) {
+            self.cheats.insert(record.account);
+        } else {
+            self.claims.set(source, record.account, Some(at));
         }
+    }
+
+    fn was_named_while_dead(&self, source: Source, account: Acct) -> bool {
+        let id = match source {
+            Source::Dead(id) => id,
+            Source::Payment { send: held, .. } | Source::Other(held) if self.status(held).verdict == Verdict::Lost => {
+                self.id(held)
+            }
+            _ => return false,
+        };
+        self.claims.of_dead.contains(&(id, account))
     }
 
     /// Forgets a block that has stopped winning, if it was a claim.
@@ -194,7 +211,10 @@ impl<S: BlockStore> Lattice<S> {
         let account = self.address(account);
         let first_at = |seq| (BlockId { account, seq, hash: Hash::default() }, Acct(0));
         let dead = self.claims.of_missing.extract_if(first_at(places.start)..first_at(places.end), |_, _| true);
-        self.to_review.extend(dead.map(|(_, claim)| claim));
+        for (named, claim) in dead {
+            self.claims.of_dead.insert(named);
+            self.to_review.push(claim);
+        }
     }
 }
 

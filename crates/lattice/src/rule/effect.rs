@@ -59,7 +59,7 @@ impl<S: BlockStore> Lattice<S> {
         let claimed =
             self.source_of(at, &record.fields()).filter(|source| self.claim_by(*source, record.account) == Some(at));
         let (source, amount) = match claimed {
-            None | Some(Source::Dead) => return (Outcome::nothing(Verdict::BadSource), true),
+            None | Some(Source::Dead(_)) => return (Outcome::nothing(Verdict::BadSource), true),
             Some(Source::Missing(_)) => return (Outcome::nothing(Verdict::Waiting), false),
             Some(Source::Payment { send, amount }) => (send, Some(amount)),
             Some(Source::Other(block)) => (block, None),
@@ -83,20 +83,36 @@ impl<S: BlockStore> Lattice<S> {
             let (old, (new, source_is_final)) = (self.outcome(at, &record.fields()), self.judge_receive(at, &record));
             if new != old {
                 self.rewind(account, record.seq.max(self.anchored(account)));
-                if is_anchored {
-                    self.book(&record, old, -1);
-                    self.book(&record, new, 1);
-                    self.set_outcome(at, &record, new);
-                }
             }
-            if is_anchored && source_is_final {
+            if !is_anchored {
+                continue;
+            }
+            self.revise_anchored_receive(at, &record, old, new);
+            if source_is_final {
                 self.unsettled_receives.remove(&(account, at));
-                self.of_mut(account).settled_balance += new.moved;
+                self.settle_receive(account, record.seq, new.moved);
                 self.set_final(at, &record);
-            } else if is_anchored {
+            } else {
                 self.unsettled_receives.insert((account, at));
             }
         }
+    }
+
+    /// Gives an anchored receive its new outcome in place, since anchored blocks are never played again.
+    fn revise_anchored_receive(&mut self, at: Ref, record: &Record, old: Outcome, new: Outcome) {
+        if new == old {
+            return;
+        }
+        let change = self.pass_through_lien(record.account, record.seq, i128::from(new.moved) - i128::from(old.moved));
+        self.add_to_balance(record.account, change);
+        self.book(record, Outcome::nothing(old.verdict), -1);
+        self.book(record, Outcome::nothing(new.verdict), 1);
+        self.set_outcome(at, record, new);
+    }
+
+    pub(super) fn add_to_balance(&mut self, account: Acct, cents: i128) {
+        let account = self.of_mut(account);
+        account.balance = account.balance.checked_add_signed(cents).expect("no balance goes negative");
     }
 
     /// Takes back the effects of an account's winners from `seq` on. They keep their outcomes until played again,
@@ -120,10 +136,9 @@ impl<S: BlockStore> Lattice<S> {
     fn book(&mut self, record: &Record, outcome: Outcome, sign: i32) {
         self.visits += 1;
         let (is_send, cents) = (matches!(record.body, LocalBody::Send { .. }), outcome.moved as i64 * i64::from(sign));
-        let account = self.of_mut(record.account);
-        let change = if is_send { -cents } else { cents };
-        account.balance = account.balance.checked_add_signed(change.into()).expect("no balance goes negative");
+        self.add_to_balance(record.account, if is_send { -cents } else { cents }.into());
         if outcome.verdict == Verdict::Waiting {
+            let account = self.of_mut(record.account);
             let count = if is_send { &mut account.waiting_sends } else { &mut account.waiting_receives };
             *count = count.checked_add_signed(sign).expect("only what was counted is taken back");
         }

@@ -1,4 +1,4 @@
-//! The rule, one file for each step: `winner`, `effect`, and `anchor` for settlement and finality.
+//! The rule, one file for each step: `winner`, `effect`, and `anchor` and `lien` for settlement and finality.
 //!
 //! Inserting a block does the cheap part at once, and marks the accounts whose past it changed. [`Lattice::update`]
 //! then revisits those, and only those. Read verdicts and balances only after it.
@@ -7,10 +7,12 @@ mod anchor;
 mod chain;
 mod checkpoints;
 mod claims;
+mod clamped_sum;
 mod column;
 mod effect;
 mod evict;
 mod handover;
+mod lien;
 mod order;
 mod outcome;
 mod postings;
@@ -28,9 +30,10 @@ pub use chain::Winners;
 use checkpoints::Checkpoints;
 pub use checkpoints::{RECENTLY_ANCHORED, ResolvedCheckpoint};
 use claims::Claims;
+use lien::Lien;
 pub use outcome::Outcome;
 pub use postings::PostingHistory;
-pub use propose::Proposal;
+pub use propose::{Forcing, Proposal};
 use serde::{Deserialize, Serialize};
 use snapshot::Snapshotting;
 use status::Statuses;
@@ -64,14 +67,19 @@ pub struct Lattice<S> {
     to_review: Vec<Ref>,
     /// The anchored receives whose source is not final.
     unsettled_receives: BTreeSet<(Acct, Ref)>,
+    /// For each account that has an anchored `unfunded` send, what decides its forfeits.
+    liens: BTreeMap<Acct, Lien>,
+    /// How much of the late money that a checkpoint brought an account was forfeited, unless that is zero.
+    withheld: BTreeMap<(u64, Acct), u64>,
     /// Accounts whose `effective` may be short of their `chain`.
     rewound: VecDeque<Acct>,
     /// Accounts whose `anchored` is short of their `chain`.
     unanchored: BTreeSet<Acct>,
-    /// Accounts that have forked, or have claimed one send twice.
+    /// Accounts that have forked, or that have two winning receives of one id.
     cheats: BTreeSet<Acct>,
     checkpoints: Checkpoints,
     minted: u64,
+    settled_minted: u64,
     visits: u64,
     repeats: u64,
     snapshotting: Option<Snapshotting>,
@@ -125,11 +133,14 @@ impl<S: BlockStore> Lattice<S> {
             claims: Claims::default(),
             to_review: Vec::new(),
             unsettled_receives: BTreeSet::new(),
+            liens: BTreeMap::new(),
+            withheld: BTreeMap::new(),
             rewound: VecDeque::new(),
             unanchored: BTreeSet::new(),
             cheats: BTreeSet::new(),
             checkpoints: Checkpoints::default(),
             minted: 0,
+            settled_minted: 0,
             visits: 0,
             repeats: 0,
             snapshotting: None,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Lattice;
+use super::lien::LateMoney;
 use super::order::CausalOrder;
 use crate::{Acct, BlockId, BlockStore, Checkpoint, LateCredit, LocalBody, Posting, Ref};
 
@@ -56,7 +57,8 @@ impl PostingHistory {
         let late_sends = |account| late_sends.get(&account).cloned().unwrap_or_default();
         let mut order = CausalOrder::new(lattice, start, late_sends, is_included);
         ends.iter().for_each(|(account, end)| order.extend_to(*account, *end, usize::MAX));
-        lattice.postings(next.number, order.into_blocks(), start, |at| lattice.moved(at))
+        let withheld = |payee, _: &[LateMoney]| lattice.withheld.get(&(next.number, payee)).copied().unwrap_or(0);
+        lattice.postings(next.number, order.into_blocks(), start, |at| lattice.moved(at), withheld)
     }
 
     /// The new height of each account that the next checkpoint advances.
@@ -69,32 +71,51 @@ impl PostingHistory {
 
 impl<S: BlockStore> Lattice<S> {
     /// Posts winners that are in causal order, after `start` blocks of each account. Money reaches a payee with
-    /// whichever of the send and its claim is posted last.
+    /// whichever of the send and its claim is posted last. `withheld` says how much of all her late money is forfeited.
     pub(super) fn postings(
         &self,
         checkpoint: u64,
         blocks: Vec<Ref>,
         start: impl Fn(Acct) -> u32,
         moved: impl Fn(Ref) -> u64,
+        withheld: impl Fn(Acct, &[LateMoney]) -> u64,
     ) -> Vec<(Ref, Posting)> {
-        let mut listed = BTreeSet::new();
-        let post = |at: Ref| {
+        let (mut listed, mut postings) = (BTreeSet::new(), Vec::with_capacity(blocks.len()));
+        // For each payee, her late money and the index of the posting that brings it.
+        let mut late: BTreeMap<Acct, BTreeMap<LateMoney, usize>> = BTreeMap::new();
+        for at in blocks {
             let is_posted = |other: &Ref| {
                 let record = self.fields(*other);
                 listed.contains(other) || record.seq < start(record.account) && self.is_winner(*other)
             };
-            let record = self.fields(at);
-            let (change, late) = match record.body {
+            let change = match self.fields(at).body {
                 LocalBody::Send { to, .. } => {
-                    let is_late = moved(at) > 0 && self.claim(at).filter(is_posted).is_some();
-                    (-(moved(at) as i64), is_late.then(|| LateCredit { payee: self.address(to), cents: moved(at) }))
+                    let cents = moved(at);
+                    if let Some(claim) = self.claim(at).filter(is_posted)
+                        && cents > 0
+                    {
+                        let money = LateMoney { seq: self.fields(claim).seq, cents };
+                        late.entry(to).or_default().insert(money, postings.len());
+                    }
+                    -(cents as i64)
                 }
-                LocalBody::Receive { .. } => (self.claimed_send(at).filter(is_posted).map_or(0, &moved) as i64, None),
-                LocalBody::Open | LocalBody::Mint { .. } => (moved(at) as i64, None),
+                LocalBody::Receive { .. } => self.claimed_send(at).filter(is_posted).map_or(0, &moved) as i64,
+                LocalBody::Open | LocalBody::Mint { .. } => moved(at) as i64,
             };
             listed.insert(at);
-            (at, Posting { checkpoint, id: self.id(at), change, late })
-        };
-        blocks.into_iter().map(post).collect()
+            postings.push((at, Posting { checkpoint, id: self.id(at), change, late: None }));
+        }
+
+        // The earliest receive pays the lien first, so no posting depends on the order of the others.
+        for (payee, arrivals) in late {
+            let mut owed = withheld(payee, &arrivals.keys().copied().collect::<Vec<_>>());
+            for (money, index) in arrivals {
+                let forfeited = owed.min(money.cents);
+                owed -= forfeited;
+                let credit = LateCredit { payee: self.address(payee), cents: money.cents - forfeited, forfeited };
+                postings[index].1.late = Some(credit);
+            }
+        }
+        postings
     }
 }

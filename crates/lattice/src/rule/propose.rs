@@ -2,11 +2,12 @@
 //!
 //! It anchors winners oldest first, each after the send that it claims, and each account only up to its first waiting
 //! send. So anchoring changes no verdict, and no payment is rejected merely because its money was slow to arrive.
-//! The exception is a waiting send that is overdue, which is *forced*: judged by the money that has come.
+//! The exception is a waiting send that is *forced*: anchored all the same, and judged by the money that has come.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use super::lien::LateMoney;
 use super::order::CausalOrder;
 use super::{Lattice, Verdict};
 use crate::{Acct, BlockId, BlockStore, LocalBody, Posting, Ref};
@@ -18,28 +19,45 @@ pub struct Proposal {
     pub heads: Vec<BlockId>,
     /// The blocks that they anchor, in an order to apply them in, and their postings.
     pub postings: Vec<(Ref, Posting)>,
-    /// The waiting send among them, if one is forced.
-    pub forced: Option<Ref>,
+    /// The waiting sends among them.
+    pub forced: Vec<Ref>,
     /// Whether it may stop short of winners that could be anchored next.
     pub is_partial: bool,
+}
+
+/// Whether the ledger is to anchor a send that is still waiting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Forcing {
+    /// It may go on waiting.
+    NotYet,
+    /// It is forced, but the sends whose money it waits for keep their own time.
+    Alone,
+    /// It is overdue. Every waiting send upstream of it was signed even earlier, and is forced first, in the same
+    /// checkpoint. Otherwise a cheat could reveal those one by one, and stall it for ever.
+    WithUpstream,
 }
 
 impl<S: BlockStore> Lattice<S> {
     /// Proposes up to `most` winners that are not anchored yet, and forces none.
     pub fn propose(&self, most: usize) -> Proposal {
-        self.propose_forcing(most, |_| false)
+        self.propose_forcing(most, |_| Forcing::NotYet)
     }
 
-    /// The same, but first it forces one waiting send for which `is_overdue` holds, if there is any.
-    pub fn propose_forcing(&self, most: usize, is_overdue: impl Fn(Ref) -> bool) -> Proposal {
-        // Whatever a decided send needs is decided too, or is a waiting receive. So the search meets no waiting send.
-        let is_decided = |send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded);
-        let mut order = CausalOrder::after_anchored(self, is_decided);
+    /// The same, but first it forces all the sends that are overdue, or else one that is to be forced alone.
+    pub fn propose_forcing(&self, most: usize, forcing: impl Fn(Ref) -> Forcing) -> Proposal {
+        let mut order = CausalOrder::after_anchored(self, |send| self.is_winner(send));
+        for send in self.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream) {
+            let fields = self.fields(send);
+            order.extend_to(fields.account, fields.seq + 1, most);
+        }
 
-        let mut forced = self.next_to_force(is_overdue);
-        if let Some(record) = forced.map(|send| self.record(send)) {
-            order.extend_to(record.account, record.seq + 1, most);
-            forced = forced.filter(|_| order.height(record.account) > record.seq);
+        // Whatever a decided send needs is decided too, or is a waiting receive. So the search meets no waiting send.
+        order.include_only(|send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded));
+        if order.len() == 0
+            && let Some(send) = self.next_to_force_alone(|send| forcing(send) == Forcing::Alone)
+        {
+            let fields = self.fields(send);
+            order.extend_to(fields.account, fields.seq + 1, most);
         }
 
         // In a backlog most accounts get no turn, so where an account must stop is worked out only at its first.
@@ -57,51 +75,56 @@ impl<S: BlockStore> Lattice<S> {
 
         let mut heads: Vec<BlockId> = order.heads().map(|head| self.id(head)).collect();
         heads.sort_unstable();
-        let recovered = forced.map(|send| self.balance_before(send));
-        let moved = |at| recovered.filter(|_| forced == Some(at)).unwrap_or_else(|| self.moved(at));
         let (number, is_partial) = (self.last_checkpoint().0 + 1, order.len() >= most);
-        let postings = self.postings(number, order.into_blocks(), |account| self.anchored(account), moved);
+        let blocks = order.into_blocks();
+        let forced: Vec<Ref> = blocks.iter().copied().filter(|at| self.is_waiting_send(*at)).collect();
+        let predicted = if forced.is_empty() { BTreeMap::new() } else { self.predict_sends(&blocks) };
+        let moved = |at| predicted.get(&at).copied().unwrap_or_else(|| self.moved(at));
+        let withheld = |payee, late: &[LateMoney]| self.would_withhold(payee, late);
+        let postings = self.postings(number, blocks, |account| self.anchored(account), moved, withheld);
         Proposal { heads, postings, forced, is_partial }
     }
 
     /// The winning sends that are waiting, oldest first.
     pub fn waiting_sends(&self) -> impl Iterator<Item = Ref> {
-        self.waiting().filter(|at| matches!(self.record(*at).body, LocalBody::Send { .. }) && self.is_winner(*at))
+        self.waiting().filter(|at| self.is_waiting_send(*at) && self.is_winner(*at))
+    }
+
+    fn is_waiting_send(&self, at: Ref) -> bool {
+        self.status(at).verdict == Verdict::Waiting && matches!(self.fields(at).body, LocalBody::Send { .. })
     }
 
     /// How many of an account's winners there are up to the last decided one before its first waiting send. In a forked
     /// account the waiting receives after that count too, or a rival that waits for ever would keep a loser provisional.
     fn decided_height(&self, account: Acct) -> u32 {
         let is_waiting = |at: &Ref| self.status(*at).verdict == Verdict::Waiting;
-        let is_waiting_send = |at: &Ref| is_waiting(at) && matches!(self.record(*at).body, LocalBody::Send { .. });
         let mut unanchored = self.unanchored(account);
         if self.of(account).waiting_sends > 0 {
-            unanchored = unanchored.split(is_waiting_send).next().unwrap_or_default();
+            unanchored = unanchored.split(|at| self.is_waiting_send(*at)).next().unwrap_or_default();
         }
         let is_due = |at: &Ref| !is_waiting(at) || self.is_forked(account);
         self.anchored(account) + unanchored.iter().rposition(is_due).map_or(0, |last| last as u32 + 1)
     }
 
-    /// An overdue send that is the first to wait in its account. Accounts take turns, or a cheat with a hundred
+    /// A send to be forced alone that is the first to wait in its account. Accounts take turns, or a cheat with a hundred
     /// thousand such sends would hold up everybody else's. But one that waits for another such send is passed over,
     /// since what that one moves may cover it.
-    fn next_to_force(&self, is_overdue: impl Fn(Ref) -> bool) -> Option<Ref> {
+    fn next_to_force_alone(&self, is_due: impl Fn(Ref) -> bool) -> Option<Ref> {
         let mut first_waiting: BTreeMap<Acct, Ref> = BTreeMap::new();
         for send in self.waiting_sends() {
             let record = self.record(send);
             let first = first_waiting.entry(record.account).or_insert(send);
             *first = if record.seq < self.record(*first).seq { send } else { *first };
         }
-        let overdue = first_waiting.iter().filter(|(_, send)| is_overdue(**send));
-        let turns: BTreeSet<(u32, Ref)> =
-            overdue.map(|(account, send)| (self.of(*account).anchored_by, *send)).collect();
+        let due = first_waiting.iter().filter(|(_, send)| is_due(**send));
+        let turns: BTreeSet<(u32, Ref)> = due.map(|(account, send)| (self.of(*account).anchored_by, *send)).collect();
 
         let waits_for_another = |send: &Ref| {
             let (mut queue, mut seen) = (vec![*send], BTreeSet::from([*send]));
             while let Some(send) = queue.pop() {
                 let causes = self.waiting_sources(send).map(|source| first_waiting[&self.record(source).account]);
                 for cause in causes.filter(|cause| seen.insert(*cause)) {
-                    if is_overdue(cause) {
+                    if is_due(cause) {
                         return true;
                     }
                     queue.push(cause);
@@ -121,11 +144,37 @@ impl<S: BlockStore> Lattice<S> {
         waiting.filter_map(|at| self.claimed_send(at)).filter(|source| self.is_winner(*source))
     }
 
-    /// An account's balance just before one of its winners.
-    fn balance_before(&self, at: Ref) -> u64 {
-        let record = self.record(at);
-        let since: i128 =
-            self.winners(record.account).iter_from(record.seq).map(|at| i128::from(self.change(at))).sum();
-        u64::try_from(i128::from(self.balance(record.account)) - since).expect("no balance is ever negative")
+    /// What each send among these blocks, which are in causal order, will move if the next checkpoint anchors them.
+    fn predict_sends(&self, blocks: &[Ref]) -> BTreeMap<Ref, u64> {
+        let mut moved = BTreeMap::new();
+        let mut balances: BTreeMap<Acct, u64> = BTreeMap::new();
+        let mut late: BTreeMap<Acct, Vec<LateMoney>> = BTreeMap::new();
+        for &at in blocks {
+            let fields = self.fields(at);
+            // The order has all of an account's late money before the first of its own blocks.
+            let balance = balances.entry(fields.account).or_insert_with(|| {
+                let mut late = late.remove(&fields.account).unwrap_or_default();
+                late.sort_unstable();
+                let arrived: u64 = late.iter().map(|money| money.cents).sum();
+                self.final_balance(fields.account) + arrived - self.would_withhold(fields.account, &late)
+            });
+            match fields.body {
+                LocalBody::Open | LocalBody::Mint { .. } => *balance += self.moved(at),
+                LocalBody::Receive { .. } => match self.claimed_send(at) {
+                    Some(send) if self.is_anchored(send) => *balance += self.moved(send),
+                    Some(send) => *balance += moved.get(&send).copied().unwrap_or(0),
+                    None => {}
+                },
+                LocalBody::Send { to, amount, .. } => {
+                    let cents = amount.cents().min(*balance);
+                    *balance -= cents;
+                    moved.insert(at, cents);
+                    if let Some(claim) = self.claim(at).filter(|claim| self.is_anchored(*claim)) {
+                        late.entry(to).or_default().push(LateMoney { seq: self.fields(claim).seq, cents });
+                    }
+                }
+            }
+        }
+        moved
     }
 }

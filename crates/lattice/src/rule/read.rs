@@ -77,9 +77,14 @@ impl<S: BlockStore> Lattice<S> {
         )
     }
 
-    /// All the money there is.
+    /// All the money there is, forfeited money included.
     pub fn minted(&self) -> u64 {
         self.minted
+    }
+
+    /// What the anchored mints moved.
+    pub fn settled_minted(&self) -> u64 {
+        self.settled_minted
     }
 
     /// Grows whenever a block's verdict, or the amount that it moved, changes.
@@ -224,7 +229,8 @@ impl<S: BlockStore> Lattice<S> {
         self.of(account).forked
     }
 
-    /// Whether the blocks held prove that its owner cheated: by a fork, or by two receives of one send.
+    /// Whether the blocks held prove that its owner cheated: by a fork, or by two winning receives that name
+    /// one id, whatever has become of that id.
     pub fn is_cheat(&self, account: Acct) -> bool {
         self.cheats.contains(&account)
     }
@@ -370,7 +376,9 @@ impl<S: BlockStore> Lattice<S> {
 
     /// Whether a receive of this send would bring its payee money now.
     pub fn is_claimable(&self, send: Ref) -> bool {
-        self.claims.of_payee(send) == Some(None) && self.change(send) < 0
+        self.claims.of_payee(send) == Some(None)
+            && matches!(self.fields(send).body, LocalBody::Send { .. })
+            && self.moved(send) > 0
     }
 
     /// Whether a block is one of its account's winners.
@@ -396,10 +404,10 @@ impl<S: BlockStore> Lattice<S> {
         self.outcome(at, &self.fields(at)).moved
     }
 
-    /// What a block does to its own account's balance.
+    /// What a block does to its own account's balance. For a send, that includes what it forfeited.
     pub fn change(&self, at: Ref) -> i64 {
         let fields = self.fields(at);
         let moved = self.outcome(at, &fields).moved as i64;
-        if let LocalBody::Send { .. } = fields.body { -moved } else { moved }
+        if let LocalBody::Send { .. } = fields.body { -moved - self.forfeited(at) as i64 } else { moved }
     }
 }

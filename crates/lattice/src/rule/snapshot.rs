@@ -12,7 +12,7 @@ use super::{Account, Lattice};
 use crate::{Acct, BlockStore, Ref};
 
 /// Raise this whenever the state, its encoding or the rule changes. A snapshot of another version is ignored.
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// A snapshot that is being taken.
 pub(super) struct Snapshotting {
@@ -50,11 +50,14 @@ impl<S: BlockStore> Lattice<S> {
             claims,
             to_review,
             unsettled_receives,
+            liens,
+            withheld,
             rewound,
             unanchored: _,
             cheats,
             checkpoints,
             minted,
+            settled_minted,
             visits: _,
             repeats: _,
             snapshotting,
@@ -63,6 +66,7 @@ impl<S: BlockStore> Lattice<S> {
         let mut out = Vec::new();
         put(&mut out, &(VERSION, store.checkpoints(), accounts.len()));
         put(&mut out, &(others, orphans, unsettled_receives, cheats, minted));
+        put(&mut out, &(liens, withheld, settled_minted));
         statuses.encode(&mut out);
         claims.encode(&mut out);
         checkpoints.encode(&mut out);
@@ -97,6 +101,7 @@ impl<S: BlockStore> Lattice<S> {
         take(bytes).filter(|version: &u32| *version == VERSION)?;
         let (seen, count): (u32, usize) = take(bytes)?;
         let small = take(bytes)?;
+        let settlement = take(bytes)?;
         let large =
             (super::Statuses::decode(bytes)?, super::Claims::decode(bytes)?, super::Checkpoints::decode(bytes)?);
         let mut accounts: Vec<Account> = self.accounts.iter().map(|_| Account::default()).collect();
@@ -106,6 +111,7 @@ impl<S: BlockStore> Lattice<S> {
             *accounts.get_mut(number.0 as usize)? = account;
         }
         (self.others, self.orphans, self.unsettled_receives, self.cheats, self.minted) = small;
+        (self.liens, self.withheld, self.settled_minted) = settlement;
         (self.statuses, self.claims, self.checkpoints) = large;
         self.network =
             self.network.with_handover(self.checkpoints.handover.map(|index| self.store.checkpoint(index)).as_ref());

@@ -29,7 +29,8 @@ fn assert_same(lattice: &Lattice<MemoryStore>, whole: &Lattice<MemoryStore>) {
     assert_eq!(plain::said_and_due(lattice).0, plain::said_and_due(whole).0);
     assert_eq!((lattice.digest(), lattice.minted()), (whole.digest(), whole.minted()));
     assert!(lattice.waiting().eq(whole.waiting()));
-    assert!(whole.cheats().all(|cheat| lattice.is_cheat(cheat) || !whole.is_forked(cheat)));
+    assert!(lattice.cheats().eq(whole.cheats()));
+    assert_eq!(lattice.settled_minted(), whole.settled_minted());
     assert!(lattice.missing_sources().eq(whole.missing_sources()));
     assert_eq!(lattice.propose(100).postings, whole.propose(100).postings);
     // Whether a lost send's claim is listed depends on whether the send was dead when that arrived.

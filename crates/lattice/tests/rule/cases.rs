@@ -1,7 +1,7 @@
 //! The cases that shaped the rule and the ledger's policy, each as small as it can be.
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Address, Block, BlockId, Body, Hash, Lattice, MemoryStore, Verdict, plain};
+use kestrel_lattice::{Address, Block, BlockId, Body, Forcing, Hash, Lattice, MemoryStore, Verdict, plain};
 
 use crate::{anchor, empty};
 
@@ -60,19 +60,27 @@ impl Town {
         self.add(account, Body::Receive { source: BlockId { seq: 999, hash: Hash::MAX, ..self.heads[AGENCY] } })
     }
 
-    /// Signs one checkpoint, and returns the send that it forced.
-    fn settle(&mut self, is_overdue: bool) -> Option<BlockId> {
-        let proposal = self.lattice.propose_forcing(1000, |_| is_overdue);
+    /// Signs one checkpoint, and returns the sends that it forced.
+    fn settle(&mut self, forcing: Forcing) -> Vec<BlockId> {
+        self.settle_by(|_| forcing)
+    }
+
+    fn settle_by(&mut self, forcing: impl Fn(BlockId) -> Forcing) -> Vec<BlockId> {
+        let proposal = self.lattice.propose_forcing(1000, |send| forcing(self.lattice.id(send)));
         anchor(&self.fixture, &mut self.lattice, proposal.heads);
         let (said, due) = plain::said_and_due(&self.lattice);
         assert_eq!(said, due);
-        proposal.forced.map(|at| self.lattice.id(at))
+        proposal.forced.iter().map(|at| self.lattice.id(*at)).collect()
     }
 
     /// A block's verdict, what it moved, and whether that is final.
     fn result(&self, id: BlockId) -> (Verdict, u64, bool) {
         let at = self.lattice.find(&id).unwrap();
         (self.lattice.status(at).verdict, self.lattice.moved(at), self.lattice.status(at).is_final)
+    }
+
+    fn forfeited(&self, id: BlockId) -> u64 {
+        self.lattice.forfeited(self.lattice.find(&id).unwrap())
     }
 
     fn balance(&self, account: usize) -> u64 {
@@ -85,11 +93,11 @@ fn a_double_spend_of_one_cent_costs_the_stall_one_cent() {
     let mut town = Town::new(&[(CHEAT, 1), (FRIEND, 5000)]);
     let fork = town.heads[CHEAT];
     town.pay(CHEAT, AGENCY, 1);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     town.heads[CHEAT] = fork;
     town.pay(CHEAT, FRIEND, 1);
     let purchase = town.pay(FRIEND, STALL, 5001);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!(town.result(purchase), (Verdict::Unfunded, 5000, true));
     assert_eq!([FRIEND, STALL].map(|account| town.balance(account)), [0, 5000]);
 }
@@ -98,10 +106,10 @@ fn a_double_spend_of_one_cent_costs_the_stall_one_cent() {
 fn a_source_that_never_comes_holds_up_nothing_that_other_money_covers() {
     let mut town = Town::new(&[(STALL, 50)]);
     let claim = town.claim_invented(STALL);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert!(!town.lattice.is_anchored(town.lattice.find(&claim).unwrap()), "nothing decided follows it yet");
     let payment = town.pay(STALL, FRIEND, 50);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!(
         [claim, payment].map(|id| town.result(id)),
         [(Verdict::Waiting, 0, false), (Verdict::Applied, 50, true)]
@@ -118,7 +126,7 @@ fn a_rival_that_waits_for_ever_does_not_keep_the_loser_provisional() {
     let cents = (1..=5000).find(loses).expect("some hash is higher");
     town.heads[CHEAT] = fork;
     let payment = town.pay(CHEAT, STALL, cents);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!([rival, payment].map(|id| town.result(id)), [(Verdict::Waiting, 0, false), (Verdict::Lost, 0, true)]);
 }
 
@@ -128,36 +136,123 @@ fn a_send_waits_for_slow_money_and_is_not_rejected() {
     let (source, slow) = town.sign(AGENCY, town.send(STALL, 70));
     town.add(STALL, Body::Receive { source });
     let payments = [5, 70].map(|cents| town.pay(STALL, FRIEND, cents));
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!(payments.map(|id| town.result(id)), [(Verdict::Applied, 5, true), (Verdict::Waiting, 0, false)]);
     town.deliver([slow]);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!((town.result(payments[1]), town.lattice.provisional()), ((Verdict::Applied, 70, true), 0));
 }
 
-/// This is the exception to promise 7. The ledger forces a proven cheat's send without waiting for the deadline.
 #[test]
-fn a_payer_keeps_money_that_comes_after_her_send_was_forced() {
+fn a_payer_forfeits_money_that_comes_after_her_send_was_forced() {
     let mut town = Town::new(&[(FRIEND, 5000)]);
     let (source, slow) = town.sign(FRIEND, town.send(CHEAT, 5000));
     town.add(CHEAT, Body::Receive { source });
     let purchase = town.pay(CHEAT, STALL, 5000);
-    assert_eq!(town.settle(true), Some(purchase));
+    assert_eq!(town.settle(Forcing::WithUpstream), [purchase]);
     town.deliver([slow]);
-    town.settle(false);
+    town.settle(Forcing::NotYet);
     assert_eq!(town.result(purchase), (Verdict::Unfunded, 0, true));
-    assert_eq!([FRIEND, CHEAT, STALL].map(|account| town.balance(account)), [0, 5000, 0]);
+    assert_eq!([FRIEND, CHEAT, STALL].map(|account| town.balance(account)), [0, 0, 0]);
+    assert_eq!(town.forfeited(purchase), 5000);
 }
 
 #[test]
-fn overdue_sends_are_forced_one_a_checkpoint_and_causes_first() {
+fn late_money_pays_only_the_later_short_sends_in_order_and_the_rest_is_kept() {
+    let mut town = Town::new(&[(CHEAT, 5), (FRIEND, 100)]);
+    let earlier = town.pay(CHEAT, STALL, 8);
+    let slow = [25, 40].map(|cents| town.sign(FRIEND, town.send(CHEAT, cents)));
+    slow.iter().for_each(|(source, _)| _ = town.add(CHEAT, Body::Receive { source: *source }));
+    let later = [10, 20].map(|cents| town.pay(CHEAT, STALL, cents));
+    town.settle(Forcing::WithUpstream);
+    let state = |town: &Town| ([earlier, later[0], later[1]].map(|id| town.forfeited(id)), town.balance(CHEAT));
+    let [(_, first), (_, second)] = slow;
+    town.deliver([first]);
+    assert_eq!(state(&town), ([0, 10, 15], 0));
+    town.deliver([second]);
+    assert_eq!(state(&town), ([0, 10, 20], 35));
+
+    let postings = town.lattice.propose(1000).postings;
+    let late = postings.iter().filter_map(|(_, posting)| posting.late).map(|late| (late.cents, late.forfeited));
+    assert_eq!(late.collect::<Vec<_>>(), [(0, 25), (35, 5)]);
+    town.settle(Forcing::NotYet);
+    assert_eq!(state(&town), ([0, 10, 20], 35));
+}
+
+/// A cheat has many waiting receives and short sends anchored, and then replaces one large source again and again.
+#[test]
+fn late_money_that_comes_and_goes_costs_no_walk_along_the_short_sends() {
+    const COUNT: u64 = 20_000;
+    let mut town = Town::new(&[(FRIEND, 10 * COUNT)]);
+    let fork = town.heads[FRIEND];
+    let rival = |cents| Block::after(&fork, town.send(CHEAT, 2 * COUNT + cents));
+    let mut rivals: Vec<Block> = (0..COUNT).map(rival).collect();
+    rivals.sort_by_cached_key(|rival| std::cmp::Reverse(town.fixture.network.id(rival)));
+    for rival in &rivals {
+        town.add(CHEAT, Body::Receive { source: town.fixture.network.id(rival) });
+    }
+    let sends: Vec<BlockId> = (0..COUNT).map(|_| town.add(CHEAT, town.send(STALL, 1))).collect();
+    let proposal = town.lattice.propose_forcing(usize::MAX, |_| Forcing::WithUpstream);
+    anchor(&town.fixture, &mut town.lattice, proposal.heads);
+    for rival in rivals {
+        let Body::Send { amount, .. } = rival.body else { unreachable!() };
+        town.deliver([rival]);
+        assert_eq!(town.balance(CHEAT), amount.cents() - COUNT);
+    }
+    assert!(sends.iter().all(|send| town.forfeited(*send) == 1));
+    assert!(town.lattice.visits() < 20 * u64::from(town.lattice.len()), "{} visits", town.lattice.visits());
+}
+
+/// The cheat's send waits for an invented source, the friend's for the cheat's, and the stall's for the friend's.
+fn waiting_in_a_row() -> (Town, [BlockId; 3]) {
+    let mut town = Town::new(&[(CHEAT, 30)]);
+    town.claim_invented(CHEAT);
+    let sends = [town.pay(CHEAT, FRIEND, 100), town.pay(FRIEND, STALL, 40), town.pay(STALL, AGENCY, 20)];
+    (town, sends)
+}
+
+#[test]
+fn the_sends_upstream_of_an_overdue_one_are_forced_first_in_the_same_checkpoint() {
+    let (mut town, sends) = waiting_in_a_row();
+    let forced = town.settle_by(|send| if send == sends[2] { Forcing::WithUpstream } else { Forcing::NotYet });
+    assert_eq!(forced, sends);
+    let due = [(Verdict::Unfunded, 30, true), (Verdict::Unfunded, 30, true), (Verdict::Applied, 20, true)];
+    assert_eq!(sends.map(|id| town.result(id)), due);
+}
+
+#[test]
+fn a_send_that_is_forced_alone_leaves_those_upstream_waiting() {
+    let (mut town, sends) = waiting_in_a_row();
+    assert_eq!(town.settle_by(|send| if send == sends[2] { Forcing::Alone } else { Forcing::NotYet }), [sends[2]]);
+    let due = [(Verdict::Waiting, 0, false), (Verdict::Waiting, 0, false), (Verdict::Unfunded, 0, true)];
+    assert_eq!(sends.map(|id| town.result(id)), due);
+}
+
+#[test]
+fn two_receives_of_a_dead_id_prove_a_cheat_whenever_it_died() {
+    for receives_before_it_died in 0..=2 {
+        let mut town = Town::new(&[]);
+        let source = BlockId { seq: town.heads[FRIEND].seq + 1, hash: Hash::MAX, ..town.heads[FRIEND] };
+        (0..receives_before_it_died).for_each(|_| _ = town.add(CHEAT, Body::Receive { source }));
+        town.pay(AGENCY, FRIEND, 1);
+        town.settle(Forcing::NotYet);
+        (receives_before_it_died..2).for_each(|_| _ = town.add(CHEAT, Body::Receive { source }));
+        assert_eq!(town.lattice.cheats().len(), 1);
+    }
+}
+
+#[test]
+fn sends_forced_alone_go_one_a_checkpoint_and_causes_first() {
     let mut town = Town::new(&[(CHEAT, 30)]);
     town.claim_invented(CHEAT);
     let (source, uncovered) = town.sign(CHEAT, town.send(FRIEND, 100));
     town.add(FRIEND, Body::Receive { source });
     let onward = [20, 20].map(|cents| town.pay(FRIEND, STALL, cents));
     town.deliver([uncovered]);
-    assert_eq!([town.settle(false), town.settle(true), town.settle(true)], [None, Some(source), None]);
+    assert_eq!(
+        [Forcing::NotYet, Forcing::Alone, Forcing::Alone].map(|it| town.settle(it)),
+        [vec![], vec![source], vec![]]
+    );
     let results = [source, onward[0], onward[1]].map(|id| town.result(id));
     assert_eq!(results, [(Verdict::Unfunded, 30, true), (Verdict::Applied, 20, true), (Verdict::Unfunded, 10, true)]);
 }

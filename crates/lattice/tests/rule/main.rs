@@ -4,13 +4,14 @@
 
 mod archived;
 mod cases;
+mod lien;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
-    Amount, Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Posting, PostingHistory, Ref,
-    Verdict, plain,
+    Address, Amount, Block, BlockId, BlockStore, Body, Checkpoint, Forcing, Hash, Lattice, MemoryStore, Posting,
+    PostingHistory, Ref, Verdict, plain,
 };
 use proptest::prelude::{ProptestConfig, prop_assert, prop_assert_eq, proptest};
 use rand::prelude::*;
@@ -94,15 +95,25 @@ fn anchor(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, heads: Vec<Block
 
 /// Anchors a proposal, which must change no decided outcome, and must foretell its own postings.
 fn anchor_by_policy(fixture: &Fixture, ledger: &mut Lattice<MemoryStore>, rng: &mut StdRng) -> Checkpoint {
-    let (most, overdue) = (*[1, 3, 10, 1000].choose(rng).unwrap(), rng.random_range(0..8));
-    let proposal = ledger.propose_forcing(most, |send| send.0 % 4 < overdue);
+    let most = *[1, 3, 10, 1000].choose(rng).unwrap();
+    let choices = [Forcing::NotYet, Forcing::Alone, Forcing::Alone, Forcing::WithUpstream];
+    let forcings: [Forcing; 3] = std::array::from_fn(|_| *choices.choose(rng).unwrap());
+    let forcing = |send: Ref| forcings[send.0 as usize % 3];
+    let proposal = ledger.propose_forcing(most, forcing);
+    let overdue: Vec<Ref> = ledger.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
+    assert!(proposal.is_partial || overdue.iter().all(|send| proposal.forced.contains(send)));
+    assert!(!overdue.is_empty() || proposal.forced.len() <= 1);
     assert!(proposal.postings.len() <= most);
     let outcome = |ledger: &Lattice<_>, at| (ledger.status(at).verdict, ledger.moved(at));
     let before: Vec<_> = ledger.refs(0..ledger.len()).map(|at| (at, outcome(ledger, at))).collect();
     let checkpoint = anchor(fixture, ledger, proposal.heads);
     for (at, was) in before {
         assert!(outcome(ledger, at) == was || was.0 == Verdict::Waiting);
-        assert!(proposal.forced != Some(at) || (was.0, outcome(ledger, at).0) == (Verdict::Waiting, Verdict::Unfunded));
+        if proposal.forced.contains(&at) {
+            assert_eq!(was.0, Verdict::Waiting);
+            // What an overdue send waited for may have been forced before it, and may cover it.
+            assert!(!overdue.is_empty() || outcome(ledger, at).0 == Verdict::Unfunded);
+        }
     }
     let mut proposed = proposal.postings;
     let mut posted = check_postings(ledger);
@@ -136,6 +147,7 @@ fn check_postings(lattice: &Lattice<impl BlockStore>) -> Vec<(Ref, Posting)> {
             let (height, balance) = accounts.entry(posting.id.account).or_default();
             assert_eq!(*height, posting.id.seq);
             (*height, *balance) = (*height + 1, balance.checked_add_signed(posting.change).unwrap());
+            assert!(posting.late.is_none_or(|late| late.cents + late.forfeited == posting.change.unsigned_abs()));
             posting.late.iter().for_each(|late| accounts.get_mut(&late.payee).unwrap().1 += late.cents);
         }
         history.pass(lattice, &next);
@@ -145,6 +157,28 @@ fn check_postings(lattice: &Lattice<impl BlockStore>) -> Vec<(Ref, Posting)> {
         assert_eq!(posted, (lattice.anchored(account), lattice.final_balance(account)));
     }
     last
+}
+
+fn cheats(lattice: &Lattice<MemoryStore>) -> BTreeSet<Address> {
+    lattice.cheats().map(|cheat| lattice.address(cheat)).collect()
+}
+
+/// The accounts with two blocks for one sequence number, or with two winning receives that name one id.
+fn provable_cheats(lattice: &Lattice<MemoryStore>) -> BTreeSet<Address> {
+    let (mut cheats, mut places, mut named) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    for at in lattice.refs(0..lattice.len()) {
+        let block = lattice.block(at);
+        let mut is_first = places.insert((block.account, block.seq));
+        if let Some(source) = block.source_id()
+            && lattice.is_winner(at)
+        {
+            is_first &= named.insert((block.account, source));
+        }
+        if !is_first {
+            cheats.insert(block.account);
+        }
+    }
+    cheats
 }
 
 proptest! {
@@ -178,10 +212,12 @@ proptest! {
         }
 
         check_postings(&shuffled);
+        prop_assert_eq!(cheats(&shuffled), provable_cheats(&shuffled));
         let restarted = Lattice::new(fixture.network.clone(), shuffled.store().clone());
         for other in [&in_order, &restarted] {
             prop_assert_eq!(plain::said_and_due(other).0, plain::said_and_due(&shuffled).0);
             prop_assert_eq!(other.digest(), shuffled.digest());
+            prop_assert_eq!(cheats(other), cheats(&shuffled));
         }
     }
 }

@@ -20,7 +20,7 @@ pub use sqlite::Sqlite;
 use crate::Entry;
 
 /// The version of the schemas and of the entries' encoding. The first had no number, and followed another rule.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// An append-only chain of entries, and a few notes beside it.
 ///

@@ -128,6 +128,7 @@ impl Database for Postgres {
         let late = || postings.iter().map(|posting| posting.late.as_ref());
         let payees: Vec<Option<&[u8]>> = late().map(|late| Some(&late?.payee.0[..])).collect();
         let credits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.cents as i64)).collect();
+        let forfeits: Vec<i64> = late().map(|late| late.map_or(0, |late| late.forfeited as i64)).collect();
         let (number, encoded) = (checkpoint.number as i64, entry.encode());
 
         let within = ANSWER_WITHIN + PER_BLOCK * entry.weight() as u32;
@@ -142,10 +143,13 @@ impl Database for Postgres {
             client.execute(insert, &[&number, &&checkpoint.prev.0[..], &&new.hash.0[..], &encoded]).await?;
             let insert = "INSERT INTO postings
                 SELECT (SELECT coalesce(max(position), 0) FROM postings) + turn, $1,
-                       account, seq, hash, change, late_payee, late
-                FROM unnest($2::bytea[], $3::bigint[], $4::bytea[], $5::bigint[], $6::bytea[], $7::bigint[])
-                WITH ORDINALITY AS posting (account, seq, hash, change, late_payee, late, turn)";
-            client.execute(insert, &[&number, &accounts, &seqs, &hashes, &changes, &payees, &credits]).await?;
+                       account, seq, hash, change, late_payee, late, forfeited
+                FROM unnest($2::bytea[], $3::bigint[], $4::bytea[], $5::bigint[], $6::bytea[], $7::bigint[],
+                            $8::bigint[])
+                WITH ORDINALITY AS posting (account, seq, hash, change, late_payee, late, forfeited, turn)";
+            client
+                .execute(insert, &[&number, &accounts, &seqs, &hashes, &changes, &payees, &credits, &forfeits])
+                .await?;
             primary.commit(self.replication == Replication::Required).await.map(|()| true)
         })?;
         if !is_added {
@@ -159,14 +163,14 @@ impl Database for Postgres {
         let posting = |row: &Row| {
             let seq = row.try_get::<_, i64>(2)? as u32;
             let id = BlockId { account: Address(bytes(row, 1)?), seq, hash: Hash(bytes(row, 3)?) };
-            let late = match row.try_get::<_, i64>(6)? as u64 {
-                0 => None,
-                cents => Some(LateCredit { payee: Address(bytes(row, 5)?), cents }),
+            let late = match (row.try_get::<_, i64>(6)? as u64, row.try_get::<_, i64>(7)? as u64) {
+                (0, 0) => None,
+                (cents, forfeited) => Some(LateCredit { payee: Address(bytes(row, 5)?), cents, forfeited }),
             };
             Ok(Posting { checkpoint: row.try_get::<_, i64>(0)? as u64, id, change: row.try_get(4)?, late })
         };
         self.session.run(ANSWER_WITHIN, async |primary| {
-            let select = "SELECT checkpoint, account, seq, hash, change, late_payee, late FROM postings
+            let select = "SELECT checkpoint, account, seq, hash, change, late_payee, late, forfeited FROM postings
                 WHERE position > $1 ORDER BY position LIMIT $2";
             primary.client.query(select, &[&(skip as i64), &i64::from(most)]).await?.iter().map(posting).collect()
         })

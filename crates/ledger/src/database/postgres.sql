@@ -36,7 +36,11 @@ CREATE TABLE postings (
     change     bigint NOT NULL,
     late_payee bytea, -- of a send whose receive is posted already: who gets the money now
     late       bigint NOT NULL,
-    CONSTRAINT late_credit CHECK (CASE WHEN late_payee IS NULL THEN late = 0 ELSE late > 0 AND late = -change END)
+    forfeited  bigint NOT NULL, -- the rest of that money, which the lien on the payee's account keeps back
+    CONSTRAINT late_credit CHECK (
+        late >= 0 AND forfeited >= 0
+        AND CASE WHEN late_payee IS NULL THEN late + forfeited = 0 ELSE change < 0 AND late + forfeited = -change END
+    )
 );
 
 CREATE FUNCTION check_chain() RETURNS trigger LANGUAGE plpgsql AS $$

@@ -103,16 +103,17 @@ impl Database for Sqlite {
             // `OR ROLLBACK` spares SQLite from preparing to undo each statement by itself.
             let mut enrol = transaction.prepare_cached("INSERT OR ROLLBACK INTO accounts (address) VALUES (?)")?;
             let mut post = transaction.prepare_cached(
-                "INSERT OR ROLLBACK INTO postings (checkpoint, account, seq, hash, change, late_payee, late)
+                "INSERT OR ROLLBACK INTO postings (checkpoint, account, seq, hash, change, late_payee, late, forfeited)
                  VALUES (?, (SELECT id FROM accounts WHERE address = ?), ?, ?, ?,
-                         (SELECT id FROM accounts WHERE address = ?), ?)",
+                         (SELECT id FROM accounts WHERE address = ?), ?, ?)",
             )?;
             for Posting { id, change, late, .. } in entry.postings(&self.network) {
                 if id.seq == 0 {
                     enrol.execute([id.account.0])?;
                 }
+                let forfeited = late.map_or(0, |late| late.forfeited as i64);
                 let (payee, late) = (late.map(|late| late.payee.0), late.map_or(0, |late| late.cents as i64));
-                post.execute(params![number, id.account.0, id.seq, id.hash.0, change, payee, late])?;
+                post.execute(params![number, id.account.0, id.seq, id.hash.0, change, payee, late, forfeited])?;
             }
         }
         Ok(transaction.commit()?)
@@ -131,14 +132,15 @@ impl Database for Sqlite {
 
     fn postings(&mut self, skip: u64, most: u32) -> Result<Vec<Posting>, DatabaseError> {
         let mut select = self.connection.prepare_cached(
-            "SELECT checkpoint, owner.address, seq, hash, change, payee.address, late FROM postings
+            "SELECT checkpoint, owner.address, seq, hash, change, payee.address, late, forfeited FROM postings
              JOIN accounts owner ON owner.id = account LEFT JOIN accounts payee ON payee.id = late_payee
              WHERE position > ? ORDER BY position LIMIT ?",
         )?;
         let rows = select.query_map(params![skip as i64, most], |row| {
             let id = BlockId { account: Address(row.get(1)?), seq: row.get(2)?, hash: Hash(row.get(3)?) };
             let (payee, cents) = (row.get::<_, Option<_>>(5)?.map(Address), row.get::<_, i64>(6)? as u64);
-            let late = payee.map(|payee| LateCredit { payee, cents });
+            let forfeited = row.get::<_, i64>(7)? as u64;
+            let late = payee.map(|payee| LateCredit { payee, cents, forfeited });
             Ok(Posting { checkpoint: row.get::<_, i64>(0)? as u64, id, change: row.get(4)?, late })
         })?;
         Ok(rows.collect::<Result<_, _>>()?)

@@ -37,7 +37,11 @@ CREATE TABLE postings (
     change     INTEGER NOT NULL,
     late_payee INTEGER REFERENCES accounts, -- of a send whose receive is posted already: who gets the money now
     late       INTEGER NOT NULL,
-    CONSTRAINT late_credit CHECK (iif(late_payee IS NULL, late = 0, late > 0 AND late = -change))
+    forfeited  INTEGER NOT NULL, -- the rest of that money, which the lien on the payee's account keeps back
+    CONSTRAINT late_credit CHECK (
+        late >= 0 AND forfeited >= 0
+        AND iif(late_payee IS NULL, late + forfeited = 0, change < 0 AND late + forfeited = -change)
+    )
 ) STRICT;
 
 CREATE TRIGGER checkpoints_form_a_chain BEFORE INSERT ON checkpoints BEGIN

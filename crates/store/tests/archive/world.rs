@@ -2,7 +2,8 @@
 
 use kestrel_lattice::fixture::{Fixture, mint};
 use kestrel_lattice::{
-    Aggregate, Amount, Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, MemoryStore, Proof, Signed, plain,
+    Aggregate, Amount, Block, BlockId, BlockStore, Body, Checkpoint, Forcing, Hash, Lattice, MemoryStore, Proof,
+    Signed, plain,
 };
 use kestrel_store::{Compactor, Disk, Log, MemoryDisk, MemoryFile};
 use kestrel_sync::Config;
@@ -65,7 +66,8 @@ pub fn history(fixture: &Fixture, seed: u64, steps: u32) -> Vec<Item> {
         if step % 12 == 11 {
             let behind = items.len().saturating_sub(30).max(heard);
             items[std::mem::replace(&mut heard, behind)..behind].iter().for_each(|item| insert(&mut ledger, item));
-            let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose_forcing(100, |_| true).heads);
+            let ((number, prev), heads) =
+                (ledger.last_checkpoint(), ledger.propose_forcing(100, |_| Forcing::Alone).heads);
             items.push(Item::Checkpoint(Checkpoint::sign(&fixture.network, &fixture.ledger, number + 1, prev, heads)));
             insert(&mut ledger, &items[items.len() - 1]);
         }

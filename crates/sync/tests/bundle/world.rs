@@ -3,7 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, BlockId, Body, Checkpoint, Lattice, LocalBody, MemoryStore, Ref, SecretKey, StoredProof};
+use kestrel_lattice::{
+    Block, BlockId, Body, Checkpoint, Forcing, Lattice, LocalBody, MemoryStore, Ref, SecretKey, StoredProof,
+};
 use kestrel_sync::MissingSet;
 use kestrel_sync::bundle::{Admitted, Checked, Decoded, Draft, Error, Verified};
 use kestrel_sync::reconcile::{Asker, Message, Reconciliation};
@@ -62,7 +64,8 @@ impl World {
 
     /// Anchors up to `most` blocks, as a ledger does whose deadline has always passed.
     pub fn anchor(&self, ledger: &mut Device, most: usize) -> Checkpoint {
-        let ((number, prev), heads) = (ledger.last_checkpoint(), ledger.propose_forcing(most, |_| true).heads);
+        let ((number, prev), heads) =
+            (ledger.last_checkpoint(), ledger.propose_forcing(most, |_| Forcing::Alone).heads);
         let checkpoint = Checkpoint::sign(&self.fixture.network, &self.fixture.ledger, number + 1, prev, heads);
         ledger.insert_checkpoint(&checkpoint);
         ledger.update();
