@@ -95,7 +95,7 @@ describe("the console", { concurrency: 2 }, () => {
     await sees(page, ".gateways tr", "Cut off just now");
     await sees(page, ".spends .soft", /90\.00.? of that is final/);
     await sees(page, ".tile.unclaimed output", /^40\.00$/);
-    assert.match(await downloaded(page, "Postings"), /^checkpoint,account,seq,id,change,late\n1,kes/);
+    assert.match(await downloaded(page, "Postings"), /^checkpoint,account,seq,id,change,late,forfeited\n1,kes/);
     const losses = await downloaded(page, "Losses");
 
     await agency.ready();

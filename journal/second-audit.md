@@ -34,7 +34,7 @@ The first two follow from the rule and the ledger's policy. The threat model lis
 
 Nobody has signed anything twice, so nobody is a cheat, no loss is listed, and the same keys can do it every 14 days.
 Promise 7 excepts the deadline, but the attacker chooses when it passes. A cure would be for money that comes late to go first
-to the payees of the sends that were forced for want of it. `fraud.rs` records the hole.
+to the payees of the sends that were forced for want of it. This was closed afterwards, by a different cure: [the lien](lien.md).
 
 **A clean payment can be frozen.** A mule signs a receive of an invented send, a receive of a known cheat's cent, a send that needs
 that cent, a receive of clean money, and a payment of that to a stall. She is told that it is clean. When the cent flips, the
@@ -56,5 +56,5 @@ again. A cure would be to trace a payment before it is claimed or counted.
 - Twin accounts whose addresses share 64 bits. The code provides for them, and grinding a pair takes 2^32 keys.
 - A false bundle of which an honest neighbour holds a whole copy. Its link is then paused until all of it has crossed.
 - One key's twelve links may keep the ledger `crowded`, which would delay sessions but not gossip.
-- Whether two receives of a dead id that is not held prove a cheat depends on the order of arrival. No verdict does.
+- Whether two receives of a dead id that is not held prove a cheat depends on the order of arrival. No verdict does. (Since [fixed](lien.md).)
 - Handovers and a restored ledger, which no enrolled key can bring about.

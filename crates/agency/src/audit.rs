@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use crate::compensation::{Decision, losses_csv};
 use crate::evidence::{self, Piece};
-use crate::{LossSearch, Losses, Money, Postings};
+use crate::{LossSearch, Losses, Money, Postings, forfeits_csv};
 
 /// Blocks are hashed, and their vouchers checked, this many at a time on all cores.
 const CHUNK: usize = 1 << 14;
@@ -49,6 +49,14 @@ pub enum Finding {
     #[error("the losses, line {line}: the blocks give `{due}`")]
     Loss {
         /// From 1.
+        line: usize,
+        /// What should be there.
+        due: String,
+    },
+    /// A line of the file of forfeits is not what the blocks give.
+    #[error("line {line} of the forfeits should be `{due}`")]
+    Forfeit {
+        /// Counted from 1.
         line: usize,
         /// What should be there.
         due: String,
@@ -158,10 +166,18 @@ impl Audit {
 
     /// Requires exactly the losses, the caps and the shares that the blocks give.
     pub fn check_losses(&self, file: &str) -> Result<(), Finding> {
-        let due = losses_csv(&self.losses.claims);
-        let pairs = due.lines().map(Some).chain([None]).zip(file.lines().map(Some).chain([None]));
-        let wrong = pairs.zip(1..).find(|((due, said), _)| due != said);
-        wrong.map_or(Ok(()), |((due, _), line)| Err(Finding::Loss { line, due: due.unwrap_or("no more").into() }))
+        match first_difference(&losses_csv(&self.losses.claims), file) {
+            Some((line, due)) => Err(Finding::Loss { line, due }),
+            None => Ok(()),
+        }
+    }
+
+    /// Requires exactly the forfeits and their bearers that the blocks give.
+    pub fn check_forfeits(&self, file: &str) -> Result<(), Finding> {
+        match first_difference(&forfeits_csv(&self.losses.forfeits), file) {
+            Some((line, due)) => Err(Finding::Forfeit { line, due }),
+            None => Ok(()),
+        }
     }
 
     /// Requires each decision to be the agency's, and within a loss. Returns them.
@@ -233,4 +249,11 @@ fn check_proofs(lattice: &Lattice<MemoryStore>, proofs: &[(Ref, Box<Proof>)]) ->
         (!is_true).then_some(id)
     });
     false_one.map_or(Ok(()), |id| Err(Finding::Unproved(id)))
+}
+
+/// The number of the first line at which a file differs from what is due, and what is due there.
+fn first_difference(due: &str, file: &str) -> Option<(usize, String)> {
+    let pairs = due.lines().map(Some).chain([None]).zip(file.lines().map(Some).chain([None]));
+    let ((due, _), line) = pairs.zip(1..).find(|((due, said), _)| due != said)?;
+    Some((line, due.unwrap_or("no more").into()))
 }

@@ -7,6 +7,7 @@
 //! | [`Money`] | where all the money is |
 //! | [`LossSearch`], [`DoubleSpend`] | what each double spend did, and who lost how much |
 //! | [`compensation`] | how much of that the agency pays |
+//! | [`Forfeit`] | what the lien took, and who went short of it |
 //! | [`Postings`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
 //!
@@ -16,6 +17,7 @@ pub mod audit;
 pub mod compensation;
 pub mod enrolment;
 mod evidence;
+mod forfeits;
 pub mod grants;
 mod losses;
 mod money;
@@ -23,6 +25,7 @@ mod postings;
 mod search;
 
 pub use evidence::Evidence;
+pub use forfeits::{Forfeit, forfeits_csv};
 pub use losses::{DoubleSpend, Fate, Flow, Losses};
 pub use money::Money;
 pub use postings::Postings;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kestrel_lattice::{Address, BlockId};
 
+use crate::Forfeit;
 use crate::compensation::{self, Loss};
 use crate::search::{Found, Step};
 
@@ -18,9 +19,11 @@ pub struct Losses {
     pub double_spends: Vec<DoubleSpend>,
     /// The final losses of people who have not cheated, by cheat and victim.
     pub claims: Vec<Loss>,
+    /// By payer and sequence number. What these explain is in neither of the other lists.
+    pub forfeits: Vec<Forfeit>,
 }
 
-/// One place where an account signed twice, or where a cheat kept the money of a forced send, and all the payments that fell with it.
+/// One place where an account signed twice, and all the payments that fell with it.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DoubleSpend {
     /// Who signed twice.
@@ -96,8 +99,13 @@ struct Replay {
     undecided: BTreeSet<Address>,
 }
 
-pub(crate) fn follow(Found { forks, mut steps, caps, agency }: Found) -> Losses {
-    let spends: Vec<DoubleSpend> = forks.into_values().collect();
+pub(crate) fn follow(Found { forks, forfeits, mut steps, caps, agency }: Found) -> Losses {
+    let fork_count = forks.len();
+    let mut spends: Vec<DoubleSpend> = forks.into_values().collect();
+    // A forfeit's shortfall moves on just as a double spend's does, so the replay treats it as one.
+    for (BlockId { account, seq, .. }, flow) in forfeits {
+        spends.push(DoubleSpend { account, seq, is_final: true, flows: vec![flow] });
+    }
     let mut places = BTreeMap::new();
     for (fork, spend) in spends.iter().enumerate() {
         places.extend(spend.flows.iter().enumerate().map(|(index, flow)| (flow.id, vec![(fork, index)])));
@@ -131,11 +139,12 @@ pub(crate) fn follow(Found { forks, mut steps, caps, agency }: Found) -> Losses 
     }
 
     let mut double_spends = replay.spends;
+    let forfeits = double_spends.split_off(fork_count).iter().map(|spend| Forfeit::of(&spend.flows)).collect();
     for flow in double_spends.iter_mut().flat_map(|spend| &mut spend.flows).filter(|flow| flow.lost > 0) {
         flow.is_final &= !replay.undecided.contains(&flow.to);
         flow.is_payable = flow.is_final && flow.to != agency && !caps.contains_key(&flow.to);
     }
-    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends }
+    Losses { claims: compensation::share_out(&double_spends, &caps), double_spends, forfeits }
 }
 
 impl Replay {

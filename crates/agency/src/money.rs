@@ -2,7 +2,7 @@
 
 use kestrel_lattice::{Acct, BlockStore, Lattice};
 
-/// In cents. The last four add up to the first.
+/// In cents. The last five add up to the first.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Money {
     /// All that the agency has minted.
@@ -15,19 +15,22 @@ pub struct Money {
     pub provisional: u64,
     /// Sent, and not yet claimed by the payee's phone.
     pub unclaimed: u64,
+    /// Taken from payers by the lien, and in no account.
+    pub forfeited: u64,
 }
 
 impl Money {
-    /// Adds up the balances. It reads no block, so it can be done at one go and the parts always agree.
+    /// Adds up the balances. It reads no block but those that forfeited, so it can be done at one go and the parts always agree.
     pub fn of(lattice: &Lattice<impl BlockStore>) -> Self {
         let agency = lattice.account(&lattice.network().agency().address());
         let reserve = agency.map_or(0, |agency| lattice.balance(agency));
-        let mut money = Self { issued: lattice.minted(), reserve, ..Self::default() };
+        let forfeited = lattice.forfeits().map(|(_, cents)| cents).sum();
+        let mut money = Self { issued: lattice.minted(), reserve, forfeited, ..Self::default() };
         for account in (0..lattice.store().addresses()).map(Acct).filter(|account| Some(*account) != agency) {
             let settled = lattice.final_balance(account).min(lattice.balance(account));
             money.settled += settled;
             money.provisional += lattice.balance(account) - settled;
         }
-        Self { unclaimed: money.issued - reserve - money.settled - money.provisional, ..money }
+        Self { unclaimed: money.issued - reserve - money.settled - money.provisional - forfeited, ..money }
     }
 }

@@ -1,6 +1,6 @@
-//! Copies out the rejected blocks that follow from double spends, a few at a time, and works out each cheat's cap.
+//! Copies out the rejected blocks that follow from double spends and forfeits, a few at a time, and works out each cheat's cap.
 //!
-//! It starts at the cheats and follows each rejected send to its payee, so its work goes with the damage and not with
+//! It starts at the cheats and the payers who forfeited, and follows each rejected send to its payee, so its work goes with the damage and not with
 //! the size of the lattice. What is final reads the same whenever it is read.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,6 +27,8 @@ pub struct LossSearch {
 pub(crate) struct Found {
     /// Each with the payments of its losing branches.
     pub forks: BTreeMap<(Address, u32), DoubleSpend>,
+    /// The sends that forfeited money. That much of each is `exposed`.
+    pub forfeits: BTreeMap<BlockId, Flow>,
     /// Each account's rejected winners, in order.
     pub steps: BTreeMap<Address, VecDeque<Step>>,
     /// Every cheat, with his cap.
@@ -57,10 +59,11 @@ struct Walk {
 }
 
 impl LossSearch {
-    /// Finds the cheats.
+    /// Finds the cheats, and the payers who have forfeited money.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
-        let queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
+        let mut queued: BTreeSet<Address> = lattice.cheats().map(|account| lattice.address(account)).collect();
         let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
+        queued.extend(lattice.forfeits().map(|(send, _)| lattice.address(lattice.fields(send).account)));
         let found = Found { caps, agency: lattice.network().agency().address(), ..Found::default() };
         Self { queue: queued.iter().copied().collect(), queued, found, ..Self::default() }
     }
@@ -136,18 +139,13 @@ impl LossSearch {
         fork.flows.extend(payment);
     }
 
-    /// The ledger forces a cheat's waiting send at once, and he keeps the money for it that comes later. He has then
-    /// spent that twice with no rival, so it is listed as a double spend at the send's own place.
+    /// What a send forfeited explains that much of its shortfall, with no double spend behind it.
     fn read_unfunded(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) -> Option<Flow> {
-        let payment = self.payment(lattice, at)?;
-        let BlockId { account, seq, .. } = payment.id;
-        let kept = payment.cents.min(self.walk.believed).min(self.walk.settled).saturating_sub(payment.recovered);
-        if kept == 0 || !payment.is_final || !self.found.caps.contains_key(&account) {
-            return Some(payment);
+        let payment = self.payment(lattice, at)?.exposed_to(lattice.forfeited(at));
+        if payment.exposed > 0 {
+            self.found.forfeits.insert(payment.id, payment);
         }
-        let spend = DoubleSpend { account, seq, is_final: true, flows: Vec::new() };
-        self.found.forks.entry((account, seq)).or_insert(spend).flows.push(payment.exposed_to(kept));
-        Some(payment.exposed_to(kept))
+        Some(payment)
     }
 
     /// If this is a send: its flow, as yet uncovered. Its payee will be read too.
@@ -175,9 +173,9 @@ impl LossSearch {
 impl Walk {
     fn settle(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref, record: &Record) {
         let moved = lattice.moved(at);
-        if let LocalBody::Send { .. } = record.body {
-            // A receive may have become final since it was read, between two steps.
-            self.settled = self.settled.saturating_sub(moved);
+        if let LocalBody::Send { amount, .. } = record.body {
+            // By the lien, a send takes all that came before it, up to its amount.
+            self.settled = self.settled.saturating_sub(amount.cents());
         } else {
             self.settled += moved;
             self.peak = self.peak.max(self.settled);

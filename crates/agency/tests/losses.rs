@@ -3,7 +3,7 @@
 
 use kestrel_agency::audit::{Audit, Finding};
 use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
-use kestrel_agency::{Evidence, Fate, LossSearch, Money, Postings};
+use kestrel_agency::{Evidence, Fate, Forfeit, LossSearch, Money, Postings, forfeits_csv};
 use kestrel_lattice::fixture::{Fixture, send};
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Posting};
@@ -174,7 +174,7 @@ fn the_parts_of_the_money_add_up() {
     town.sign(0, send(town.heads[4].account, 7));
     assert_eq!(
         Money::of(&town.lattice),
-        Money { issued: 1150, reserve: 993, settled: 120, provisional: 30, unclaimed: 7 }
+        Money { issued: 1150, reserve: 993, settled: 120, provisional: 30, unclaimed: 7, forfeited: 0 }
     );
 }
 
@@ -194,7 +194,7 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
     let rows = std::iter::from_fn(|| reader.step(&town.lattice)).flatten().map(|row| row.to_string());
     let rows: Vec<String> = [Posting::HEADER.into()].into_iter().chain(rows).collect();
     let losses = losses_csv(&LossSearch::whole(&town.lattice).claims);
-    assert!(rows.last().unwrap().ends_with(",-9,9") && losses.ends_with(",100,100\n"));
+    assert!(rows.last().unwrap().ends_with(",-9,9,0") && losses.ends_with(",100,100\n"));
 
     let audit = Audit::of(network, &evidence[..]).unwrap();
     let check = |rows: &[String]| audit.check_postings(rows.join("\n").as_bytes());
@@ -222,6 +222,30 @@ fn an_audit_passes_an_export_and_no_doctored_one() {
         let mut flipped = evidence.clone();
         flipped[at] ^= 1;
         assert!(Audit::of(network, &flipped[..]).is_err(), "byte {at}");
+    }
+}
+
+#[test]
+fn a_forfeit_follows_the_shortfall_to_whoever_bore_it_last_and_is_not_payable_under_a_cap() {
+    let mut town = town();
+    town.pay(CHEAT, 6, 100);
+    let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+    town.sign(4, Body::Receive { source: town.fixture.network.id(&late) });
+    let forced = town.pay(4, 5, 40);
+    town.pay(5, 6, 15);
+    town.anchor_only([4, 5, 6]);
+    assert_eq!(LossSearch::whole(&town.lattice).forfeits, []);
+    town.sign(3, late.body);
+    town.anchor();
+    assert_eq!((payable(&town), Money::of(&town.lattice).forfeited), (vec![(6, 100)], 40));
+
+    let forfeits = LossSearch::whole(&town.lattice).forfeits;
+    let bearers = [(town.heads[5].account, 25), (town.heads[6].account, 15)].into();
+    assert_eq!(forfeits, [Forfeit { send: forced, payee: town.heads[5].account, cents: 40, bearers }]);
+    let (audit, file) = (Audit::of(&town.fixture.network, &evidence(&town)[..]).unwrap(), forfeits_csv(&forfeits));
+    assert_eq!(audit.check_forfeits(&file), Ok(()));
+    for doctored in [file.replace(",25\n", ",26\n"), forfeits_csv(&[])] {
+        assert!(audit.check_forfeits(&doctored).is_err());
     }
 }
 

@@ -132,8 +132,8 @@ fn one_grant_cannot_be_farmed_into_payable_losses() {
 }
 
 /// The payer shows the ledger his payment without the send that funds it, and has it forced. Only then does he show
-/// both to a stall that is cut off. Returns the payer's account at the ledger, and the file of losses.
-fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) -> (Value, Vec<(String, u64, u64)>) {
+/// both to a stall that is cut off. He must gain nothing, and the books must show that the money is owed to the stall.
+fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) {
     let cluster = cluster();
     let (ledger, gateway) = (cluster.start_with(0, &[], ledger_flags), cluster.start(1, &[0]));
     let (neighbour, stall) = (cluster.start(4, &[1]), cluster.start(STALL, &[4]));
@@ -158,20 +158,28 @@ fn spend_a_forced_send(ledger_flags: &str, is_proven: bool) -> (Value, Vec<(Stri
     eventually("the ledger has her claim", || ledger.status()["blocks"] == stall.status()["blocks"]);
     settle(&[&ledger, &gateway, &stall]);
     assert_eq!(her_money(&stall)["lost"], GRANT);
-    let losses = audited_losses(&cluster);
-    assert!(losses.iter().all(|(victim, ..)| *victim == cluster.addresses[STALL].to_string()));
-    (ledger.get(&format!("accounts/{}", cheat.head.account)).1, losses)
+    let payer = ledger.get(&format!("accounts/{}", cheat.head.account)).1;
+    assert_eq!([&payer["balance"], &payer["final_balance"]], [0, 0]);
+    assert_eq!(payer["cheat"], is_proven);
+    assert_eq!(ledger.get("console").1["money"]["forfeited"], GRANT);
+    assert_eq!(ledger.get("forfeits").1["forfeits"][0]["id"], paid.to_string());
+
+    assert_eq!(audited_losses(&cluster), [], "what a forfeit covers is not also payable under a cap");
+    let read = |name: &str| fs::read_to_string(cluster.folder().join("out").join(name)).unwrap();
+    let victim = cluster.addresses[STALL];
+    assert_eq!(
+        read("forfeits.csv"),
+        format!("send,payee,forfeited,bearer,lost\n{paid},{victim},{GRANT},{victim},{GRANT}\n")
+    );
+    assert!(read("postings.csv").contains(&format!(",{source},-{GRANT},0,{GRANT}\n")));
 }
 
 #[test]
-fn the_victim_of_a_cheat_s_forced_send_is_in_the_file_of_losses() {
-    let (_, losses) = spend_a_forced_send("", true);
-    assert!(matches!(losses[..], [(_, GRANT, GRANT)]), "{losses:?}");
+fn a_proven_cheat_forfeits_the_money_that_comes_after_his_send_was_forced() {
+    spend_a_forced_send("--cheat-deadline 3", true);
 }
 
-/// This records a hole in the rule, which `docs/threat-model.md` lists. It will fail when that is closed.
 #[test]
-fn a_payer_who_waits_out_the_deadline_keeps_the_money_and_is_no_proven_cheat() {
-    let (payer, losses) = spend_a_forced_send("--deadline 3", false);
-    assert_eq!((&payer["final_balance"], &payer["cheat"], losses.len()), (&GRANT.into(), &false.into(), 0));
+fn a_payer_who_waits_out_the_deadline_gains_nothing() {
+    spend_a_forced_send("--deadline 3", false);
 }

@@ -25,10 +25,10 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
         let post = |seq: &str, change: &str| {
             format!(
                 "INSERT INTO postings SELECT (SELECT max(position) + 1 FROM postings), 1, account, {seq},
-                 (SELECT hash FROM checkpoints WHERE number = 1), {change}, NULL, 0 FROM balances ORDER BY account LIMIT 1"
+                 (SELECT hash FROM checkpoints WHERE number = 1), {change}, NULL, 0, 0 FROM balances ORDER BY account LIMIT 1"
             )
         };
-        // The richest account pays one cent to itself, and is credited so much.
+        // The richest account pays one cent to itself, and so much of it is credited and forfeited.
         let late = |credit: &str| {
             format!(
                 "INSERT INTO postings SELECT (SELECT max(position) + 1 FROM postings), 1, account, height,
@@ -42,8 +42,8 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
             format!(
                 "INSERT INTO postings WITH one AS (SELECT * FROM balances ORDER BY account LIMIT 1),
                  last AS (SELECT position, hash FROM postings ORDER BY position DESC LIMIT 1)
-                 SELECT position + 1, 1, account, height, hash, {first}, {nobody}, 0 FROM one, last UNION ALL
-                 SELECT position + 2, 1, account, {second_seq}, hash, {second}, {nobody}, 0 FROM one, last"
+                 SELECT position + 1, 1, account, height, hash, {first}, {nobody}, 0, 0 FROM one, last UNION ALL
+                 SELECT position + 2, 1, account, {second_seq}, hash, {second}, {nobody}, 0, 0 FROM one, last"
             )
         };
         let checkpoint = |number: &str, prev: &str| {
@@ -59,8 +59,11 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
             (pair("height + 1", "-balance - 1", "1"), "overdraft"),
             (post("height + 1", "0"), "repeat or gap"),
             (post("height", "-balance - 1"), "overdraft"),
-            (late("2"), "late_credit"),
-            (late("0"), "late_credit"),
+            (late("2, 0"), "late_credit"),
+            (late("0, 0"), "late_credit"),
+            (late("1, 1"), "late_credit"),
+            (late("2, -1"), "late_credit"),
+            (late("-1, 2"), "late_credit"),
             (checkpoint("number", "prev"), "out of turn"),
             (checkpoint("number + 2", "hash"), "out of turn"),
             (checkpoint("number + 1", "prev"), "out of turn"),
@@ -76,7 +79,8 @@ fn the_schema_forbids_a_repeat_a_gap_an_overdraft_and_rewriting() {
         let first = database.entry(1).unwrap();
         assert_eq!(database.append(&first), Err(DatabaseError::Overtaken));
         audit(&mut *database, &process.lattice);
-        assert_eq!(place.execute(&late("1")), Ok(()));
+        assert_eq!(place.execute(&late("1, 0")), Ok(()));
+        assert_eq!(place.execute(&late("0, 1")), Ok(()));
         assert_eq!(place.execute(&pair("height + 1", "-balance", "1")), Ok(()));
         assert_eq!(place.execute(&post("height", "-balance")), Ok(()));
         assert_eq!(place.execute(&checkpoint("number + 1", "hash")), Ok(()));

@@ -252,6 +252,30 @@ fn money_that_comes_after_its_receive_is_credited_late_in_every_database() {
     }
 }
 
+#[test]
+fn money_that_comes_after_a_forced_send_is_forfeited_in_every_database() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    for (place, cents) in
+        [50, 70].into_iter().flat_map(|cents| Place::all(&fixture.network).into_iter().map(move |it| (it, cents)))
+    {
+        let (mut process, mut database) = (Process::new(fixture), place.connect());
+        economy.show(&mut process.lattice);
+        let minted = economy.blocks[ACCOUNTS as usize].0;
+        let slow = fixture.network.id(&Block::after(&minted, send(to(1), 70)));
+        let early = add(&mut process, fixture, 1, economy.blocks[1].0, Body::Receive { source: slow });
+        let spend = add(&mut process, fixture, 1, early, send(to(2), cents));
+        assert!(process.settlement.force(&process.lattice, spend));
+        process.finish(&mut *database);
+
+        add(&mut process, fixture, 0, minted, send(to(1), 70));
+        process.finish(&mut *database);
+        let last = database.postings(0, 1000).unwrap().pop().unwrap();
+        assert_eq!((last.id, last.late.map(|late| (late.cents, late.forfeited))), (slow, Some((70 - cents, cents))));
+        audit(&mut *database, &process.lattice);
+    }
+}
+
 /// The winning rival cannot be anchored, because it waits. Yet a send has been rejected on its strength.
 #[test]
 fn a_loser_does_not_win_at_a_ledger_that_has_lost_its_block_log() {

@@ -98,15 +98,15 @@ kinds! {
     RecoveryChanged: "rejected blocks whose recovered amount changed",
     Recovered: "receives that brought recovered money",
     LossBounded: "states with losses, which promise 7 bounds",
-    DoomedMoney: "states in which a payer shows money that the ledger has written off",
     WrittenOff: "losers for want of whose money the ledger rejected a send",
     AnchoredProvisional: "receives anchored before they were final",
     LateCredit: "postings with a late credit",
     ForcedCheat: "sends of proven cheats forced",
     ForcedAccomplice: "sends of accomplices forced by the deadline",
     ForcedHonest: "honest sends forced by the deadline",
-    KeepsLateMoney: "sends rejected by the deadline whose money came later",
-    CheatKeepsLateMoney: "cheats' sends forced and rejected whose money came later",
+    ForcedUpstream: "sends forced early, for an overdue send downstream",
+    Forfeit: "postings that forfeit the late money of somebody who has not cheated",
+    CheatForfeit: "postings that forfeit a cheat's late money",
     Waiting: "blocks seen waiting",
     Unfunded: "blocks final as unfunded",
     BadSource: "blocks final as bad-source",
@@ -129,7 +129,7 @@ kinds! {
 }
 
 /// These take a few thousand seeds. Each counts the use of an exception in the checks, and not a fault or an attack.
-const RARE: [Event; 3] = [Event::Overruled, Event::Stranded, Event::DoomedMoney];
+const RARE: [Event; 2] = [Event::Overruled, Event::Stranded];
 
 /// How often each kind of event happened.
 #[derive(Debug, Clone, PartialEq, Eq)]

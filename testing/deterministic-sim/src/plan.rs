@@ -61,6 +61,7 @@ impl Plan {
                 interval: random.millis(300..=4000),
                 most: random.skewed(2..=500) as usize,
                 deadline: if random.percent(50) { random.millis(500..=20_000) } else { Settings::REDUNDANT.deadline },
+                cheat_deadline: Duration::from_secs(3),
                 ..Settings::REDUNDANT
             },
             config: Config {

@@ -5,9 +5,9 @@ use std::io::{BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use kestrel_agency::Postings;
 use kestrel_agency::audit::{self, Summary};
 use kestrel_agency::compensation::{Decision, losses_csv};
+use kestrel_agency::{Postings, forfeits_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::files;
 use reqwest::Method;
@@ -19,11 +19,12 @@ use crate::spinner::busy;
 const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
+const FORFEITS: &str = "forfeits.csv";
 pub(super) const DECISIONS: &str = "decisions.csv";
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// An empty or missing folder for the three files
+    /// An empty or missing folder for the four files
     dir: PathBuf,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
@@ -41,7 +42,7 @@ pub struct Audit {
     network: PathBuf,
 }
 
-/// The two tables are worked out from the copy, so that all three files are of one moment while the node goes on.
+/// The three tables are worked out from the copy, so that all the files are of one moment while the node goes on.
 pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     folder::require_empty(dir)?;
     let api = node.api()?;
@@ -51,6 +52,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
 
     let audit = examine(dir, network)?;
     fs::write(dir.join(LOSSES), losses_csv(&audit.losses.claims))?;
+    fs::write(dir.join(FORFEITS), forfeits_csv(&audit.losses.forfeits))?;
     busy("writing the postings", || {
         let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
         writeln!(file, "{}", Posting::HEADER)?;
@@ -61,7 +63,10 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
         Ok(file.flush()?)
     })?;
     let through = audit.lattice.last_checkpoint().0;
-    println!("Wrote {POSTINGS}, {LOSSES} and {EVIDENCE} in {}, through checkpoint {through}.", dir.display());
+    println!(
+        "Wrote {POSTINGS}, {LOSSES}, {FORFEITS} and {EVIDENCE} in {}, through checkpoint {through}.",
+        dir.display()
+    );
     print_caps(&audit);
     Ok(())
 }
@@ -70,16 +75,20 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let audit = examine(dir, network)?;
     let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
+    audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
     let decisions = decisions(&audit, dir)?;
 
     let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
     println!("Passed: {number} checkpoints, {postings} postings, {} double spends.", audit.losses.double_spends.len());
-    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed];
-    for (name, cents) in ["issued", "reserve", "settled", "provisional", "unclaimed"].iter().zip(parts) {
+    let parts = [all.issued, all.reserve, all.settled, all.provisional, all.unclaimed, all.forfeited];
+    for (name, cents) in ["issued", "reserve", "settled", "provisional", "unclaimed", "forfeited"].iter().zip(parts) {
         println!("{name:<12}{:>15}", money(cents));
     }
     for spend in &audit.losses.double_spends {
         println!("{} spent twice at block {}; others lost {}", spend.account, spend.seq, money(spend.lost()));
+    }
+    for forfeit in &audit.losses.forfeits {
+        println!("{} forfeited {}, which was meant for {}", forfeit.send, money(forfeit.cents), forfeit.payee);
     }
     print_caps(&audit);
     for Decision { victim, cents, cheat, by, reason, time } in decisions {

@@ -78,9 +78,10 @@ fn a_waiting_send_is_anchored_when_the_agency_says_so() {
 }
 
 #[test]
-fn the_waiting_send_of_a_proven_cheat_is_anchored_at_once() {
+fn the_waiting_send_of_a_proven_cheat_is_anchored_at_his_shorter_deadline() {
     let valley = Valley::forge();
-    let id = overspend(&valley, 2);
-    let (_ledger, gateway) = (valley.ledger(""), valley.gateway(1));
+    let (id, started) = (overspend(&valley, 2), Instant::now());
+    let (_ledger, gateway) = (valley.ledger("--cheat-deadline 12"), valley.gateway(1));
     is_forced(&gateway, id);
+    assert!(started.elapsed() >= Duration::from_secs(12));
 }

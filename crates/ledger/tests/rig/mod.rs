@@ -135,9 +135,12 @@ pub fn audit(database: &mut dyn Database, lattice: &Lattice<MemoryStore>) {
         let at = lattice.find(id).unwrap();
         let is_posted = |id: BlockId| accounts.get(&id.account).is_some_and(|(height, _)| *height > id.seq);
         let is_early = lattice.block(at).source_id().is_some_and(|source| !is_posted(source));
-        assert!(lattice.is_anchored(at) && *change == if is_early { 0 } else { lattice.change(at) });
+        assert!(
+            lattice.is_anchored(at)
+                && *change == if is_early { 0 } else { lattice.change(at) + lattice.forfeited(at) as i64 }
+        );
         let is_late = lattice.claim(at).is_some_and(|claim| is_posted(lattice.id(claim)));
-        assert_eq!(late.map_or(0, |late| late.cents), if is_late { lattice.moved(at) } else { 0 });
+        assert_eq!(late.map_or(0, |late| late.cents + late.forfeited), if is_late { lattice.moved(at) } else { 0 });
         let (height, balance) = accounts.entry(id.account).or_default();
         assert_eq!(*height, id.seq);
         (*height, *balance) = (*height + 1, *balance + change);

@@ -1,4 +1,4 @@
-// The first screen: the money, the gateways, the double spends, and the files to take away.
+// The first screen: the money, the gateways, the double spends, the forfeits, and the files to take away.
 
 import { call, request } from "../common/api.js";
 import { h, show, svg } from "../common/dom.js";
@@ -6,20 +6,22 @@ import { icon, note } from "../common/icons.js";
 import { count, money, t, when } from "../common/text.js";
 import { attempt, card, download, finality, person, state, table } from "./parts.js";
 
-const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", reserve: "agency" };
+const PARTS = { settled: "final", provisional: "provisional", unclaimed: "sending", forfeited: "warning", reserve: "agency" };
 
 export function overview([skip], watch) {
-  const [totals, gateways, spends] = [h("div.stack"), h("div.stack"), h("div.stack")];
+  const [totals, gateways, spends, forfeits] = [h("div.stack"), h("div.stack"), h("div.stack"), h("div.stack")];
   const first = Number(skip) || 0;
   watch(async () => {
     show(gateways, gatewayList(state.node));
     if (!state.node.money) return;
     show(totals, moneyParts(state.node));
     show(spends, spendList(await call(`double-spends?skip=${first}`), first));
+    show(forfeits, forfeitList(await call("forfeits")));
   });
   return [
     card("money", t("issued"), totals),
     h("div.pair", {}, card("spends", t("double-spends"), spends), card("gateways", t("gateways"), gateways)),
+    card("forfeits", t("forfeits"), forfeits),
     exports(),
   ];
 }
@@ -65,11 +67,17 @@ function spendList({ count: all, lost, payable, above_cap: above, spends }, firs
   ];
 }
 
+function forfeitList({ count: all, forfeits }) {
+  if (!all) return h("p.soft", {}, t("no-forfeits"));
+  const row = (forfeit) => [person(forfeit.payer), person(forfeit.payee), h("b", {}, money(forfeit.cents))];
+  return [table(["forfeit-payer", "forfeit-payee", "forfeited#"], forfeits.map(row)), h("p.soft", {}, t("forfeits-means", { all: count(all) }))];
+}
+
 function exports() {
   const outcome = h("div.stack", { role: "alert" });
   const button = (name) => {
     const onclick = attempt(outcome, async () => download(`${name}.csv`, await (await request(`export/${name}.csv`)).blob()));
     return h("button.small", { onclick }, icon("in"), t(`export-${name}`));
   };
-  return card("exports", t("export"), h("div.row", {}, button("postings"), button("losses"), h("p.soft.grow", {}, t("export-means"))), outcome);
+  return card("exports", t("export"), h("div.row", {}, button("postings"), button("losses"), button("forfeits"), h("p.soft.grow", {}, t("export-means"))), outcome);
 }

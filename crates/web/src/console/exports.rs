@@ -9,7 +9,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kestrel_agency::compensation::losses_csv;
-use kestrel_agency::{Evidence, Postings};
+use kestrel_agency::{Evidence, Postings, forfeits_csv};
 use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
@@ -22,7 +22,7 @@ const PART: usize = 256 << 10;
 
 /// The postings, through the last checkpoint that counts here
 #[utoipa::path(get, path = "/v1/export/postings.csv", responses(
-    (status = 200, description = "checkpoint,account,seq,id,change,late", body = String, content_type = "text/csv"),
+    (status = 200, description = "checkpoint,account,seq,id,change,late,forfeited", body = String, content_type = "text/csv"),
     (status = 503, description = "This node has not caught up"),
 ))]
 pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
@@ -46,6 +46,16 @@ pub(super) async fn postings(State(console): State<Arc<Console>>) -> Result<impl
 pub(super) async fn losses(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
     let losses = console.search(true).await?;
     Ok((CSV, super::aside(move || losses_csv(&losses.claims)).await?))
+}
+
+/// What the lien has taken, with a row for each person who bore a part of it
+#[utoipa::path(get, path = "/v1/export/forfeits.csv", operation_id = "export_forfeits", responses(
+    (status = 200, description = "send,payee,forfeited,bearer,lost", body = String, content_type = "text/csv"),
+    (status = 503, description = "This node has not caught up"),
+))]
+pub(super) async fn forfeits(State(console): State<Arc<Console>>) -> Result<impl IntoResponse, Problem> {
+    let losses = console.search(true).await?;
+    Ok((CSV, super::aside(move || forfeits_csv(&losses.forfeits)).await?))
 }
 
 /// Every checkpoint and block held here, with their proofs

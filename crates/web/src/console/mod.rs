@@ -2,6 +2,7 @@
 
 mod enrol;
 mod exports;
+mod forfeits;
 mod gateways;
 mod grants;
 mod mint;
@@ -49,8 +50,10 @@ pub fn site(handle: Handle, config: &Options) -> Site {
         .routes(routes!(enrol::enrol))
         .routes(routes!(spends::list))
         .routes(routes!(spends::one))
+        .routes(routes!(forfeits::list))
         .routes(routes!(exports::postings))
         .routes(routes!(exports::losses))
+        .routes(routes!(exports::forfeits))
         .routes(routes!(exports::evidence));
     Site { calls: calls.with_state(Arc::new(console)), open: crate::assets::index("/console", "console") }
 }
@@ -94,7 +97,7 @@ struct Overview {
     now: u64,
 }
 
-/// In cents, as far as this node knows. The last four add up to the first.
+/// In cents, as far as this node knows. The last five add up to the first.
 #[derive(Serialize, ToSchema)]
 struct Totals {
     issued: u64,
@@ -106,6 +109,8 @@ struct Totals {
     provisional: u64,
     /// Sent, and not yet claimed by the payee's phone.
     unclaimed: u64,
+    /// Taken from payers by the lien, and in no account.
+    forfeited: u64,
 }
 
 /// Where the money is, and how the gateways are doing
@@ -114,7 +119,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
     let (role, agency, gateways) = (console.role, console.agency.to_string(), console.gateways.list());
     let overview = console.handle.with(move |device| {
         let lattice = device.lattice();
-        let Money { issued, reserve, settled, provisional, unclaimed } = Money::of(lattice);
+        let Money { issued, reserve, settled, provisional, unclaimed, forfeited } = Money::of(lattice);
         Overview {
             role,
             address: device.identity().address().to_string(),
@@ -125,6 +130,7 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
                 settled,
                 provisional,
                 unclaimed,
+                forfeited,
             }),
             checkpoint: lattice.last_checkpoint().0,
             checkpoint_hash: lattice.last_checkpoint().1.to_string(),

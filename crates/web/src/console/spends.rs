@@ -152,7 +152,7 @@ pub(super) async fn list(
     Query(Paging { skip }): Query<Paging>,
 ) -> Result<Json<Spends>, Problem> {
     let losses = console.search(false).await?;
-    let Losses { double_spends: spends, claims } = &*losses;
+    let Losses { double_spends: spends, claims, .. } = &*losses;
     Ok(Json(Spends {
         count: spends.len(),
         lost: spends.iter().map(DoubleSpend::lost).fold(0, u64::saturating_add),

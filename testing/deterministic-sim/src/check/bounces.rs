@@ -1,23 +1,19 @@
 //! Promise 7: a bounce leaves nobody with more money than she would have had, and all the others together lose no more
-//! than the cheats' own sends failed to move.
+//! than the cheats' own sends failed to move, plus what was forfeited.
 //!
 //! What she *would have had* is worked out here, with no code of the rule: the same winners take effect, but every send
 //! of a proven cheat gives its payee the whole amount, even if it has lost. Waiting blocks do nothing, there as here. Then
 //!
 //! 1. each account's balance is at most what it would have been, and so is what each send moved;
 //! 2. those differences, summed over all who are no proven cheats, are at most the sum of `amount - moved` over the
-//!    cheats' sends that they have claimed.
-//!
-//! Two kinds of send would have taken from the payer only what they did take, so that money which comes later stays
-//! hers. One is a send that the ledger forced, which the promise excepts. The other is a send that the ledger rejected
-//! because its source had lost, on a device where that source still wins because the rival has not arrived yet.
+//!    cheats' sends that they have claimed, plus what their own sends forfeited.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
 
 use super::cheating::proven_cheats;
-use super::{Held, Observed, Oracle};
+use super::{Held, Observed};
 use crate::{Checked, Coverage, Event};
 
 #[derive(Default)]
@@ -26,12 +22,9 @@ struct Account<'a> {
     to_come: Vec<&'a Held>,
     has: i128,
     would_have: i128,
-    /// It has claimed a send that wins here, and that the ledger knows to have lost.
-    has_doomed_money: bool,
 }
 
 struct Counterfactual<'a> {
-    oracle: &'a Oracle,
     observed: &'a Observed,
     cheats: BTreeSet<Address>,
     /// What each winning send would have given its payee.
@@ -39,22 +32,19 @@ struct Counterfactual<'a> {
     claimed: BTreeSet<BlockId>,
     /// What the cheats' sends failed to move to the others.
     failed: i128,
-    has_exception_for_rival: bool,
 }
 
-pub(super) fn check(oracle: &Oracle, observed: &Observed, coverage: &mut Coverage) -> Checked {
+pub(super) fn check(observed: &Observed, coverage: &mut Coverage) -> Checked {
     let mut accounts: BTreeMap<Address, Account> = BTreeMap::new();
     for held in observed.by_id().rev().filter(|held| held.outcome.verdict != Verdict::Lost) {
         accounts.entry(held.id.account).or_default().to_come.push(held);
     }
     let mut world = Counterfactual {
-        oracle,
         observed,
         cheats: proven_cheats(observed.by_id().map(|held| (&held.id, &held.block.body))),
         would_give: BTreeMap::new(),
         claimed: BTreeSet::new(),
         failed: 0,
-        has_exception_for_rival: false,
     };
     while accounts.values_mut().map(|account| world.play(account)).sum::<usize>() > 0 {}
 
@@ -71,9 +61,13 @@ pub(super) fn check(oracle: &Oracle, observed: &Observed, coverage: &mut Coverag
             && !world.cheats.contains(&id.account);
         lost += i128::from(if is_among_others && !world.claimed.contains(id) { would_give - outcome.moved } else { 0 });
     }
-    ensure!(lost <= world.failed, "the others lose {lost}, and the cheats' sends failed to move only {}", world.failed);
+    let of_others = observed.forfeited.iter().filter(|(send, _)| !world.cheats.contains(&send.account));
+    let (failed, forfeited) = (world.failed, of_others.map(|(_, cents)| i128::from(*cents)).sum::<i128>());
+    ensure!(
+        lost <= failed + forfeited,
+        "the others lose {lost}, and the cheats' sends failed to move only {failed}, with {forfeited} forfeited"
+    );
     coverage.note_if(lost > 0, Event::LossBounded);
-    coverage.note_if(world.has_exception_for_rival, Event::DoomedMoney);
     Ok(())
 }
 
@@ -85,23 +79,19 @@ impl Counterfactual<'_> {
             && let Some(change) = self.would_change(held, account)
         {
             account.to_come.pop();
-            account.has += i128::from(held.change());
+            account.has +=
+                i128::from(held.change()) - self.observed.forfeited.get(&held.id).map_or(0, |it| i128::from(*it));
             account.would_have += change;
         }
         before - account.to_come.len()
     }
 
-    fn would_change(&mut self, Held { id, block, outcome }: &Held, account: &mut Account) -> Option<i128> {
+    fn would_change(&mut self, Held { id, block, outcome }: &Held, account: &Account) -> Option<i128> {
         Some(match block.body {
             _ if outcome.is_waiting() => 0,
             Body::Open(_) | Body::Mint { .. } => outcome.moved.into(),
             Body::Send { amount, .. } => {
-                let awaits_rival = account.has_doomed_money && outcome.is_final && outcome.verdict == Verdict::Unfunded;
-                self.has_exception_for_rival |= awaits_rival;
-                let taken = match awaits_rival || self.oracle.forced.contains(id) {
-                    true => outcome.moved,
-                    false => account.would_have.clamp(0, amount.cents().into()) as u64,
-                };
+                let taken = account.would_have.clamp(0, amount.cents().into()) as u64;
                 self.would_give.insert(*id, if self.cheats.contains(&id.account) { amount.cents() } else { taken });
                 -i128::from(taken)
             }
@@ -119,7 +109,6 @@ impl Counterfactual<'_> {
                     self.failed += i128::from(amount.cents() - send.outcome.moved);
                 }
                 self.claimed.insert(source);
-                account.has_doomed_money |= send.outcome.moved > 0 && self.oracle.written_off.contains(&source);
                 given.into()
             }
         })

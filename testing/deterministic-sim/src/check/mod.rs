@@ -72,6 +72,8 @@ pub struct Observed {
     held: Vec<Held>,
     /// Where each is in `held`.
     index: BTreeMap<BlockId, usize>,
+    /// What its sends have forfeited, as last seen. It is no part of an outcome, since it can change after that is final.
+    forfeited: BTreeMap<BlockId, u64>,
     /// The sum of their hashes.
     sum: u128,
     /// The state of the lattice when it was last checked.
@@ -122,7 +124,7 @@ impl fmt::Display for Outcome {
 }
 
 impl Held {
-    /// What it does to its own account's balance.
+    /// What it does to its own account's balance, apart from any forfeit.
     fn change(&self) -> i64 {
         self.outcome.moved as i64 * if matches!(self.block.body, Body::Send { .. }) { -1 } else { 1 }
     }

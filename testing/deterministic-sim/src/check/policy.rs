@@ -1,7 +1,8 @@
 //! The ledger's policy, judged for each checkpoint against what its signer held when it signed.
 //!
-//! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exception is one waiting
-//! send a checkpoint, whose owner is a proven cheat or whose deadline has passed. And once the ledger has anchored a
+//! Anchoring changes no verdict, so no send is rejected merely because its money is slow. The exceptions are the
+//! waiting sends whose deadline has passed, each after all the waiting sends upstream of it, and one send a checkpoint
+//! of a proven cheat whose shorter deadline has. And once the ledger has anchored a
 //! receive whose source had lost, that source never wins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,7 +31,7 @@ pub struct View {
 /// What a checkpoint commits the ledger to, beyond its anchors.
 #[derive(Default)]
 pub(super) struct Decision {
-    pub forced: Option<BlockId>,
+    pub forced: Vec<BlockId>,
     /// The sources that had lost, of the receives that it anchors or relies on.
     pub written_off: Vec<BlockId>,
 }
@@ -67,6 +68,7 @@ impl World {
         }
         let postings: Vec<Posting> = entry.postings(&network).collect();
         let (mut decision, mut posted) = (Decision::default(), BTreeSet::new());
+        let mut forced_alone = 0;
         for Posting { id, change, .. } in &postings {
             let outcome = view.outcomes.get(id).filter(|outcome| outcome.verdict != Verdict::Lost);
             let Some((outcome, block)) = outcome.zip(self.oracle.blocks.get(id)) else {
@@ -76,8 +78,12 @@ impl World {
             };
             match block.body {
                 Body::Send { .. } if outcome.is_waiting() => {
-                    ensure!(decision.forced.replace(*id).is_none(), "checkpoint {number} forces two sends");
-                    self.check_forced(view, id)?;
+                    decision.forced.push(*id);
+                    if !self.is_at_or_upstream_of_overdue(view, id) {
+                        forced_alone += 1;
+                        ensure!(forced_alone == 1, "checkpoint {number} forces two sends before their deadline");
+                    }
+                    self.check_forced(view, id, &posted)?;
                 }
                 Body::Send { .. } => {
                     ensure!(change.unsigned_abs() == outcome.moved, "{id:?} was {outcome}, and is posted as {change}");
@@ -103,15 +109,58 @@ impl World {
         Ok(())
     }
 
-    fn check_forced(&mut self, view: &View, id: &BlockId) -> Checked {
-        let (waited, deadline) = (view.time - self.oracle.waiting_since[id], self.plan.settings.deadline);
-        let is_cheats = view.cheats.contains(&id.account);
-        ensure!(is_cheats || waited >= deadline, "{id:?} is forced after {waited:?}, and the deadline is {deadline:?}");
-        self.coverage.note(match self.hosts.iter().any(|host| host.address == id.account) {
-            _ if is_cheats => Event::ForcedCheat,
-            true => Event::ForcedHonest,
-            false => Event::ForcedAccomplice,
-        });
+    /// `posted` is what the same checkpoint has anchored before it.
+    fn check_forced(&mut self, view: &View, id: &BlockId, posted: &BTreeSet<BlockId>) -> Checked {
+        let (waited, settings) = (self.waited(view, id), self.plan.settings);
+        if view.cheats.contains(&id.account) && waited >= settings.cheat_deadline {
+            self.coverage.note(Event::ForcedCheat);
+            return Ok(());
+        }
+        let deadline = settings.deadline;
+        ensure!(
+            self.is_at_or_upstream_of_overdue(view, id),
+            "{id:?} is forced after {waited:?}, and the deadline is {deadline:?}"
+        );
+        let left = self.waiting_upstream(view, id).into_iter().find(|send| send != id && !posted.contains(send));
+        ensure!(left.is_none(), "{id:?} is forced while {left:?}, upstream of it, still waits");
+        let is_honest = self.hosts.iter().any(|host| host.address == id.account);
+        self.coverage.note(if is_honest { Event::ForcedHonest } else { Event::ForcedAccomplice });
+        self.coverage.note_if(waited < deadline, Event::ForcedUpstream);
         Ok(())
+    }
+
+    /// No ledger can have seen this block wait for longer.
+    fn waited(&self, view: &View, id: &BlockId) -> Duration {
+        view.time - self.oracle.waiting_since[id]
+    }
+
+    fn is_at_or_upstream_of_overdue(&self, view: &View, id: &BlockId) -> bool {
+        let waiting = view.outcomes.keys().filter(|send| self.is_waiting_send(view, send));
+        let mut overdue = waiting.filter(|send| self.waited(view, send) >= self.plan.settings.deadline);
+        overdue.any(|send| self.waiting_upstream(view, send).contains(id))
+    }
+
+    fn is_waiting_send(&self, view: &View, id: &BlockId) -> bool {
+        view.outcomes.get(id).is_some_and(Outcome::is_waiting)
+            && matches!(self.oracle.blocks[id].body, Body::Send { .. })
+    }
+
+    /// A send, and the waiting sends that its money depends on: those before it in its account, those that the
+    /// receives before it are waiting for, and so on.
+    fn waiting_upstream(&self, view: &View, send: &BlockId) -> BTreeSet<BlockId> {
+        let (mut found, mut queue) = (BTreeSet::from([*send]), vec![*send]);
+        while let Some(send) = queue.pop() {
+            for (id, block) in self.oracle.chain(&send) {
+                let is_paid = |source: &BlockId| {
+                    let body = self.oracle.blocks.get(source).map(|send| &send.body);
+                    matches!(body, Some(Body::Send { to, .. }) if *to == id.account)
+                };
+                let cause = block.source_id().filter(is_paid).unwrap_or(*id);
+                if self.is_waiting_send(view, &cause) && found.insert(cause) {
+                    queue.push(cause);
+                }
+            }
+        }
+        found
     }
 }

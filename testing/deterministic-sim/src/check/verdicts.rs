@@ -1,11 +1,12 @@
 //! Promises 2 to 5, on one device: the rule, no overdraft, one checkpoint a number, and final is for ever.
 //! Each change of a verdict is also held to promises 6 and 7 from here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Verdict, plain};
 use kestrel_ledger::Tip;
 
+use super::cheating::proven_cheats;
 use super::{Oracle, Outcome, bounces};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
@@ -68,8 +69,9 @@ impl World {
                 ensure!(known == new, "{id:?} was {known}, and is {new} on {name}");
             }
         }
+        observed.forfeited = lattice.forfeits().map(|(send, cents)| (lattice.id(send), cents)).collect();
         if has_bounce {
-            bounces::check(&self.oracle, observed, &mut self.coverage).map_err(on_host)?;
+            bounces::check(observed, &mut self.coverage).map_err(on_host)?;
         }
 
         let mut opinion = blake3::Hasher::new();
@@ -109,7 +111,15 @@ impl World {
             ensure!(Some(status) == due, "{name} calls {id:?} {status:?}, and the rule says {due:?}");
         }
         ensure!(said.moved == due.moved, "{name} has moved {:?}, and the rule says {:?}", said.moved, due.moved);
+        let (forfeited, lien) = (&said.forfeited, &due.forfeited);
+        ensure!(forfeited == lien, "{name} has forfeited {forfeited:?}, and the rule says {lien:?}");
         ensure!(said == due, "{name} has balances {:?}, and the rule says {:?}", said.balances, due.balances);
+
+        let process = self.hosts[host].process.as_ref().expect("it is running");
+        let lattice = process.device.lattice();
+        let known: BTreeSet<_> = lattice.cheats().map(|cheat| lattice.address(cheat)).collect();
+        let proven = proven_cheats(process.observed.by_id().map(|held| (&held.id, &held.block.body)));
+        ensure!(known == proven, "{name} takes {known:?} for cheats, and its blocks prove {proven:?}");
         Ok(())
     }
 }
@@ -120,7 +130,7 @@ impl Oracle {
         let number = checkpoint.number;
         let decision =
             self.decisions.get(hash).ok_or_else(|| Violation(format!("no ledger prepared checkpoint {number}")))?;
-        self.forced.extend(decision.forced);
+        self.forced.extend(&decision.forced);
         self.written_off.extend(&decision.written_off);
         for head in &checkpoint.heads {
             let new: Vec<BlockId> =

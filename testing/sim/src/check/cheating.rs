@@ -1,4 +1,5 @@
-//! Promises 6 and 7: only cheating changes a verdict, and it costs the others no more than the cheats failed to pay.
+//! Promises 6 and 7: only cheating changes a verdict, and it costs the others no more than the cheats failed to pay,
+//! plus what was forfeited.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -81,7 +82,7 @@ pub(super) fn losses_are_bounded(record: &Record, balances: &Balances, findings:
             Kind::Open | Kind::Mint => *balance + i128::from(block.moved),
         };
     }
-    let (mut lost, mut unpaid) = (0, 0);
+    let (mut lost, mut unpaid, mut forfeited) = (0, 0, 0);
     for (account, would_have) in would_have {
         let has = balances.get(account.as_str()).and_then(|all| all.values().next_back()).copied().unwrap_or(0);
         findings.require(has <= would_have, Promise::Losses, || {
@@ -93,9 +94,13 @@ pub(super) fn losses_are_bounded(record: &Record, balances: &Balances, findings:
         let shortfall = send.amount() - i128::from(send.moved);
         let is_to_a_cheat = send.to.as_ref().is_some_and(|payee| record.cheats.contains(payee));
         lost += if is_to_a_cheat || claimed.contains(&send.id) { 0 } else { shortfall };
-        unpaid += if record.cheats.contains(&send.account) { shortfall } else { 0 };
+        if record.cheats.contains(&send.account) {
+            unpaid += shortfall;
+        } else {
+            forfeited += send.outcome().forfeited;
+        }
     }
-    findings.require(lost <= unpaid, Promise::Losses, || {
-        format!("honest people lost {lost} cents, and the cheats' sends failed to move only {unpaid}")
+    findings.require(lost <= unpaid + forfeited, Promise::Losses, || {
+        format!("honest people lost {lost} cents, and the cheats' sends failed to move only {unpaid}, with {forfeited} forfeited")
     });
 }

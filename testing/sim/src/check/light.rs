@@ -72,7 +72,9 @@ pub(super) fn check_dump(record: &Record, file: &str, dump: &Dump, last_of: &[&s
             block.kind == Kind::Send && last_of.iter().any(|node| record.nodes[*node].address == block.account);
         let judged = if block.is_final == 1 || is_last && is_own { block } else { last };
         let (verdict, is_final, moved) = (judged.verdict, judged.is_final, judged.moved);
-        let is_same = Block { anchored: last.anchored, verdict, is_final, moved, ..block.clone() } == *last;
+        let is_same =
+            Block { anchored: last.anchored, forfeited: last.forfeited, verdict, is_final, moved, ..block.clone() }
+                == *last;
         findings.require(is_same, Promise::Agreement, || format!("{file} has {block:?}, the ledger {last:?}"));
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct Block {
     #[serde(rename = "final")]
     pub is_final: u8,
     pub moved: u64,
+    /// A light wallet leaves it empty.
+    pub forfeited: Option<u64>,
 }
 
 /// All that the rule says of a block.
@@ -44,6 +46,7 @@ pub(crate) struct Outcome {
     pub verdict: Verdict,
     pub is_final: bool,
     pub moved: i128,
+    pub forfeited: i128,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -63,6 +66,7 @@ pub(crate) struct Posting {
     pub id: String,
     pub change: i64,
     pub late: Option<i64>,
+    pub forfeited: Option<i64>,
 }
 
 /// What happened to one node, in order of time.
@@ -224,7 +228,8 @@ impl Block {
     }
 
     pub fn outcome(&self) -> Outcome {
-        Outcome { verdict: self.verdict, is_final: self.is_final == 1, moved: self.moved.into() }
+        let forfeited = self.forfeited.unwrap_or(0).into();
+        Outcome { verdict: self.verdict, is_final: self.is_final == 1, moved: self.moved.into(), forfeited }
     }
 
     /// Whether an answer says just what this row does.
@@ -236,7 +241,14 @@ impl Block {
 
 impl fmt::Display for Outcome {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:?}, {}, moved {}", self.verdict, if self.is_final { "final" } else { "provisional" }, self.moved)
+        write!(
+            out,
+            "{:?}, {}, moved {}",
+            self.verdict,
+            if self.is_final { "final" } else { "provisional" },
+            self.moved
+        )?;
+        write!(out, ", forfeited {}", self.forfeited)
     }
 }
 

@@ -8,8 +8,8 @@ use crate::history::Verdict;
 
 pub(super) type Outcomes<'a> = BTreeMap<&'a str, Outcome>;
 
-const WAITING: Outcome = Outcome { verdict: Verdict::Waiting, is_final: false, moved: 0 };
-const LOST: Outcome = Outcome { verdict: Verdict::Lost, is_final: false, moved: 0 };
+const WAITING: Outcome = Outcome { verdict: Verdict::Waiting, is_final: false, moved: 0, forfeited: 0 };
+const LOST: Outcome = Outcome { verdict: Verdict::Lost, ..WAITING };
 const DEAD: Outcome = Outcome { is_final: true, ..LOST };
 /// The checkpoint of a block that is not anchored.
 const NEVER: u64 = u64::MAX;
@@ -51,13 +51,13 @@ pub(super) fn decide(dump: &Dump) -> Outcomes<'_> {
                 account.receive(block, dump.get(source), outcomes.get(source).copied().unwrap_or(WAITING))
             }
             _ if minted + block.amount() > i64::MAX.into() => {
-                Outcome { verdict: Verdict::Unfunded, is_final, moved: 0 }
+                Outcome { verdict: Verdict::Unfunded, is_final, moved: 0, forfeited: 0 }
             }
             // A mint, or an open with its amount of 0.
             _ => {
                 minted += block.amount();
-                account.balance += block.amount();
-                Outcome { verdict: Verdict::Applied, is_final, moved: block.amount() }
+                account.add(block.anchored.unwrap_or(NEVER), block.amount());
+                Outcome { verdict: Verdict::Applied, is_final, moved: block.amount(), forfeited: 0 }
             }
         };
         outcomes.insert(&block.id, outcome);
@@ -124,29 +124,39 @@ fn causal_order<'a>(winners: &BTreeMap<&str, &'a Block>) -> Vec<&'a Block> {
 struct Account<'a> {
     balance: i128,
     claimed: BTreeSet<&'a Option<String>>,
-    /// The send's checkpoint and the cents, for each anchored receive whose send is anchored later or not yet.
-    late: Vec<(u64, i128)>,
+    /// Each change to the balance, after the checkpoint from which it is settled. A send counts at its full amount.
+    changes: Vec<(u64, i128)>,
     has_waiting_receive: bool,
     has_waiting_send: bool,
 }
 
 impl<'a> Account<'a> {
+    fn add(&mut self, settled_from: u64, cents: i128) {
+        self.changes.push((settled_from, cents));
+        self.balance = (self.balance + cents).max(0);
+    }
+
+    fn settled_balance(&self, checkpoint: u64) -> i128 {
+        let settled = self.changes.iter().filter(|(from, _)| *from <= checkpoint);
+        settled.fold(0, |balance, (_, cents)| (balance + cents).max(0))
+    }
+
     fn send(&mut self, block: &Block) -> Outcome {
-        let mut funds = self.balance;
-        if let Some(anchored) = block.anchored {
-            funds -= self.late.iter().filter(|(at, _)| *at > anchored).map(|(_, cents)| cents).sum::<i128>();
-        } else if self.has_waiting_send || self.has_waiting_receive && block.amount() > funds {
+        let must_wait = self.has_waiting_send || self.has_waiting_receive && block.amount() > self.balance;
+        if must_wait && block.anchored.is_none() {
             self.has_waiting_send = true;
             return WAITING;
         }
-        let moved = block.amount().min(funds);
-        self.balance -= moved;
+        // The lien: it takes all that came before it, however late, but moves only what was settled in time.
+        let taken = block.amount().min(self.balance);
+        let moved = block.anchored.map_or(taken, |checkpoint| taken.min(self.settled_balance(checkpoint)));
+        self.add(block.anchored.unwrap_or(NEVER), -block.amount());
         let verdict = if moved == block.amount() { Verdict::Applied } else { Verdict::Unfunded };
-        Outcome { verdict, is_final: block.anchored.is_some(), moved }
+        Outcome { verdict, is_final: block.anchored.is_some(), moved, forfeited: taken - moved }
     }
 
     fn receive(&mut self, block: &'a Block, source: Option<&Block>, sent: Outcome) -> Outcome {
-        let refused = |is_final| Outcome { verdict: Verdict::BadSource, is_final, moved: 0 };
+        let refused = |is_final| Outcome { verdict: Verdict::BadSource, is_final, moved: 0, forfeited: 0 };
         if !self.claimed.insert(&block.source) {
             return refused(block.anchored.is_some());
         }
@@ -159,11 +169,8 @@ impl<'a> Account<'a> {
         let Some(send) = source.filter(is_hers).filter(|_| sent.verdict != Verdict::Lost) else {
             return refused(is_final);
         };
-        self.balance += sent.moved;
-        if block.anchored.unwrap_or(NEVER) < send.anchored.unwrap_or(NEVER) {
-            self.late.push((send.anchored.unwrap_or(NEVER), sent.moved));
-        }
+        self.add(block.anchored.unwrap_or(NEVER).max(send.anchored.unwrap_or(NEVER)), sent.moved);
         let verdict = if sent.verdict == Verdict::Applied { Verdict::Applied } else { Verdict::BadSource };
-        Outcome { verdict, is_final, moved: sent.moved }
+        Outcome { verdict, is_final, moved: sent.moved, forfeited: 0 }
     }
 }

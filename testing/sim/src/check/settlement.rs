@@ -40,8 +40,10 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
         let change = if block.kind == Kind::Send { -moved } else { moved * i128::from(!is_early) };
         require(change == posting.change.into(), "is not the change that the rule gives");
         let is_late = claims.get(&block.id).is_some_and(|receive| posted.contains(receive));
-        let late = posting.late.unwrap_or(0);
-        require(moved * i128::from(is_late) == late.into(), "is not the late credit that the rule gives");
+        let (late, forfeited) = (posting.late.unwrap_or(0), posting.forfeited.unwrap_or(0));
+        let arrived = i128::from(late) + i128::from(forfeited);
+        let is_due = late >= 0 && forfeited >= 0 && arrived == moved * i128::from(is_late);
+        require(is_due, "is not the late credit that the rule gives");
 
         checkpoint = posting.checkpoint;
         posted.insert(&posting.id);
@@ -56,7 +58,29 @@ fn postings<'a>(record: &'a Record, outcomes: &Outcomes, findings: &mut Findings
     for block in record.ledger.values().filter(|block| block.anchored.is_some()) {
         findings.require(posted.contains(&block.id), Promise::Settlement, || format!("{} was never posted", block.id));
     }
+    lien_is_applied(record, outcomes, &balances, findings);
     balances
+}
+
+/// Each account ends with what it would have had if all its settled money had come in time.
+fn lien_is_applied(record: &Record, outcomes: &Outcomes, balances: &Balances, findings: &mut Findings) {
+    let mut anchored: Vec<_> = record.ledger.values().filter(|block| block.anchored.is_some()).collect();
+    anchored.sort_by_key(|block| block.seq);
+    let mut in_time = BTreeMap::<&str, i128>::new();
+    for block in anchored {
+        let (balance, outcome) = (in_time.entry(&block.account).or_default(), outcomes[block.id.as_str()]);
+        if block.kind == Kind::Send {
+            *balance = (*balance - block.amount()).max(0);
+        } else if outcome.is_final {
+            *balance += outcome.moved;
+        }
+    }
+    for (account, due) in in_time {
+        let posted = balances.get(account).and_then(|all| all.values().next_back()).copied().unwrap_or(0);
+        findings.require(posted == due, Promise::Settlement, || {
+            format!("the postings leave {account} {posted} cents, and the lien leaves {due}")
+        });
+    }
 }
 
 fn all_is_settled(record: &Record, findings: &mut Findings) {

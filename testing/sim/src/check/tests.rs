@@ -3,7 +3,7 @@
 use super::record::Record;
 use super::{Findings, Promise, check};
 
-const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved\n";
+const HEAD: &str = "id,account,seq,prev,kind,to,amount,source,anchored,verdict,final,moved,forfeited\n";
 
 /// The agency G grants 100 to each of A and C.
 const BEFORE: &str = "\
@@ -32,7 +32,7 @@ A.4.a,A,4,A.3.a,receive,,,B.3.a,6,bad-source,1,10
 ";
 
 const POSTINGS: &str = "\
-checkpoint,account,seq,id,change,late
+checkpoint,account,seq,id,change,late,forfeited
 1,G,0,G.0.a,0,0
 1,G,1,G.1.a,200,0
 1,G,2,G.2.a,-100,0
@@ -80,6 +80,13 @@ const HISTORY: &str = "\
 /// In the file whose name starts so, replace this by that. An empty `this` appends a line.
 type Edit = (&'static str, &'static str, &'static str);
 
+/// Most rows here leave out the last column.
+fn with_empty_forfeits(table: &str) -> String {
+    let width = |row: &str| row.split(',').count();
+    let full = table.lines().next().map_or(0, width);
+    table.lines().map(|row| format!("{row}{}\n", if width(row) + 1 == full { "," } else { "" })).collect()
+}
+
 fn judge(edits: &[Edit]) -> Findings {
     let (folder, dump) = (tempfile::tempdir().unwrap(), [HEAD, BEFORE, AFTER].concat());
     for (name, mut text) in [
@@ -92,6 +99,9 @@ fn judge(edits: &[Edit]) -> Findings {
         for (_, this, that) in edits.iter().filter(|(file, ..)| name.starts_with(file)) {
             assert!(text.contains(this), "{name} has no {this}");
             text = if this.is_empty() { format!("{text}{that}\n") } else { text.replace(this, that) };
+        }
+        if name.ends_with(".csv") {
+            text = with_empty_forfeits(&text);
         }
         std::fs::write(folder.path().join(name), text.replace('\'', "\"")).unwrap();
     }
@@ -168,8 +178,11 @@ fn nodes_must_agree_with_the_rule_and_each_other() {
             ("B.3.a is Applied", &[("dump", "unfunded", "applied")]),
             ("B.2.a is Applied", &[("dump", "bad-source", "applied")]),
             ("says Unfunded, final, moved 10", &[("dump", "unfunded,1,10", "unfunded,1,0")]),
-            ("C.2.f is Applied, provisional, moved 100, and the rule says Lost", &[unanchored]),
-            ("A.3.a is Applied, final, moved 100, and the rule says BadSource, provisional", &[unanchored]),
+            ("C.2.f is Applied, provisional, moved 100, forfeited 0, and the rule says Lost", &[unanchored]),
+            (
+                "A.3.a is Applied, final, moved 100, forfeited 0, and the rule says BadSource, provisional",
+                &[unanchored],
+            ),
             ("says BadSource", &[("dump", "", "A.5.a,A,5,A.4.a,receive,,,C.2.f,,applied,0,100")]),
             ("says Waiting", &[("dump", "", "A.6.a,A,6,A.5.a,send,B,1,,,applied,0,1")]),
             ("says Lost, final", &[("dump", "", "C.3.a,C,3,C.2.a,send,B,1,,,lost,0,0")]),
@@ -258,7 +271,10 @@ fn a_waiting_receive_holds_up_only_the_sends_that_need_it() {
 fn an_anchored_send_cannot_spend_money_that_came_late() {
     let (receive, late) =
         ("A.2.a,A,2,A.1.a,receive,,,C.2.a,2,applied,1,50", "C.2.a,C,2,C.1.a,send,A,50,,3,applied,1,50");
-    assert!(follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,2,unfunded,1,100"]));
+    let forced = "A.3.a,A,3,A.2.a,send,B,120,,2,unfunded,1,100,20";
+    assert!(follows_the_rule(&[receive, late, forced, "A.4.a,A,4,A.3.a,send,B,50,,3,unfunded,1,30"]));
+    assert!(!follows_the_rule(&[receive, late, forced, "A.4.a,A,4,A.3.a,send,B,50,,3,applied,1,50"]));
+    assert!(!follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,2,unfunded,1,100,0"]));
     assert!(!follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,2,applied,1,120"]));
     assert!(follows_the_rule(&[receive, late, "A.3.a,A,3,A.2.a,send,B,120,,3,applied,1,120"]));
 }

@@ -21,6 +21,8 @@ provisional = مؤقت
 provisional-means = في حسابات الناس، وليس نهائيًا بعد
 unclaimed = غير مستلَم
 unclaimed-means = أُرسل، ولم يستلمه أي هاتف
+forfeited = مُصادَر
+forfeited-means = وصل بعد فوات الأوان لدفعة مرفوضة
 reserve = احتياطي الوكالة
 reserve-means = أُصدر، ولم يُصرف
 
@@ -101,11 +103,20 @@ fact-key = المفتاح العام
 proof-checkpoint = تحقق السجل من توقيعها، وثبّتها في نقطة تثبيت.
 proof-far = التوقيع على كتلة لاحقة بعيدة في هذا الفرع.
 
+## Forfeits
+
+forfeits = المبالغ المصادَرة
+no-forfeits = لم يُصادَر شيء.
+forfeit-payer = الدافع
+forfeit-payee = المستفيد المقصود
+forfeits-means = رُفضت هذه الدفعات نهائيًا قبل أن يصل مال الدافع. ثم أُخذ ذلك المال منه، وليس في أي حساب. يسرد ملف المصادَرات جميعها ({ $all })، ومن تحمّل النقص.
+
 ## Export
 
 export = التصدير
 export-postings = القيود، CSV
 export-losses = الخسائر، CSV
+export-forfeits = المصادَرات، CSV
 export-means = يمكن دفع ملف الخسائر كمنح. وللمدقق، يضيف الأمر «kestrel export» الأدلة.
 
 ## Minting and grants

@@ -21,6 +21,8 @@ provisional = Provisional
 provisional-means = In people’s accounts, not final yet
 unclaimed = Unclaimed
 unclaimed-means = Sent, and no phone has claimed it
+forfeited = Forfeited
+forfeited-means = Came too late for a rejected payment
 reserve = Agency’s reserve
 reserve-means = Minted, and not paid out
 
@@ -93,11 +95,20 @@ fact-key = Public key
 proof-checkpoint = The ledger checked its signature, and anchored it in a checkpoint.
 proof-far = A much later block of this branch has the signature.
 
+## Forfeits
+
+forfeits = Forfeits
+no-forfeits = Nothing has been forfeited.
+forfeit-payer = Payer
+forfeit-payee = Meant for
+forfeits-means = The ledger rejected these payments before the payer’s money arrived. That money was then taken from the payer, and is in no account. The file of forfeits lists them all ({ $all }), and who went short.
+
 ## Export
 
 export = Export
 export-postings = Postings, CSV
 export-losses = Losses, CSV
+export-forfeits = Forfeits, CSV
 export-means = The losses file can be paid as grants. For an auditor, “kestrel export” adds the evidence.
 
 ## Minting and grants

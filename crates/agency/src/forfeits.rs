@@ -1,0 +1,52 @@
+//! Money that the lien took from a payer and that no account got, and who went short for want of it.
+//!
+//! It is listed apart from the losses to double spends, so that no loss is paid both from a forfeit and under a
+//! cheat's cap.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use kestrel_lattice::{Address, BlockId};
+
+use crate::Flow;
+
+/// The first line of the file of forfeits.
+const HEADER: &str = "send,payee,forfeited,bearer,lost";
+
+/// An anchored send whose money reached its payer only after the ledger had rejected it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Forfeit {
+    /// The send.
+    pub send: BlockId,
+    /// Its payee.
+    pub payee: Address,
+    /// What it has forfeited so far.
+    pub cents: u64,
+    /// Who bore that shortfall last, and how much of it. Nobody did if the payee never claimed the send.
+    pub bearers: BTreeMap<Address, u64>,
+}
+
+impl Forfeit {
+    /// From the flow of the send itself, followed by those of the payments that fell short with it.
+    pub(crate) fn of(flows: &[Flow]) -> Self {
+        let mut bearers = BTreeMap::new();
+        for flow in flows.iter().filter(|flow| flow.lost > 0) {
+            *bearers.entry(flow.to).or_default() += flow.lost;
+        }
+        Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers }
+    }
+}
+
+/// The file of forfeits: one row for each bearer of each, or one row with no bearer.
+pub fn forfeits_csv(forfeits: &[Forfeit]) -> String {
+    let mut file = format!("{HEADER}\n");
+    for Forfeit { send, payee, cents, bearers } in forfeits {
+        if bearers.is_empty() {
+            _ = writeln!(file, "{send},{payee},{cents},,0");
+        }
+        for (bearer, lost) in bearers {
+            _ = writeln!(file, "{send},{payee},{cents},{bearer},{lost}");
+        }
+    }
+    file
+}
