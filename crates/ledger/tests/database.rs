@@ -156,7 +156,7 @@ fn a_mirror_takes_nothing_that_the_main_copy_refused() {
 #[test]
 fn a_database_in_another_format_is_refused_and_left_as_it_was() {
     let network = Fixture::new(1).network;
-    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 3)] {
+    for (file, format) in [("books.sqlite", 1), ("ledger.sqlite", 2), ("ledger.sqlite", 4)] {
         let root = tempfile::tempdir().unwrap();
         let (dir, mirror) = (root.path().join("main"), root.path().join("mirror"));
         create(&mirror, &network).unwrap();
