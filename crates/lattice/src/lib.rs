@@ -6,6 +6,7 @@
 
 mod aggregate;
 mod block;
+pub mod bounded;
 mod certified;
 mod chain;
 mod checkpoint;
@@ -17,6 +18,7 @@ mod network;
 pub mod plain;
 mod posting;
 mod rule;
+mod run;
 mod store;
 pub mod town;
 
@@ -34,4 +36,5 @@ pub use rule::{
     BlockStatus, Forcing, Lattice, Outcome, PostingHistory, Proposal, RECENTLY_ANCHORED, ResolvedCheckpoint, Verdict,
     Winners,
 };
+pub use run::{BadRun, Keyring, Run, VerifiedRun};
 pub use store::{Acct, BlockStore, Fields, LocalBody, MemoryStore, Record, Ref};

@@ -1,30 +1,29 @@
-//! A light wallet, and the protocol by which any device serves one. `docs/light-wallets.md` describes both.
+//! A light wallet's store, and the protocol by which it reaches full nodes. `docs/light-wallets.md` describes both.
 //!
-//! | Part | Does |
-//! |---|---|
-//! | [`Exchange`] | keeps each light link up to date from a [`kestrel_proof::Prover`]. Full nodes and light wallets both run it |
-//! | [`LightWallet`] | decides what to ask for, witness, carry and forget |
-//! | [`Owner`] | is its owner's part: signing, claiming, and her history |
-//! | [`LightHistory`] | gives her page that history, and what the advice on a payment needs |
+//! | Part | Runs on | Does |
+//! |---|---|---|
+//! | [`Router`] | every device | finds the way to the ledger, or else to a certified node |
+//! | [`Relay`] | every device | passes queries along that way, and reports back |
+//! | [`Server`] | full nodes | answers a query with a signed confirmation, and with proofs |
+//! | [`Exchange`] | both ends of a light wallet's link | offers and fetches blocks, proofs of funds and cheats' proofs |
+//! | [`LightWallet`] | light wallets | holds evidence, asks about it, and is its owner's [`kestrel_wallet::View`] |
 //!
 //! Nothing here touches a socket, a file, a clock or a thread. What must be durable comes out as [`Record`]s.
 
 mod exchange;
-mod history;
-mod holdings;
+mod item;
 mod message;
-mod overdue;
-mod owner;
-mod past;
-mod provenance;
-mod recall;
-mod requests;
+mod query;
+mod relay;
+mod route;
+mod server;
 mod wallet;
 
-pub use exchange::{Exchange, Host, PROOF_BYTES};
-pub use history::LightHistory;
-pub use holdings::Record;
-pub use message::{CheatTag, Hello, Interest, Message, Position, Purpose, Request, Update};
-pub use owner::{Entry, Owner};
-pub use provenance::LightChains;
-pub use wallet::LightWallet;
+pub use exchange::{Exchange, Host};
+pub use item::{Item, Want};
+pub use message::{Hello, Message, cheats_digest};
+pub use query::{AccountStanding, Confirmation, Query, Question, Report, SignedConfirmation, Standing};
+pub use relay::Relay;
+pub use route::{Ability, Destination, Route, Router};
+pub use server::{Answerer, Server};
+pub use wallet::{Entry, LightView, LightWallet, Received, Record, Usage};

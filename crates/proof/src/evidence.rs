@@ -1,20 +1,36 @@
 //! What one device shows another, and how it is checked. Evidence proves itself, whoever brings it.
+//!
+//! Light wallets and full nodes both check it with [`Evidence::verify`], which checks its runs with [`Run::verify_all`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_lattice::{Address, Aggregate, Block, BlockId, Body, Domain, Enrolment, Hash, Network, PublicKey, Signed};
+use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{
+    Address, BadRun, Block, BlockId, BlockStore, Enrolment, Hash, Keyring, Lattice, Network, Proof, PublicKey, Ref, Run,
+    VerifiedRun,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{AccountProof, StateRoot};
+
+/// The most bases, runs and blocks in a message. Its bytes bound them too, but a block can be as small as two.
+const MOST_BASES: usize = 1024;
+const MOST_RUNS: usize = 2048;
+const MOST_BLOCKS: usize = 8192;
+/// The most keys under the aggregate signatures of a message. Each takes a pairing to check.
+const MOST_PAIRINGS: usize = 512;
 
 /// Some accounts' states, and blocks of those accounts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
     /// The roots of the account proofs.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BASES>")]
     pub roots: Vec<StateRoot>,
-    /// Where chains start.
+    /// Where chains start. The `open` of every key under an aggregate signature is among them.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BASES>")]
     pub bases: Vec<Base>,
-    /// The blocks.
+    /// The blocks, each run after the one that it follows. A run needs no proof if a leaf shows that it is anchored.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_RUNS>")]
     pub runs: Vec<Run>,
 }
 
@@ -27,30 +43,10 @@ pub enum Base {
     Leaf(Box<PublicKey>, Box<AccountProof>),
 }
 
-/// Consecutive blocks of one account, after its `open`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
-    /// The block before the first.
-    pub after: BlockId,
-    /// What each says.
-    pub bodies: Vec<Body>,
-    /// The last one's proof. It needs none if it is the head of a leaf.
-    pub proof: Option<RunProof>,
-}
-
-/// A block's proof, in a form that a device with no other account's key can check.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum RunProof {
-    /// Its own signature.
-    Signed(Signed),
-    /// An aggregate signature that names it, and the keys of all that this names: up to 25 KB.
-    Aggregated(Aggregate, Vec<PublicKey>),
-}
-
-/// What no honest device shows.
+/// Why evidence was refused.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Forged {
-    /// See the message.
+    /// An honest device can cause this one, if only one end knows of a new ledger key.
     #[error("a state root that the ledger did not sign")]
     Root,
     /// See the message.
@@ -59,16 +55,36 @@ pub enum Forged {
     /// See the message.
     #[error("blocks that their owner did not sign")]
     Run,
+    /// See the message.
+    #[error("more evidence than a message may have")]
+    Size,
 }
 
 /// Evidence that has been checked.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct Verified(pub(crate) Evidence);
+#[derive(Debug, Clone, Default)]
+pub struct Verified {
+    pub(crate) roots: Vec<StateRoot>,
+    pub(crate) bases: Vec<Base>,
+    pub(crate) runs: Vec<VerifiedRun>,
+}
 
-impl Verified {
-    /// What it says.
-    pub fn evidence(&self) -> &Evidence {
-        &self.0
+/// The keys that a reader holds, and those that the evidence brings.
+struct Keys<'a, K> {
+    reader: &'a K,
+    brought: BTreeMap<Address, PublicKey>,
+}
+
+impl<K: Keyring> Keyring for Keys<'_, K> {
+    fn network(&self) -> &Network {
+        self.reader.network()
+    }
+
+    fn key_of(&self, account: &Address) -> Option<PublicKey> {
+        self.brought.get(account).copied().or_else(|| self.reader.key_of(account))
+    }
+
+    fn holds(&self, id: &BlockId) -> bool {
+        self.reader.holds(id)
     }
 }
 
@@ -82,87 +98,193 @@ impl Base {
     }
 }
 
-impl Run {
-    /// Its blocks with their ids, in order.
-    pub fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
-        self.bodies.iter().scan(self.after, |last, body| {
-            let block = Block::after(last, body.clone());
-            *last = network.id(&block);
-            Some((*last, block))
-        })
-    }
-}
-
 impl Evidence {
+    /// The most bytes of evidence in one message. A [`Run::PAGE`] with its base and an aggregate signature always fits.
+    pub const MOST_BYTES: usize = 256 << 10;
+
+    /// Evidence of one run.
+    pub fn of_run(run: Run) -> Self {
+        Self { runs: vec![run], ..Self::default() }
+    }
+
     /// Whether it shows nothing.
     pub fn is_empty(&self) -> bool {
         self.bases.is_empty() && self.runs.is_empty()
     }
 
-    /// Drops what would take too long to check: all but so many bases, runs, and keys under aggregate signatures.
-    pub fn truncate(&mut self, bases: usize, runs: usize, mut pairings: usize) {
-        self.roots.truncate(bases);
-        self.bases.truncate(bases);
-        self.runs.truncate(runs);
-        self.runs.retain(|run| {
-            let Some(RunProof::Aggregated(_, keys)) = &run.proof else { return true };
-            pairings.checked_sub(keys.len() + 1).map(|left| pairings = left).is_some()
-        });
+    /// Its size on a link.
+    pub fn bytes(&self) -> usize {
+        postcard::experimental::serialized_size(self).expect("plain data always serialises")
     }
 
-    /// Checks all of it. `key` gives the enrolled keys that the reader holds, and `is_anchored` says whether it knows an
-    /// id to be. A run that needs a key or a leaf that the reader lacks is left out, since the reader may have
-    /// dropped what the sender thought it had.
-    pub fn verify(
-        mut self,
-        network: &Network,
-        key: impl Fn(&Address) -> Option<PublicKey>,
-        is_anchored: impl Fn(&BlockId) -> bool,
-    ) -> Result<Verified, Forged> {
-        let roots: BTreeMap<u64, Hash> = self.roots.iter().map(|root| (root.number, root.hash)).collect();
-        if roots.len() < self.roots.len() || !self.roots.iter().all(|root| root.is_authentic(network)) {
-            return Err(Forged::Root);
+    /// Whether it is within the limits of one message.
+    pub fn fits_message(&self) -> bool {
+        let blocks: usize = self.runs.iter().map(|run| run.bodies.len()).sum();
+        let pairings: usize = self.runs.iter().map(|run| signers(run).count()).sum();
+        self.bases.len() <= MOST_BASES
+            && self.runs.len() <= MOST_RUNS
+            && self.runs.iter().all(|run| run.bodies.len() <= Run::PAGE as usize)
+            && blocks <= MOST_BLOCKS
+            && pairings <= MOST_PAIRINGS
+            && self.bytes() <= Self::MOST_BYTES
+    }
+
+    /// Leaves out what a full node has no use for: leaves, and the anchored blocks that lead up to them.
+    pub fn for_full_node(mut self) -> Self {
+        self.roots.clear();
+        self.bases.retain(|base| matches!(base, Base::Open(_)));
+        self.runs.retain(|run| run.proof.is_some());
+        self
+    }
+
+    /// Checks all of it. `is_authentic` says whether the reader knows an id to be so without holding its block.
+    ///
+    /// A run that needs a key or a leaf that the reader lacks is left out, since the reader may have dropped what the
+    /// sender thought it had.
+    pub fn verify(self, reader: &impl Keyring, is_authentic: impl Fn(&BlockId) -> bool) -> Result<Verified, Forged> {
+        if !self.fits_message() {
+            return Err(Forged::Size);
         }
-        let (mut keys, mut heads) = (BTreeMap::new(), BTreeSet::new());
-        for base in &self.bases {
-            let address = base.key().address();
-            let is_true = match base {
-                Base::Open(enrolment) => network.enrols(enrolment),
-                Base::Leaf(_, proof) => {
-                    heads.insert(proof.leaf.head);
-                    proof.account() == address && proof.root().is_some_and(|it| roots.get(&proof.number) == Some(&it))
-                }
-            };
-            keys.insert(address, is_true.then_some(*base.key()).ok_or(Forged::Base)?);
+        let Self { roots, bases, mut runs } = self;
+        verify_bases(reader.network(), &roots, &bases)?;
+
+        // Whoever holds an aggregate must be able to pass it on to a full node that has never heard of its signers.
+        let opens = bases.iter().filter(|base| matches!(base, Base::Open(_)));
+        let opened: BTreeSet<Address> = opens.map(|base| base.key().address()).collect();
+        runs.retain(|run| run.seq > 0 && signers(run).all(|signer| opened.contains(&signer)));
+
+        let vouched = vouched_for(reader.network(), &bases, &runs, is_authentic);
+        let keys = Keys { reader, brought: bases.iter().map(|base| (base.key().address(), *base.key())).collect() };
+        let mut verified = Vec::new();
+        for result in Run::verify_all(&keys, runs, |id| vouched.contains(id)) {
+            match result {
+                Ok(run) => verified.push(run),
+                Err(BadRun::UnknownKeys(_) | BadRun::Unproved) => {}
+                Err(BadRun::Length | BadRun::Signature | BadRun::Inadmissible(_)) => return Err(Forged::Run),
+            }
         }
-        let mut runs = Vec::new();
-        for run in self.runs {
-            let last = last_of(network, &run).ok_or(Forged::Run)?;
-            let Some(key) = keys.get(&last.account).copied().or_else(|| key(&last.account)) else { continue };
-            let is_proved = match &run.proof {
-                None if heads.contains(&last) || is_anchored(&last) => true,
-                None => continue,
-                Some(RunProof::Signed(signed)) => key.signed(Domain::Block, &last.hash, &signed.signature),
-                Some(RunProof::Aggregated(aggregate, keys)) => {
-                    keys.len() <= Aggregate::MOST_HEADS
-                        && aggregate.heads.contains(&last)
-                        && keys.iter().all(PublicKey::is_sound)
-                        && aggregate.holds(keys)
-                }
-            };
-            runs.push(is_proved.then_some(run).ok_or(Forged::Run)?);
+        Ok(Verified { roots, bases, runs: verified })
+    }
+
+    /// Takes evidence from this device's own disk or wallet as checked.
+    pub fn trusted(self, network: &Network) -> Verified {
+        let runs = self.runs.into_iter().filter_map(|run| run.trusted(network)).collect();
+        Verified { roots: self.roots, bases: self.bases, runs }
+    }
+
+    /// Cuts it into pieces that can be read back. In order, they show what it does.
+    pub fn into_parts(self) -> Vec<Self> {
+        let mut parts = Vec::new();
+        for bases in self.bases.chunks(MOST_BASES) {
+            let is_named = |root: &&StateRoot| bases.iter().any(|it| matches!(it, Base::Leaf(_, p) if p.number == root.number));
+            let roots = self.roots.iter().filter(is_named).copied().collect();
+            parts.push(Self { roots, bases: bases.to_vec(), runs: Vec::new() });
         }
-        self.runs = runs;
-        Ok(Verified(self))
+        parts.extend(self.runs.chunks(MOST_RUNS).map(|runs| Self { runs: runs.to_vec(), ..Self::default() }));
+        parts
+    }
+
+    /// The reverse of [`Evidence::into_parts`].
+    pub fn append(&mut self, part: Self) {
+        self.roots.extend(part.roots);
+        self.bases.extend(part.bases);
+        self.runs.extend(part.runs);
     }
 }
 
-/// The id of a run's last block, unless the run is empty or any of it is inadmissible.
-fn last_of(network: &Network, run: &Run) -> Option<BlockId> {
-    run.after.seq.checked_add(u32::try_from(run.bodies.len()).ok()?).filter(|last| *last < u32::MAX)?;
-    let is_open = |body: &Body| matches!(body, Body::Open(_));
-    let mut blocks = run.blocks(network);
-    blocks.try_fold(None, |_, (id, block)| {
-        (!is_open(&block.body) && network.admits(&block).is_ok()).then_some(Some(id))
-    })?
+impl Verified {
+    /// Its state roots.
+    pub fn roots(&self) -> &[StateRoot] {
+        &self.roots
+    }
+
+    /// Its bases.
+    pub fn bases(&self) -> &[Base] {
+        &self.bases
+    }
+
+    /// Its runs.
+    pub fn runs(&self) -> &[VerifiedRun] {
+        &self.runs
+    }
+
+    /// The same, to be stored or passed on.
+    pub fn to_evidence(&self) -> Evidence {
+        let runs = self.runs.iter().map(|run| run.run().clone()).collect();
+        Evidence { roots: self.roots.clone(), bases: self.bases.clone(), runs }
+    }
+
+    /// Gives a full node the `open` blocks, and the signed runs that follow blocks which it holds, of the accounts that
+    /// `admits` allows. Returns the last block of each that was new.
+    pub fn insert_into(&self, lattice: &mut Lattice<impl BlockStore>, admits: impl Fn(&Address) -> bool) -> Vec<Ref> {
+        let (known, mut heads) = (lattice.len(), Vec::new());
+        for base in &self.bases {
+            if let Base::Open(enrolment) = base {
+                let open = Block::open((**enrolment).clone());
+                let id = lattice.network().id(&open);
+                if lattice.find(&id).is_none() {
+                    heads.push(lattice.insert(&id, &open, None));
+                }
+            }
+        }
+        for run in &self.runs {
+            if run.run().proof.is_some() && admits(&run.last().account) && run.missing_parent(lattice).is_none() {
+                heads.push(run.insert(lattice));
+            }
+        }
+        heads.retain(|at| at.0 >= known);
+        heads
+    }
+}
+
+/// The accounts under a run's aggregate signature, if it has one.
+pub(crate) fn signers(run: &Run) -> impl Iterator<Item = Address> {
+    let heads = match &run.proof {
+        Some(Proof::Aggregated(aggregate)) => aggregate.heads.as_slice(),
+        _ => &[],
+    };
+    heads.iter().map(|head| head.account)
+}
+
+fn verify_bases(network: &Network, roots: &[StateRoot], bases: &[Base]) -> Result<(), Forged> {
+    let hashes: BTreeMap<u64, Hash> = roots.iter().map(|root| (root.number, root.hash)).collect();
+    if hashes.len() < roots.len() || !roots.iter().all(|root| root.is_authentic(network)) {
+        return Err(Forged::Root);
+    }
+    for base in bases {
+        let is_true = match base {
+            Base::Open(enrolment) => network.enrols(enrolment),
+            Base::Leaf(key, proof) => {
+                let root = proof.root();
+                proof.account() == key.address() && root.is_some() && root.as_ref() == hashes.get(&proof.number)
+            }
+        };
+        if !is_true {
+            return Err(Forged::Base);
+        }
+    }
+    Ok(())
+}
+
+/// The ids that need no signature: leaves' heads, those that the reader knows, and what leads up to either by hash.
+fn vouched_for(
+    network: &Network,
+    bases: &[Base],
+    runs: &[Run],
+    is_authentic: impl Fn(&BlockId) -> bool,
+) -> BTreeSet<BlockId> {
+    let mut vouched = BTreeSet::new();
+    for base in bases {
+        if let Base::Leaf(_, proof) = base {
+            vouched.insert(proof.leaf.head);
+        }
+    }
+    for run in runs.iter().rev().filter(|run| run.proof.is_none()) {
+        let Ok(last) = run.last_id(network) else { continue };
+        if vouched.contains(&last) || is_authentic(&last) {
+            vouched.insert(last);
+            vouched.extend(run.prev_id());
+        }
+    }
+    vouched
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Hash, Lattice, Proof, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Enrolment, Hash, Lattice, Proof, Ref, Run, Verdict};
 
-use crate::{Base, BaseId, Judgement, Prover, Run, RunProof, Start, State, StateRoot};
+use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
 
 /// So many of a leaf's waiting receives are offered as sources of money.
 const WAITING_SHOWN: usize = 64;
@@ -26,36 +26,37 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         Self { lattice, tree }
     }
 
-    fn start(&self, account: Acct) -> Option<Start> {
-        let lattice = self.lattice;
-        if lattice.anchored(account) == 0 {
-            let head = lattice.id(lattice.winner(account, 0)?);
-            return Some(Start { number: 0, head, balance: 0, digest: Hash::default(), waiting: Vec::new() });
-        }
-        let (state, root) = self.tree?;
-        let leaf = state.leaf(lattice, account, &[], 0)?;
-        let sources = lattice.unsettled_receives(account).filter_map(|at| lattice.block(at).source_id());
-        let waiting = sources.take(WAITING_SHOWN).collect();
-        Some(Start { number: root.number, head: leaf.head, balance: leaf.balance, digest: leaf.digest(), waiting })
+    /// The root at which it proves accounts.
+    pub fn root(&self) -> Option<StateRoot> {
+        self.tree.map(|(_, root)| root)
     }
 
-    /// The first block from `at` on that has a signature, or else an aggregate one, or else is its account's leaf's head.
-    fn proved_descendant(&self, at: Ref, most: usize) -> Option<Ref> {
+    /// The digest of an account's leaf at that root.
+    pub fn leaf_digest(&self, account: &Address) -> Option<Hash> {
+        Some(self.tree?.0.leaf(self.lattice, self.lattice.account(account)?, &[], 0)?.digest())
+    }
+
+    /// Two blocks that prove that an account's owner has cheated.
+    pub fn cheating(&self, account: &Address) -> Option<[BlockId; 2]> {
+        let account = self.lattice.account(account).filter(|account| self.lattice.is_cheat(*account))?;
+        Some(self.proof_of_cheating(account)?.map(|at| self.lattice.id(at)))
+    }
+
+    fn start(&self, account: Acct) -> Option<Start> {
         let lattice = self.lattice;
-        if lattice.is_anchored(at) && lattice.signed(at).is_none() {
-            let account = lattice.record(at).account;
-            return lattice.winner(account, lattice.anchored(account) - 1).filter(|_| self.tree.is_some());
-        }
-        let (mut stack, mut aggregated) = (vec![at], None);
-        for looked_at in 0..most {
-            let Some(at) = stack.pop().filter(|_| aggregated.is_none() || looked_at < FURTHER) else { break };
-            match lattice.stored_proof(at) {
-                Some(_) if lattice.signed(at).is_some() => return Some(at),
-                proof => aggregated = aggregated.or(proof.map(|_| at)),
-            }
-            stack.extend(lattice.children(at).take(FURTHER).collect::<Vec<_>>().into_iter().rev());
-        }
-        aggregated
+        let leaf = self.tree.and_then(|(state, root)| Some((state.leaf(lattice, account, &[], WAITING_SHOWN)?, root)));
+        let Some((leaf, root)) = leaf else {
+            let head = lattice.id(lattice.winner(account, 0)?);
+            return Some(Start { number: 0, head, balance: 0, waiting: Vec::new() });
+        };
+        let waiting = leaf.waiting.items().map(|waiting| (waiting.source, leaf.lien_on(waiting))).collect();
+        Some(Start { number: root.number, head: leaf.head, balance: leaf.balance, waiting })
+    }
+
+    /// Whether the leaves reach this id's sequence number.
+    fn is_covered(&self, id: &BlockId) -> bool {
+        let Some((account, (state, _))) = self.lattice.account(&id.account).zip(self.tree) else { return false };
+        id.seq < state.height(account)
     }
 
     /// The lowest place where an account has two blocks, or else two of its receives that name one send.
@@ -77,9 +78,32 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         self.lattice.find(id).filter(|_| id.seq > 0).map(|at| self.lattice.block(at))
     }
 
-    fn ids_at(&self, account: &Address, seq: u32) -> Vec<BlockId> {
-        let rivals = self.lattice.account(account).into_iter().flat_map(|account| self.lattice.at_seq(account, seq));
-        rivals.take(FURTHER).map(|at| self.lattice.id(at)).collect()
+    fn proof(&self, id: &BlockId) -> Option<(Proof, Vec<Enrolment>)> {
+        let lattice = self.lattice;
+        let proof = lattice.proof(lattice.find(id)?)?;
+        let Proof::Aggregated(aggregate) = &proof else { return Some((proof, Vec::new())) };
+        let signers = aggregate.heads.iter().map(|head| lattice.enrolment(lattice.account(&head.account)?));
+        let signers = signers.collect::<Option<_>>()?;
+        Some((proof, signers))
+    }
+
+    fn proved_descendant(&self, id: &BlockId) -> Option<BlockId> {
+        let lattice = self.lattice;
+        let (mut stack, mut aggregated) = (vec![lattice.find(id)?], None);
+        for looked_at in 0..Run::PAGE as usize {
+            let Some(at) = stack.pop() else { break };
+            if lattice.signed(at).is_some() {
+                return Some(lattice.id(at));
+            }
+            if aggregated.is_none() && lattice.stored_proof(at).is_some() {
+                aggregated = Some(lattice.id(at));
+            }
+            if aggregated.is_some() && looked_at >= FURTHER {
+                break;
+            }
+            stack.extend(lattice.children(at).take(FURTHER).collect::<Vec<_>>().into_iter().rev());
+        }
+        aggregated
     }
 
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
@@ -90,15 +114,38 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         earlier.account == later.account && met.is_some_and(|at| at == first || is_before(at))
     }
 
-    fn judge(&self, send: &BlockId) -> Judgement {
+    fn judge(&self, _: &Address, send: &BlockId) -> Judgement {
         let Some(at) = self.lattice.find(send) else { return Judgement::WAITING };
         let status = self.lattice.status(at);
         Judgement { verdict: status.verdict, moved: self.lattice.moved(at), is_final: status.is_final }
     }
 
+    fn is_settled(&self, _: &Address, send: &BlockId) -> bool {
+        self.start_before(send).is_none()
+    }
+
     fn start_before(&self, id: &BlockId) -> Option<Start> {
-        let is_dead = self.judge(id) == Judgement::DEAD;
-        self.start(self.lattice.account(&id.account)?).filter(|start| start.head.seq < id.seq && !is_dead)
+        let start = self.start(self.lattice.account(&id.account)?)?;
+        if start.head.seq < id.seq && self.leads_to(&start.head, id) { Some(start) } else { None }
+    }
+
+    fn first_anchor(&self, id: &BlockId) -> Option<Start> {
+        let is_winner = self.lattice.find(id).is_some_and(|at| self.lattice.is_winner(at));
+        if is_winner && self.is_covered(id) { self.newest(&id.account) } else { None }
+    }
+
+    fn leaves_about(&self, payee: &Address, send: &BlockId) -> Vec<BaseId> {
+        let Some(root) = self.root() else { return Vec::new() };
+        let mut leaves = Vec::new();
+        if self.is_covered(send) {
+            if self.is_covered(&BlockId { account: *payee, ..BlockId::FIRST }) {
+                leaves.push((*payee, root.number));
+            }
+            if self.listed_at(payee, send).is_none() {
+                leaves.push((send.account, root.number));
+            }
+        }
+        leaves
     }
 
     fn newest(&self, account: &Address) -> Option<Start> {
@@ -130,42 +177,5 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         let (state, root) = self.tree.filter(|(_, root)| root.number == number)?;
         let proof = state.prove(state.leaf(self.lattice, account, sends, recent)?);
         Some((Base::Leaf(Box::new(enrolment.key), Box::new(proof)), Some(root)))
-    }
-
-    fn run(&self, from: u32, id: &BlockId, most: usize) -> Option<(Run, Option<BaseId>)> {
-        let (lattice, from) = (self.lattice, from.max(1));
-        let last = self.proved_descendant(lattice.find(id).filter(|_| id.seq >= from)?, most)?;
-        let length = Some((lattice.record(last).seq + 1 - from) as usize).filter(|length| *length <= most)?;
-        let blocks: Vec<Block> = lattice.lineage(last).take(length).map(|at| lattice.block(at)).collect();
-        let proof = match lattice.proof(last) {
-            Some(Proof::Signed(signed)) => Some(RunProof::Signed(signed)),
-            Some(Proof::Aggregated(aggregate)) if !lattice.is_anchored(last) => {
-                let keys = aggregate.heads.iter().map(|head| lattice.key(lattice.account(&head.account)?));
-                let keys = keys.collect::<Option<_>>()?;
-                Some(RunProof::Aggregated(aggregate, keys))
-            }
-            _ => None,
-        };
-        let leaf = if proof.is_none() { Some((id.account, self.tree?.1.number)) } else { None };
-        let after = blocks.last()?.prev_id()?;
-        Some((Run { after, bodies: blocks.into_iter().rev().map(|block| block.body).collect(), proof }, leaf))
-    }
-
-    fn heads(&self, account: &Address) -> Vec<BlockId> {
-        let head = |account| self.lattice.winner(account, self.lattice.height(account).checked_sub(1)?);
-        Vec::from_iter(self.lattice.account(account).and_then(head).map(|at| self.lattice.id(at)))
-    }
-
-    fn accounts(&self, prefix: u64) -> Vec<Address> {
-        self.lattice.accounts_in(prefix..=prefix).map(|(_, account)| self.lattice.address(account)).collect()
-    }
-
-    fn is_cheat(&self, account: &Address) -> bool {
-        self.lattice.account(account).is_some_and(|account| self.lattice.is_cheat(account))
-    }
-
-    fn cheats(&self) -> Vec<[BlockId; 2]> {
-        let proofs = self.lattice.cheats().filter_map(|account| self.proof_of_cheating(account));
-        proofs.map(|blocks| blocks.map(|at| self.lattice.id(at))).collect()
     }
 }

@@ -91,6 +91,16 @@ impl Leaf {
         hash_item(&(b'l', self.head, self.balance, self.shortfall, self.minted, lists))
     }
 
+    /// The most that the lien can take of the money that a waiting receive brings.
+    pub fn lien_on(&self, waiting: &Waiting) -> u128 {
+        self.shortfall.saturating_sub(waiting.shortfall_before)
+    }
+
+    /// Whether the balance that late money gives can be worked out exactly from what it shows.
+    pub fn shows_all_late_money(&self) -> bool {
+        self.waiting.is_complete() && self.waiting.items().all(|waiting| self.lien_on(waiting) == 0)
+    }
+
     /// The key of a send in [`Leaf::unclaimed`] and [`Leaf::waiting`].
     pub fn key_of_send(send: &BlockId) -> Hash {
         hash_item(&(b's', send))

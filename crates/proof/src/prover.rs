@@ -1,8 +1,8 @@
 //! What a device must be able to look up in order to make evidence. Full nodes and light wallets both can.
 
-use kestrel_lattice::{Address, Block, BlockId, Hash};
+use kestrel_lattice::{Address, Block, BlockId, Enrolment, Proof};
 
-use crate::{Base, Judgement, Run, StateRoot};
+use crate::{Base, Judgement, StateRoot};
 
 /// Names a [`Base`]: the account, and the number of its state root, or 0 for its `open`.
 pub type BaseId = (Address, u64);
@@ -16,10 +16,15 @@ pub struct Start {
     pub head: BlockId,
     /// The balance after that.
     pub balance: u64,
-    /// Its leaf's digest, or zeros.
-    pub digest: Hash,
-    /// The sends whose money may still come late, as far as they are known.
-    pub waiting: Vec<BlockId>,
+    /// The sends whose money may still come late, as far as they are known, each with the most that the lien can take.
+    pub waiting: Vec<(BlockId, u128)>,
+}
+
+impl Start {
+    /// Its name.
+    pub fn id(&self) -> BaseId {
+        (self.head.account, self.number)
+    }
 }
 
 /// A set of blocks and account proofs.
@@ -27,33 +32,40 @@ pub trait Prover {
     /// A block other than an `open`, if it is held.
     fn block(&self, id: &BlockId) -> Option<Block>;
 
-    /// The ids held at a place.
-    fn ids_at(&self, account: &Address, seq: u32) -> Vec<BlockId>;
+    /// A held block's own proof. With an aggregate signature come the enrolments of its signers.
+    fn proof(&self, id: &BlockId) -> Option<(Proof, Vec<Enrolment>)>;
+
+    /// A block that has a proof, and is this one or follows it by less than a page. A plain signature is preferred.
+    fn proved_descendant(&self, id: &BlockId) -> Option<BlockId>;
 
     /// Whether `earlier` is `later`, or is known to come before it on its branch.
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool;
 
-    /// The rule's verdict on a send.
-    fn judge(&self, send: &BlockId) -> Judgement;
+    /// The rule's verdict on a send. One that is not held may be known from the leaf of `payee`.
+    fn judge(&self, payee: &Address, send: &BlockId) -> Judgement;
 
-    /// The same for a send that may be known only from its payee's leaf.
-    fn judge_claim(&self, _payee: &Address, send: &BlockId) -> Judgement {
-        self.judge(send)
+    /// Whether leaves decide a send, so that its payer's chain need not be replayed.
+    fn is_settled(&self, payee: &Address, send: &BlockId) -> bool;
+
+    /// Whether a send and those before it are known to be covered by their base, with no help from any receive.
+    fn needs_no_sources(&self, _send: &BlockId) -> bool {
+        false
     }
 
-    /// The base from which a block is judged: the newest that is held of those before it.
+    /// The base from which a block is judged, if its chain leads back to one.
     fn start_before(&self, id: &BlockId) -> Option<Start>;
 
     /// An account's newest base.
     fn newest(&self, account: &Address) -> Option<Start>;
 
-    /// The oldest leaf whose head is known to follow this block through blocks that are held.
-    fn first_anchor(&self, id: &BlockId) -> Option<Start> {
-        self.newest(&id.account)
-    }
+    /// The oldest leaf whose head is known to be this block, or to follow it through blocks that are held.
+    fn first_anchor(&self, id: &BlockId) -> Option<Start>;
 
     /// The number of a root at which the payee's leaf lists this send as unclaimed.
     fn listed_at(&self, payee: &Address, send: &BlockId) -> Option<u64>;
+
+    /// The leaves that say what has become of a send whose sequence number is anchored, to it or to a rival.
+    fn leaves_about(&self, payee: &Address, send: &BlockId) -> Vec<BaseId>;
 
     /// For a block that has lost, the rival that beat the start of its branch.
     fn rival(&self, id: &BlockId) -> Option<BlockId>;
@@ -61,20 +73,4 @@ pub trait Prover {
     /// A base, with its root if it is a leaf. The leaf's lists say, if they can, whether they have each of `sends`, and
     /// show up to `recent` other items.
     fn base(&self, id: BaseId, sends: &[BlockId], recent: usize) -> Option<(Base, Option<StateRoot>)>;
-
-    /// The blocks from sequence number `from` to `id`, and on as far as the first with a proof. If that proof is a
-    /// leaf that has it for its head, the leaf is named. None if that takes more than `most` blocks.
-    fn run(&self, from: u32, id: &BlockId, most: usize) -> Option<(Run, Option<BaseId>)>;
-
-    /// The last blocks of the branches of an account that are worth passing on.
-    fn heads(&self, account: &Address) -> Vec<BlockId>;
-
-    /// The accounts whose address has this [`Address::prefix`].
-    fn accounts(&self, prefix: u64) -> Vec<Address>;
-
-    /// Whether this account is one of [`Prover::cheats`].
-    fn is_cheat(&self, account: &Address) -> bool;
-
-    /// The known cheats, each with two of its blocks that prove it. Of a fork, the first is the lowest hash there.
-    fn cheats(&self) -> Vec<[BlockId; 2]>;
 }

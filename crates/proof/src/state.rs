@@ -109,6 +109,11 @@ impl State {
         AccountProof { number: self.number, path: self.accounts.path(&leaf.key()), leaf }
     }
 
+    /// How many of an account's blocks the tree covers.
+    pub(crate) fn height(&self, account: Acct) -> u32 {
+        self.heights.get(account.0 as usize).copied().unwrap_or(0)
+    }
+
     /// Whether that is so.
     pub fn is_ready(&self, lattice: &Lattice<impl BlockStore>) -> bool {
         self.number == lattice.last_checkpoint().0 && self.unread.is_empty() && self.changed.is_empty()

@@ -38,8 +38,16 @@ pub struct Config {
     pub recent_blocks: u32,
     /// A light wallet compacts once it has taken on this much heap, or written this many bytes, since it last did.
     pub light_slack_bytes: usize,
-    /// It then keeps this many bytes of the evidence that it has no duty to keep.
+    /// It then keeps this many bytes of the blocks that it only carries for others.
     pub light_carried_bytes: usize,
+    /// It keeps this many bytes of the chains for which it has signed receipts, until they are confirmed.
+    pub light_witnessed_bytes: usize,
+    /// It keeps this many bytes of the proofs of its owner's provisional payments.
+    pub light_proved_bytes: usize,
+    /// It remembers this many settled payments.
+    pub light_history: usize,
+    /// A proof of funds of over this many bytes is not sent at all.
+    pub proof_bytes: usize,
 }
 
 impl Config {
@@ -59,6 +67,10 @@ impl Config {
         recent_blocks: 8_000_000,
         light_slack_bytes: 3 << 20,
         light_carried_bytes: 1 << 20,
+        light_witnessed_bytes: 2 << 20,
+        light_proved_bytes: 4 << 20,
+        light_history: 8192,
+        proof_bytes: 128 << 10,
     };
 
     /// The same, but with segments of this size, a snapshot at each, and all that is settled archived.

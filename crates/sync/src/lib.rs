@@ -3,7 +3,6 @@
 //! A node takes a block only if it holds the one before it in its account. So each account is a tree that goes back
 //! to its `open`, and its heads say all there is to say about it.
 
-mod bounded;
 mod budget;
 pub mod bundle;
 mod config;
@@ -14,17 +13,16 @@ mod missing_set;
 mod parallel;
 pub mod reconcile;
 mod request;
-mod run;
 pub mod session;
 mod timer;
 pub mod transfer;
 
 pub use budget::Budgets;
 pub use config::{Config, Role};
+pub use kestrel_lattice::{BadRun, Run, VerifiedRun};
 pub use meter::Meter;
 pub use missing_set::MissingSet;
 pub use request::Requests;
-pub use run::{BadRun, Run, VerifiedRun};
 pub use timer::{Clock, Timer};
 
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.

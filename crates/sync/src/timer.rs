@@ -59,6 +59,8 @@ timers! {
     RecallLinksAfterLoss = 12_000,
     /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
     RecallProof = 8_000,
+    /// The payments that a wallet has not claimed, because they are risky, are traced again at most this often.
+    Retrace = 500,
 
     // Light wallets.
 
@@ -74,18 +76,49 @@ timers! {
     RootDelay = 1_000,
     /// The ledger signs a state root at most this often, so that a backlog is not slowed by hashing.
     SignRoot = 500,
-    /// Blocks that a full node has not confirmed are sent to it again after this long. It may have had no room.
-    HandOverAgain = 20_000,
-    /// A light wallet's path to a full node has not settled a block that it must keep, so it offers that to all.
-    OverdueDuty = 30_000,
-    /// A light wallet asks its other neighbours to witness if neither its payee nor a full node has in this long.
-    MoreWitnesses = 1_000,
-    /// A peer has this long to answer a request for proofs of funds.
-    ProofRequest = 15_000,
+    /// A light wallet offers a block to its neighbours if no certified node has confirmed it in this long. It offers one
+    /// that it has signed or witnessed again after twice as long each time,
+    Unconfirmed = 15_000,
+    /// up to this.
+    LongestUnconfirmed = 3_600_000,
+    /// A neighbour has this long to supply an item that it was asked for.
+    ItemRequest = 15_000,
+    /// The advice on a payment, and its claim, wait this long for a certified node that is in reach.
+    Check = 5_000,
+    /// A wallet that has lost its disk waits this long for a certified node that is not far behind the newest root.
+    FreshRoot = 60_000,
+    /// A wallet asks for the proof of what a confirmation says after this long, and then after twice as long each time.
+    ProofRetry = 1_000,
+    /// A wallet with unsettled blocks repeats its query after this long, and then after twice as long each time,
+    QueryAgain = 5_000,
+    /// up to this, which is also how often an idle wallet does.
+    IdleQuery = 120_000,
+    /// Relays and full nodes forget a query after this long.
+    QueryLifetime = 300_000,
+    /// A wallet whose payment has not been checked in this long asks through every neighbour.
+    AskAround = 1_500,
+    /// A wallet that has had no working route for this long offers its neighbours all its unsettled blocks.
+    NoRoute = 2_000,
+    /// The least time between two offers of blocks to a neighbour.
+    Offer = 200,
+    /// A query is answered within this long,
+    QueryTimeout = 2_000,
+    /// and this much more for each link on its route, and again for each 8 KB that may cross that link.
+    QueryHop = 700,
+    /// A neighbour through which a query got no answer is avoided for this long. Each further silence triples it,
+    RoutePenalty = 10_000,
+    /// up to this.
+    LongestRoutePenalty = 600_000,
+    /// A device that has lost its route takes no longer one for this long, since that may be an echo of the lost one.
+    RouteHoldDown = 500,
+    /// A new route is announced after this long, so that its withdrawal would catch up with it.
+    RouteAnnounce = 30,
+    /// A full node stops answering queries that it can pass on, once its blocks have waited this long for a checkpoint.
+    SettlementStall = 20_000,
     /// A full node has this long to say whether a payee is enrolled.
     PayeeRequest = 1_000,
-    /// A full node looks at all that light wallets watch at most this often, when verdicts change.
-    WalletReview = 500,
+    /// A full node looks at all the queries that it has answered at most this often, for changes to report.
+    QueryReview = 200,
 
     // Gossip and the feed.
 

@@ -1,17 +1,41 @@
-//! Keys, signing and receipts. No sockets, files, clocks or threads.
+//! An account's owner: all that she does and sees, written once for full nodes and light wallets.
 //!
-//! A [`Wallet`] only ever proposes a [`LogEntry`]. Its caller makes the entry durable, and then lets the wallet
-//! [`Wallet::record`] it; a restart records the same entries again. So nothing is signed that a crash can forget.
+//! An [`Owner`] reads her account through a [`View`], which both kinds of store implement. She only ever proposes a
+//! [`LogEntry`]. Her device makes the entry durable, and then lets her [`Owner::record`] it; a restart records the same
+//! entries again. So nothing is signed that a crash can forget.
+//!
+//! | Module | Answers |
+//! |---|---|
+//! | `readiness` | May she sign? |
+//! | `orders` | Was this request paid before, and is that payment saved? |
+//! | `claims` | Which payments to her should she claim? |
+//! | `witness` | Whom does she ask for a receipt, and when does a witness give one? |
+//! | [`provenance`] | Where does a payment's money come from? |
+//! | [`history`], [`page`] | What does her page show, and may she hand over the goods? |
+//! | [`full`] | How does a full node's lattice look as a [`View`]? |
+//!
+//! Nothing here touches a socket, a file, a clock or a thread.
 
-mod forgotten;
+mod claims;
+pub mod full;
 pub mod history;
 mod identity;
-mod inbox;
 pub mod keystore;
+mod log;
+mod message;
+mod orders;
+mod owner;
+pub mod page;
 pub mod provenance;
-mod receipt;
-mod wallet;
+mod readiness;
+mod view;
+mod witness;
 
 pub use identity::{Credential, Identity};
-pub use receipt::Receipt;
-pub use wallet::{LogEntry, Order, Refusal, Wallet};
+pub use log::LogEntry;
+pub use message::{Keep, Message, Recalled, Receipt};
+pub use orders::{Order, Refusal};
+pub use owner::{Owner, Placement};
+pub use readiness::Readiness;
+pub use view::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
+pub use witness::{KeepRequest, Keeping, Store, Witnessing};

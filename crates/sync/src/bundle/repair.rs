@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::contents::AggregateStub;
 use super::graph::Target;
 use super::{Checked, Error, Verified};
-use crate::bounded::{AtMost, at_most};
+use kestrel_lattice::bounded::{AtMost, at_most};
 
 /// Bounds a request's size, and the work that it asks for. More failed aggregates take more requests.
 const MOST_AGGREGATES: usize = 32;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::MOST_CHECKPOINTS;
 use super::{BACKLOG, CompactRun, Name, WINDOW};
-use crate::bounded::at_most;
+use kestrel_lattice::bounded::at_most;
 use crate::{BadRun, Run};
 
 /// What peers say to each other.

@@ -3,6 +3,7 @@
 use kestrel_lattice::Verdict;
 
 use super::{Stage, State};
+use crate::Check;
 use crate::provenance::Origin;
 
 /// The answer, for one payment to her.
@@ -18,26 +19,13 @@ pub enum Advice {
     Refuse,
 }
 
-/// What a light wallet can say of whether a payment replays an old state. A full node sees that for itself.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Check {
-    /// A full node holds all the provisional sends that it rests on, and nothing that beats them.
-    Passed,
-    /// A full node is in reach, and has not had long to answer.
-    Pending,
-    /// No full node has said so, but the proof is about as new as the newest state root.
-    Unchecked,
-    /// No full node has said so, and the proof is much older than that.
-    Outdated,
-    /// The owner cannot tell it from an old payment that she has claimed already.
-    MaybeClaimed,
-}
-
 /// What bears on the answer, beside the payment itself.
 #[derive(Debug, Clone, Copy)]
 pub struct AdviceContext {
     /// If this device has not caught up, its not knowing of a cheat means nothing.
     pub caught_up: bool,
+    /// The device has just started, and its disk may be an old one that has forgotten her claim of this payment.
+    pub may_have_claimed: bool,
     /// The ledger has signed two checkpoints with one number, so not even a final payment is sure.
     pub equivocation: bool,
     /// See [`super::Money::at_risk`]. It includes this payment.
@@ -52,13 +40,13 @@ impl AdviceContext {
         match payment.stage() {
             Stage::Rejected => Advice::Refuse,
             _ if self.equivocation || check == Check::MaybeClaimed => Advice::Risky,
-            Stage::Final if check == Check::Pending => Advice::Wait,
+            Stage::Final if self.may_have_claimed => Advice::Wait,
             Stage::Final => Advice::Accept,
-            _ if payment.payer_cheated || origin == Origin::Cheat => Advice::Risky,
+            _ if payment.payer_cheated || origin == Origin::Cheat || check == Check::Failed => Advice::Risky,
             Stage::Sending => Advice::Wait,
             _ if payment.status.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
             _ if self.at_risk > self.limit => Advice::Risky,
-            _ if check == Check::Pending => Advice::Wait,
+            _ if check == Check::Pending || self.may_have_claimed => Advice::Wait,
             _ if origin == Origin::Untraced || check == Check::Outdated => Advice::Risky,
             Stage::Saved | Stage::Provisional => Advice::Accept,
         }

@@ -1,17 +1,17 @@
 //! One account's payments as its owner sees them: those it made, and those made to it, claimed or not.
 //!
-//! A [`History`] orders them, sums them and notes what has changed. It is the same on both kinds of device. A
-//! [`FullHistory`] fills one from a lattice, and a light wallet fills one from what it remembers.
+//! A [`History`] orders them, sums them and notes what has changed.
 
 mod advice;
-mod backlog;
-mod full;
+mod observe;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use advice::{Advice, AdviceContext, Check};
-pub use full::FullHistory;
-use kestrel_lattice::{BlockStatus, Verdict};
+pub use advice::{Advice, AdviceContext};
+use kestrel_lattice::{Address, BlockStatus, Verdict};
+pub(crate) use observe::observe;
+
+use crate::{Listing, View};
 
 /// Which way the money goes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -89,7 +89,7 @@ pub struct Entry {
 }
 
 /// What a device sees of one payment now.
-pub struct Observation {
+pub(crate) struct Observation {
     /// How it stands.
     pub state: State,
     /// See [`Entry::turn`].
@@ -107,7 +107,7 @@ pub struct Money {
     pub balance: u64,
     /// The part of it that flips could take: by rejecting payments to the owner, or by reviving her rejected ones.
     pub provisional: u64,
-    /// Paid to the owner, and about to be claimed. A known cheat's provisional money is not.
+    /// Paid to the owner, and about to be claimed. Risky provisional money is not.
     pub unclaimed: u64,
     /// What she has counted on and flips have taken, less what was recovered.
     pub lost: u64,
@@ -135,26 +135,35 @@ impl History {
     /// Comes after every payment, for [`History::before`].
     pub const END: (u32, u32) = (u32::MAX, u32::MAX);
 
-    /// Lists a payment under a new number. [`History::review`] is then due.
-    pub fn add(&mut self, number: u32, turn: u32, direction: Direction, cents: u64, status: BlockStatus) {
-        let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
-        let changed = self.version + 1;
-        self.unsettled.push(number);
-        self.order.insert((turn, number));
-        self.entries.insert(number, Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0 });
-    }
-
-    /// Drops the payments that are not to be kept, and has the next review look at all the others, the final ones too.
-    /// `lost_elsewhere` is what was lost in all the payments that it does not list.
-    pub fn reopen(&mut self, keeps: impl Fn(u32) -> bool, lost_elsewhere: u64) {
-        for (number, entry) in self.entries.extract_if(.., |number, _| !keeps(*number)) {
-            self.order.remove(&(entry.turn, number));
+    /// Takes in the payments that a store has found. [`History::review`] is then due.
+    pub(crate) fn list(&mut self, view: &dyn View, owner: Address, listing: Listing) {
+        if listing.is_reset {
+            for (number, entry) in self.entries.extract_if(.., |number, _| view.listed(*number).is_none()) {
+                self.order.remove(&(entry.turn, number));
+            }
+            (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), 0);
         }
-        (self.unsettled, self.lost_in_closed) = (self.entries.keys().copied().collect(), lost_elsewhere);
+        for (number, turn) in listing.payments {
+            if self.entries.contains_key(&number) {
+                continue;
+            }
+            let Some(payment) = view.listed(number) else { continue };
+            let direction = match payment.minute {
+                None => Direction::Mint,
+                Some(_) if payment.payer == owner => Direction::Out,
+                Some(_) => Direction::In,
+            };
+            let status = BlockStatus { verdict: payment.judgement.verdict, is_final: payment.judgement.is_final };
+            let state = State { status, moved: 0, saved: Some(false), claimed: false, payer_cheated: false };
+            let (cents, changed) = (payment.amount.cents(), self.version + 1);
+            self.unsettled.push(number);
+            self.order.insert((turn, number));
+            self.entries.insert(number, Entry { turn, direction, cents, state, relied_on: 0, changed, flipped: 0 });
+        }
     }
 
     /// Brings the payments that can change up to date, and with them the parts of the owner's balance.
-    pub fn review(&mut self, balance: u64, mut observe: impl FnMut(u32, &Entry) -> Observation) {
+    pub(crate) fn review(&mut self, balance: u64, mut observe: impl FnMut(u32, &Entry) -> Observation) {
         let (next, mut money) = (self.version + 1, Money::default());
         self.unsettled.retain(|number| {
             let Some(entry) = self.entries.get_mut(number) else { return false };
@@ -167,7 +176,8 @@ impl History {
             entry.update(state, next);
             self.version = self.version.max(entry.changed);
 
-            let is_open = !state.status.is_final || is_due || state.saved == Some(false);
+            let is_unclaimed = entry.direction == Direction::In && state.moved > 0 && !state.claimed;
+            let is_open = !state.status.is_final || is_unclaimed || state.saved == Some(false);
             if is_open {
                 money.count(entry, is_due);
             } else {

@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 
-use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref};
+use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
 use super::{Chains, Funds, Opening, Origin, Search, Step};
 
@@ -63,8 +63,8 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         // A receive can be anchored before its source is, and then its money is provisional too.
         let late = lattice.unsettled_receives(account).take(most).map(|at| {
             let (record, moved) = (lattice.record(at), lattice.moved(at));
-            let source = lattice.source(at, &record).filter(|_| moved > 0);
-            (record.seq, source.map_or(Step::Settled(0), |source| Step::Receive(source, moved)))
+            let source = if moved > 0 { lattice.source(at, &record) } else { None };
+            (record.seq, source.map_or_else(|| without_money(lattice, at), |source| Step::Receive(source, moved)))
         });
         Opening { next_seq: lattice.anchored(account), settled: lattice.final_balance(account), late: late.collect() }
     }
@@ -76,7 +76,8 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         if let LocalBody::Send { .. } = record.body {
             return Step::Pay(at, moved);
         }
-        let Some(source) = lattice.source(at, &record).filter(|_| moved > 0) else { return Step::Settled(0) };
+        let source = if moved > 0 { lattice.source(at, &record) } else { None };
+        let Some(source) = source else { return without_money(lattice, at) };
         match (self.horizon, lattice.status(source).is_final) {
             (Horizon::Checkpoint, true) => Step::Settled(moved),
             (Horizon::Checkpoint, false) | (Horizon::Agency, true) => Step::Receive(source, moved),
@@ -90,7 +91,7 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         let is_clean = || {
             let is_busy = |account: &Acct| lattice.height(*account) > lattice.anchored(*account);
             let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
-            !lattice.cheats().any(|cheat| is_busy(&cheat)) && busy.all(|account| can_pass_on(lattice, account))
+            lattice.waiting().len() == 0 && !lattice.cheats().any(|cheat| is_busy(&cheat)) && busy.all(|account| can_pass_on(lattice, account))
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)
     }
@@ -102,6 +103,11 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
     fn terms(&self, send: Ref) -> (u32, u64) {
         (self.lattice.fields(send).seq, self.lattice.moved(send))
     }
+}
+
+/// What a block does that is no send and brings nothing.
+fn without_money(lattice: &Lattice<impl BlockStore>, at: Ref) -> Step<Ref> {
+    if lattice.status(at).verdict == Verdict::Waiting { Step::Waiting } else { Step::Settled(0) }
 }
 
 /// The proof of an account's last winner covers all before it. It is missing only while a bundle is admitted.

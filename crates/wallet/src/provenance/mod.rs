@@ -4,7 +4,8 @@
 //! one account with a cheat's does not count against it: after three days of trade that is nearly all money.
 //!
 //! A send that needs a cheat's money can also be made to wait, and with it every later send of its account. So those
-//! are not clean either, until it is final.
+//! are not clean either, until it is final. Nor is a send that needs provisional money and follows a waiting receive: if
+//! that receive's source was invented, a fork upstream makes the send wait for the ledger's deadline.
 //!
 //! The search goes backwards. It replays the payer's chain, and follows a receive to its source only when a send needs
 //! that money. It takes the largest first, so that a cent with an endless past, sent to everybody, misleads no search
@@ -17,6 +18,9 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 pub use full::{FullChains, Horizon, Provenance};
 
+/// The blocks that one search for an owner may read. `journal/provenance.md` has what trade needs.
+pub const TRACE_BUDGET: u32 = 200_000;
+
 /// What is known of the money of one send.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Funds {
@@ -26,8 +30,8 @@ pub struct Funds {
     pub clean: u64,
     /// What holds for the rest.
     pub origin: Origin,
-    /// If it rests on sends that no full node has checked: the date of the oldest of their proofs, in minutes since 1970.
-    pub unchecked: Option<u32>,
+    /// On a light wallet, the date of the oldest proof that it rests on, in minutes since 1970.
+    pub proof_date: Option<u32>,
 }
 
 /// Where the money of a send comes from. The worst comes last.
@@ -35,7 +39,8 @@ pub struct Funds {
 pub enum Origin {
     /// All of it is clean, and this device could prove every block that it rests on to a peer.
     Clean,
-    /// Some of it could not be followed within the budget, or rests on blocks whose signature is not held yet.
+    /// Some of it can be made to wait, could not be followed within the budget, or rests on blocks whose signature is
+    /// not held yet.
     Untraced,
     /// Some of it has passed through a known cheat.
     Cheat,
@@ -57,8 +62,8 @@ pub trait Chains {
     /// What the winner at this place does.
     fn step(&self, start: Self::Start, seq: u32) -> Step<Self::Send>;
 
-    /// [`Funds::unchecked`] for one replayed send, its sources aside.
-    fn unchecked(&self, _send: Self::Send, _start: Self::Start) -> Option<u32> {
+    /// [`Funds::proof_date`] for one replayed send, its sources aside.
+    fn proof_date(&self, _send: Self::Send, _start: Self::Start) -> Option<u32> {
         None
     }
 
@@ -95,6 +100,8 @@ pub enum Step<S> {
     Settled(u64),
     /// It brings the money of this send, which must be traced if it is needed.
     Receive(S, u64),
+    /// It is a receive that waits, though no evidence has been left out.
+    Waiting,
 }
 
 /// A search in one state of some chains. Its budget is shared by all the sends that it is asked about.
@@ -114,10 +121,11 @@ struct Replay<S> {
     spare: BinaryHeap<(u64, Reverse<u32>, S)>,
     /// Whether it has had a send that `clean` did not cover.
     was_short: bool,
+    has_waiting_receive: bool,
     /// What to say of a send that `clean` does not cover.
     shortfall: Origin,
-    /// [`Funds::unchecked`] of the receives that it has drawn on.
-    unchecked: Option<u32>,
+    /// [`Funds::proof_date`] of the receives that it has drawn on.
+    proof_date: Option<u32>,
 }
 
 impl<C: Chains> Search<C> {
@@ -152,17 +160,17 @@ impl<C: Chains> Search<C> {
     fn give_up(&self, send: C::Send, start: C::Start) -> Funds {
         let (seq, moved) = self.chains.terms(send);
         let replay = self.replays.get(&start).filter(|replay| replay.next_seq == seq);
-        let (settled, unchecked) = (replay.map_or(0, |it| it.settled.min(moved)), self.chains.unchecked(send, start));
+        let (settled, proof_date) = (replay.map_or(0, |it| it.settled.min(moved)), self.chains.proof_date(send, start));
         match self.chains.has_nothing_to_find() {
-            true => Funds { settled, clean: moved, origin: Origin::Clean, unchecked },
-            false => Funds { settled, clean: settled, origin: Origin::Untraced, unchecked },
+            true => Funds { settled, clean: moved, origin: Origin::Clean, proof_date },
+            false => Funds { settled, clean: settled, origin: Origin::Untraced, proof_date },
         }
     }
 
     fn known(&self, send: C::Send) -> Result<Funds, C::Start> {
         self.chains.look_up(send).or_else(|start| {
             let funds = self.sends.get(&send).ok_or(start)?;
-            Ok(Funds { unchecked: oldest(funds.unchecked, self.chains.unchecked(send, start)), ..*funds })
+            Ok(Funds { proof_date: oldest(funds.proof_date, self.chains.proof_date(send, start)), ..*funds })
         })
     }
 
@@ -180,6 +188,7 @@ impl<C: Chains> Search<C> {
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds));
                     return None;
                 }
+                replay.was_short |= replay.has_waiting_receive && replay.settled < moved;
                 let may_wait = replay.was_short && self.chains.can_wait();
                 self.sends.insert(send, replay.pay(moved, may_wait));
             }
@@ -207,7 +216,7 @@ impl Funds {
 
     /// Of a send that has no clean money.
     pub fn none(origin: Origin) -> Self {
-        Self { settled: 0, clean: 0, origin, unchecked: None }
+        Self { settled: 0, clean: 0, origin, proof_date: None }
     }
 }
 
@@ -215,7 +224,7 @@ impl<S: Ord> Replay<S> {
     fn new(Opening { next_seq, settled, late }: Opening<S>) -> Self {
         let (spare, shortfall) = (BinaryHeap::new(), Origin::Untraced);
         let mut replay =
-            Self { next_seq, settled, clean: settled, spare, was_short: false, shortfall, unchecked: None };
+            Self { next_seq, settled, clean: settled, spare, was_short: false, has_waiting_receive: false, shortfall, proof_date: None };
         late.into_iter().for_each(|(seq, step)| replay.receive(seq, step));
         replay
     }
@@ -226,6 +235,7 @@ impl<S: Ord> Replay<S> {
                 (self.settled, self.clean) = (self.settled.saturating_add(cents), self.clean.saturating_add(cents))
             }
             Step::Receive(source, cents) => self.spare.push((cents, Reverse(seq), source)),
+            Step::Waiting => self.has_waiting_receive = true,
             Step::Pay(..) => {}
         }
     }
@@ -235,7 +245,7 @@ impl<S: Ord> Replay<S> {
         self.spare.pop();
         self.clean = self.clean.saturating_add(funds.clean);
         self.shortfall = self.shortfall.max(funds.origin);
-        self.unchecked = oldest(self.unchecked, funds.unchecked);
+        self.proof_date = oldest(self.proof_date, funds.proof_date);
     }
 
     fn pay(&mut self, cents: u64, may_wait: bool) -> Funds {
@@ -244,6 +254,6 @@ impl<S: Ord> Replay<S> {
         self.was_short |= clean < cents;
         let clean = if may_wait { 0 } else { clean };
         let origin = if clean == cents { Origin::Clean } else { self.shortfall };
-        Funds { settled, clean, origin, unchecked: self.unchecked }
+        Funds { settled, clean, origin, proof_date: self.proof_date }
     }
 }

@@ -1,12 +1,14 @@
-//! Consecutive blocks of one account, whole, under one proof: the unit that gossip and witnesses send.
+//! Consecutive blocks of one account, whole, under one proof: the unit in which blocks travel outside bundles.
+//!
+//! Full nodes and light wallets both check runs here, so neither accepts a signature that the other would refuse.
 
-use kestrel_lattice::{
-    Address, Aggregate, Batch, Block, BlockId, BlockStore, Body, Domain, Hash, Inadmissible, Lattice, Network, Proof,
-    PublicKey, Ref,
-};
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::at_most;
+use crate::{
+    Address, Aggregate, Batch, Block, BlockId, BlockStore, Body, Domain, Hash, Inadmissible, Lattice, Network, Proof,
+    PublicKey, Ref, Signed,
+};
 
 /// The most blocks that a run may have.
 const LONGEST: usize = 4096;
@@ -29,6 +31,32 @@ pub enum BadRun {
     /// One of its blocks may not be held, whoever signed it.
     #[error(transparent)]
     Inadmissible(#[from] Inadmissible),
+}
+
+/// What a device knows that bears on checking a run.
+pub trait Keyring {
+    /// The network.
+    fn network(&self) -> &Network;
+
+    /// An account's key, if the account is known to be enrolled.
+    fn key_of(&self, account: &Address) -> Option<PublicKey>;
+
+    /// Whether the block is held, and so is known to be authentic.
+    fn holds(&self, id: &BlockId) -> bool;
+}
+
+impl<S: BlockStore> Keyring for Lattice<S> {
+    fn network(&self) -> &Network {
+        self.network()
+    }
+
+    fn key_of(&self, account: &Address) -> Option<PublicKey> {
+        self.key(self.account(account)?)
+    }
+
+    fn holds(&self, id: &BlockId) -> bool {
+        self.find(id).is_some()
+    }
 }
 
 /// The last block's proof covers the rest, since each hash covers the one before.
@@ -60,6 +88,12 @@ impl Run {
     /// No node takes more new blocks than this under one proof, by any way. So whatever one holds, another can take.
     pub const LONGEST_STRETCH: u32 = 1 << 19;
 
+    /// One block under its owner's signature.
+    pub fn of_block(block: Block, signed: Signed) -> Self {
+        let Block { account, seq, prev, body } = block;
+        Self { account, seq, prev, bodies: vec![body], proof: Some(Proof::Signed(signed)) }
+    }
+
     /// The blocks from sequence number `from` to `last`, or the last [`Run::PAGE`] of them, with the proof of `last`.
     pub fn ending_at(lattice: &Lattice<impl BlockStore>, last: Ref, from: u32) -> Self {
         let length = (lattice.fields(last).seq.saturating_sub(from) + 1).min(Self::PAGE);
@@ -86,27 +120,27 @@ impl Run {
     /// Checks the run. It needs no proof if its last block `is_trusted`: a checkpoint or an authentic block names it.
     pub fn verify(
         self,
-        lattice: &Lattice<impl BlockStore>,
+        keyring: &impl Keyring,
         is_trusted: impl Fn(&BlockId) -> bool,
     ) -> Result<VerifiedRun, BadRun> {
-        Self::verify_all(lattice, vec![self], is_trusted).pop().expect("each run has a result")
+        Self::verify_all(keyring, vec![self], is_trusted).pop().expect("each run has a result")
     }
 
     /// [`Run::verify`] for each, with the signatures checked in one batch.
     pub fn verify_all(
-        lattice: &Lattice<impl BlockStore>,
+        keyring: &impl Keyring,
         runs: Vec<Self>,
         is_trusted: impl Fn(&BlockId) -> bool,
     ) -> Vec<Result<VerifiedRun, BadRun>> {
         let examine = |mut run: Self| {
-            let last = run.last_id(lattice.network())?;
-            let needs_none = last.seq == 0 || lattice.find(&last).is_some();
+            let last = run.last_id(keyring.network())?;
+            let needs_none = last.seq == 0 || keyring.holds(&last);
             if needs_none {
                 run.proof = None;
             } else if run.proof.is_none() && !is_trusted(&last) {
                 return Err(BadRun::Unproved);
             }
-            Ok((run.keys(lattice)?, VerifiedRun { run, last }))
+            Ok((run.keys(keyring)?, VerifiedRun { run, last }))
         };
         let examined: Vec<Result<_, BadRun>> = runs.into_iter().map(examine).collect();
         let all_signed = examined.len() > 1 && {
@@ -129,8 +163,14 @@ impl Run {
         examined.into_iter().map(|examined| examined.and_then(prove)).collect()
     }
 
+    /// Takes a run from this device's own disk or wallet as checked. None if it is empty.
+    pub fn trusted(self, network: &Network) -> Option<VerifiedRun> {
+        let (last, _) = self.blocks(network).last()?;
+        Some(VerifiedRun { run: self, last })
+    }
+
     /// The keys that check its proof.
-    fn keys(&self, lattice: &Lattice<impl BlockStore>) -> Result<Vec<PublicKey>, BadRun> {
+    fn keys(&self, keyring: &impl Keyring) -> Result<Vec<PublicKey>, BadRun> {
         let signers = match &self.proof {
             None => Vec::new(),
             Some(Proof::Signed(_)) => vec![self.account],
@@ -139,14 +179,15 @@ impl Run {
         };
         let key = |signer: &Address| match self.bodies.first() {
             Some(Body::Open(enrolment)) if *signer == self.account => Some(enrolment.key),
-            _ => lattice.key(lattice.account(signer)?),
+            _ => keyring.key_of(signer),
         };
         let unknown = || BadRun::UnknownKeys(signers.iter().filter(|signer| key(signer).is_none()).copied().collect());
         signers.iter().map(key).collect::<Option<_>>().ok_or_else(unknown)
     }
 
-    fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
-        self.bodies.iter().zip(self.seq..).scan(self.prev, |prev, (body, seq)| {
+    /// Its blocks with their ids, in order.
+    pub fn blocks(&self, network: &Network) -> impl Iterator<Item = (BlockId, Block)> {
+        self.bodies.iter().zip(self.seq..=u32::MAX).scan(self.prev, |prev, (body, seq)| {
             let block = Block { account: self.account, seq, prev: *prev, body: body.clone() };
             let id = network.id(&block);
             *prev = id.hash;

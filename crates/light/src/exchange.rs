@@ -1,0 +1,235 @@
+//! Offers, wants and supplies between a light wallet and its neighbours, as in Bitcoin's `inv` and `getdata`.
+//!
+//! It is how blocks spread where no route reaches a certified node, how cheats' proofs reach everybody, and how a witness
+//! fetches what it lacks. Nothing is supplied unasked, so each device decides what it spends its radio and its room on.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId};
+use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use crate::message::MOST_OFFERED;
+use crate::relay::kilobytes;
+use crate::{Item, Message, Want};
+
+/// So many requests may be open on a link, each way.
+const WINDOW: usize = 8;
+/// So many of a link's offers are remembered.
+const MOST_REMEMBERED: usize = 8192;
+/// The kilobytes that are supplied to one key: at once, and then in a second.
+const SUPPLIED_KB: (u32, u32) = (8 << 10, 16);
+
+/// A device, as its exchange sees it.
+pub trait Host {
+    /// Whether it still lacks an item, and would take it. One that `is_needed` was not merely offered.
+    fn wants(&self, item: &Item, is_needed: bool) -> bool;
+
+    /// See [`Want::known`].
+    fn known(&self, item: &Item) -> Option<BlockId>;
+
+    /// The evidence for a neighbour's request.
+    fn supply(&self, want: &Want) -> Evidence;
+}
+
+/// One device's exchanges with all its neighbours.
+pub struct Exchange {
+    links: BTreeMap<Peer, Link>,
+    supplied: Meter,
+}
+
+struct Link {
+    address: Address,
+    offers: BTreeSet<Item>,
+    offered_at: Option<Duration>,
+    /// What it may be asked for.
+    available: BTreeMap<Item, Fetch>,
+    /// What it has been asked for, and when.
+    asked: BTreeMap<Item, (Fetch, Duration)>,
+    /// What it has asked for.
+    wants: VecDeque<Want>,
+    /// The number of the last state root that it was sent, and when.
+    root: Option<(u64, Duration)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Fetch {
+    is_needed: bool,
+    /// The end of the last page, for a chain that takes several.
+    after: Option<BlockId>,
+}
+
+impl Default for Exchange {
+    fn default() -> Self {
+        Self { links: BTreeMap::new(), supplied: Meter::new(SUPPLIED_KB.0, Duration::from_secs(1) / SUPPLIED_KB.1) }
+    }
+}
+
+impl Exchange {
+    /// A link has a light wallet at one end or both.
+    pub fn link_up(&mut self, peer: Peer, address: Address) {
+        let (offers, offered_at, available, asked, wants, root) = Default::default();
+        self.links.insert(peer, Link { address, offers, offered_at, available, asked, wants, root });
+    }
+
+    /// A link has gone down.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+    }
+
+    /// Whether this is such a link.
+    pub fn has_link(&self, peer: Peer) -> bool {
+        self.links.contains_key(&peer)
+    }
+
+    /// The links, with the addresses at their other ends.
+    pub fn links(&self) -> impl Iterator<Item = (Peer, Address)> {
+        self.links.iter().map(|(peer, link)| (*peer, link.address))
+    }
+
+    /// Offers items to one neighbour.
+    pub fn offer(&mut self, peer: Peer, items: impl IntoIterator<Item = Item>) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.offers.extend(items);
+        }
+    }
+
+    /// Offers an item to every neighbour.
+    pub fn offer_to_all(&mut self, item: Item) {
+        self.links.values_mut().for_each(|link| _ = link.offers.insert(item));
+    }
+
+    /// Asks a neighbour for an item that it has not offered.
+    pub fn fetch(&mut self, peer: Peer, item: Item) {
+        if let Some(link) = self.links.get_mut(&peer)
+            && !link.asked.contains_key(&item)
+            && link.available.len() < MOST_REMEMBERED + WINDOW
+        {
+            link.available.entry(item).or_default().is_needed = true;
+        }
+    }
+
+    /// Whether a neighbour has yet to answer for an item.
+    pub fn is_fetching(&self, peer: Peer, item: &Item) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.asked.contains_key(item) || link.available.contains_key(item))
+    }
+
+    /// Takes a neighbour's offer.
+    pub fn hear_offer(&mut self, peer: Peer, items: &[Item]) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        for item in items {
+            link.offers.remove(item);
+            if link.available.len() < MOST_REMEMBERED && !matches!(item, Item::Tail(..)) {
+                link.available.entry(*item).or_default();
+            }
+        }
+    }
+
+    /// Takes a neighbour's request.
+    pub fn hear_want(&mut self, peer: Peer, want: Want) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            if link.wants.len() == 2 * WINDOW {
+                link.wants.pop_front();
+            }
+            link.wants.push_back(want);
+        }
+    }
+
+    /// Takes note of a neighbour's answer. Returns whether the item was needed, or None if it was not asked for.
+    pub fn hear_supply(&mut self, peer: Peer, item: &Item, page_end: Option<BlockId>) -> Option<bool> {
+        let link = self.links.get_mut(&peer)?;
+        let (fetch, _) = link.asked.remove(item)?;
+        if let (Item::Chain(id), Some(end)) = (item, page_end)
+            && end.account == id.account
+            && end.seq < id.seq
+            && fetch.after.is_none_or(|after| after.seq < end.seq)
+        {
+            link.available.insert(*item, Fetch { after: Some(end), ..fetch });
+        }
+        Some(fetch.is_needed)
+    }
+
+    /// The messages that are due. `root` is the newest state root that the device has.
+    pub fn poll(&mut self, clock: &Clock, host: &impl Host, root: Option<StateRoot>) -> Vec<(Peer, Message)> {
+        // A slow answer is still taken, but the item is asked of others meanwhile.
+        let is_awaited = |at: &Duration| !clock.expired(Timer::ItemRequest, *at);
+        let asked = self.links.values().flat_map(|link| &link.asked);
+        let mut awaited: BTreeSet<Item> = asked.filter(|(_, (_, at))| is_awaited(at)).map(|(item, _)| *item).collect();
+        let mut out = Vec::new();
+        for (&peer, link) in &mut self.links {
+            let mut messages = Vec::from_iter(link.tell_root(clock, root));
+            messages.extend(link.take_offers(clock));
+            messages.extend(link.ask(clock, host, &mut awaited));
+            while self.supplied.left(clock.now(), &link.address) > 0
+                && let Some(want) = link.wants.pop_front()
+            {
+                let evidence = host.supply(&want);
+                self.supplied.spend(clock.now(), link.address, kilobytes(evidence.bytes()));
+                messages.push(Message::Supply(want.item, evidence));
+            }
+            if !link.wants.is_empty() {
+                clock.wake_after(Timer::Retry);
+            }
+            out.extend(messages.into_iter().map(|message| (peer, message)));
+        }
+        out
+    }
+}
+
+impl Link {
+    fn tell_root(&mut self, clock: &Clock, root: Option<StateRoot>) -> Option<Message> {
+        let root = root?;
+        if self.root.is_some_and(|(number, at)| number >= root.number || !clock.expired(Timer::RootToWallet, at)) {
+            return None;
+        }
+        self.root = Some((root.number, clock.now()));
+        Some(Message::Root(root))
+    }
+
+    fn take_offers(&mut self, clock: &Clock) -> Vec<Message> {
+        let Some(first) = self.offers.first() else { return Vec::new() };
+        let is_urgent = matches!(first, Item::Cheat(_) | Item::Payment(_));
+        if !is_urgent && self.offered_at.is_some_and(|at| !clock.expired(Timer::Offer, at)) {
+            return Vec::new();
+        }
+        self.offered_at = Some(clock.now());
+        let offers = Vec::from_iter(std::mem::take(&mut self.offers));
+        offers.chunks(MOST_OFFERED).map(|items| Message::Offer(items.to_vec())).collect()
+    }
+
+    /// `awaited` are the items that some link has been asked for lately.
+    fn ask(&mut self, clock: &Clock, host: &impl Host, awaited: &mut BTreeSet<Item>) -> Vec<Message> {
+        if self.asked.len() >= WINDOW && !self.available.is_empty() {
+            self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
+        }
+        let (mut messages, mut done) = (Vec::new(), Vec::new());
+        for (item, fetch) in &self.available {
+            if self.asked.len() >= WINDOW {
+                break;
+            }
+            // Somebody waits for these, so a neighbour that offers one and stalls must not hold it up.
+            let is_urgent = fetch.is_needed || matches!(item, Item::Cheat(_) | Item::Payment(_));
+            if !host.wants(item, fetch.is_needed) {
+                done.push(*item);
+            } else if is_urgent || !awaited.contains(item) {
+                done.push(*item);
+                awaited.insert(*item);
+                self.asked.insert(*item, (*fetch, clock.now()));
+                clock.wake_after(Timer::ItemRequest);
+                messages.push(Message::Want(Want { item: *item, known: fetch.after.or_else(|| host.known(item)) }));
+            }
+        }
+        done.iter().for_each(|item| _ = self.available.remove(item));
+        messages
+    }
+}
+
+impl Want {
+    /// The evidence for a neighbour's request of anything but a cheat's proof.
+    pub fn evidence(&self, prover: &impl Prover, proof_bytes: usize) -> Evidence {
+        let mut builder = Builder::new(prover, Evidence::MOST_BYTES * 3 / 4);
+        self.add_to(&mut builder, prover, proof_bytes);
+        builder.finish_message()
+    }
+}

@@ -1,0 +1,85 @@
+//! What one device can ask another to prove, directly or in a query.
+
+use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_proof::{Builder, Prover, Sources, TooLarge};
+use serde::{Deserialize, Serialize};
+
+/// The bytes that a page of a chain may take, with an aggregate signature at its end.
+const PAGE_BYTES: usize = 160 << 10;
+/// So many items of each list are shown of a leaf that a carrier takes back to its owner.
+const SHOWN: usize = 16;
+
+/// Something that evidence can show. The more urgent kinds sort first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// That this account's owner has cheated.
+    Cheat(Address),
+    /// The verdict on this send, by a proof of funds.
+    Payment(BlockId),
+    /// The last so many blocks up to this one, for their owner, who has lost them.
+    Tail(BlockId, u16),
+    /// The newest leaf of this block's account, and the blocks that lead up to its head.
+    Leaf(BlockId),
+    /// This block, with its account's chain back to a base. A long chain comes a page at a time.
+    Chain(BlockId),
+}
+
+/// A request for an item.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Want {
+    /// The item.
+    pub item: Item,
+    /// A block that the asker holds with its chain, so that the evidence can start there.
+    pub known: Option<BlockId>,
+}
+
+impl Item {
+    /// Whose blocks it is about.
+    pub fn account(&self) -> Address {
+        match self {
+            Self::Cheat(account) => *account,
+            Self::Payment(id) | Self::Tail(id, _) | Self::Leaf(id) | Self::Chain(id) => id.account,
+        }
+    }
+}
+
+impl Want {
+    /// Adds the evidence for it, if that is held and fits. Cheats' proofs stand alone, and are not made here.
+    ///
+    /// A proof of funds of over `proof_bytes` is left out, and the payer's own chain goes in its place.
+    pub(crate) fn add_to<P: Prover>(&self, builder: &mut Builder<'_, P>, prover: &P, proof_bytes: usize) {
+        let known = self.known;
+        builder.skip(move |id| Some(*id) == known);
+        _ = match self.item {
+            Item::Cheat(_) => Err(TooLarge),
+            Item::Payment(send) => add_payment(builder, prover, &send, proof_bytes),
+            Item::Tail(id, count) => builder.whole(PAGE_BYTES, |builder| builder.add_tail(&id, count.into())),
+            Item::Leaf(id) => builder.whole(PAGE_BYTES, |builder| add_leaf(builder, prover, &id, known)),
+            Item::Chain(id) => builder.whole(PAGE_BYTES, |builder| builder.add_chain_page(&id).map(drop)),
+        };
+    }
+}
+
+fn add_payment<P: Prover>(builder: &mut Builder<'_, P>, prover: &P, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+    // Of an id that nobody ever signed, all that can be shown is what has its sequence number.
+    let payee = match prover.block(send).map(|block| block.body) {
+        Some(Body::Send { to, .. }) => to,
+        _ => send.account,
+    };
+    let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
+    proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
+}
+
+fn add_leaf<P: Prover>(
+    builder: &mut Builder<'_, P>,
+    prover: &P,
+    id: &BlockId,
+    known: Option<BlockId>,
+) -> Result<(), TooLarge> {
+    builder.add_base(prover.newest(&id.account).ok_or(TooLarge)?.id(), &[], SHOWN)?;
+    // Without these the asker cannot tell whether its own blocks were anchored, or a rival was.
+    if let Some(known) = known.filter(|known| known.account == id.account) {
+        _ = builder.add_links(&prover.rival(&known).unwrap_or(known));
+    }
+    Ok(())
+}

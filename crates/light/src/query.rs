@@ -1,0 +1,184 @@
+//! A light wallet's question to a full node, and the signed answer.
+//!
+//! Both pass through relays that nobody trusts. The answer names the hash of the whole question, which has a fresh random
+//! challenge in it. So a relay can withhold an answer, but can neither change the question nor replay an old answer.
+
+use kestrel_lattice::bounded::at_most;
+use kestrel_lattice::{Address, BlockId, Domain, Hash, Network, NodeCertificate, PublicKey, SecretKey, Signature};
+use kestrel_proof::{Evidence, Judgement};
+use serde::{Deserialize, Serialize};
+
+use crate::{Destination, Route, Want};
+
+/// The most blocks that a query asks about, and that a confirmation lists as payments to the asker.
+pub(crate) const MOST_BLOCKS: usize = 64;
+/// The most items and the most payees that it asks about.
+pub(crate) const MOST_WANTS: usize = 16;
+/// A query gets so many reports: one at once, and one for each change.
+pub(crate) const MOST_REPORTS: u32 = 8;
+
+/// A question, and blocks for the full node to take.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    /// The question.
+    pub question: Question,
+    /// Blocks that the full node may lack.
+    pub evidence: Evidence,
+    /// The asker's signature on both, so that her budget pays for the blocks.
+    signature: Signature,
+}
+
+/// What a wallet wants to know.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    /// Fresh and unguessable.
+    pub challenge: [u8; 16],
+    /// The wallet's owner.
+    pub asker: Address,
+    /// Whether her usual route has been silent. The first certified node then answers, once, even if it is cut off.
+    pub is_retry: bool,
+    /// The digest of her newest leaf. Any other is sent to her.
+    pub leaf: Option<Hash>,
+    /// The blocks whose standing she wants.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
+    pub blocks: Vec<BlockId>,
+    /// What she wants proved.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+    pub wants: Vec<Want>,
+    /// The addresses that she is about to pay.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+    pub payees: Vec<Address>,
+}
+
+/// An answer to a query.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The full node's word.
+    pub signed: SignedConfirmation,
+    /// What it can prove.
+    pub evidence: Evidence,
+}
+
+/// A confirmation, in a form that the agency can check by itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedConfirmation {
+    /// What is said.
+    pub confirmation: Confirmation,
+    /// Who says it.
+    pub key: PublicKey,
+    /// Without one, and unless the key is the ledger's, what is said is only a hint.
+    pub certificate: Option<NodeCertificate>,
+    signature: Signature,
+}
+
+/// A full node's word. It holds durably every block that it says it holds, and takes on the duty of delivering them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The [`Query::digest`] of the query.
+    pub query: Hash,
+    /// Counts the reports on that query, from 1.
+    pub counter: u32,
+    /// How far the node's own route goes.
+    pub destination: Destination,
+    /// The ledger's clock in the newest state root that it has checked, or 0.
+    pub minute: u32,
+    /// The asker's account, if it is open there.
+    pub account: Option<AccountStanding>,
+    /// The blocks that were asked about, in the same order.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
+    pub blocks: Vec<Standing>,
+    /// Other provisional payments to the asker, that she has not claimed or that have been rejected since she did.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
+    pub incoming: Vec<BlockId>,
+    /// Whether each payee is enrolled.
+    #[serde(deserialize_with = "at_most::<_, _, MOST_WANTS>")]
+    pub payees: Vec<bool>,
+    /// The hash of the report's evidence.
+    pub evidence: Hash,
+}
+
+/// An account at a full node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountStanding {
+    /// Its last winner.
+    pub head: BlockId,
+    /// Its balance after that.
+    pub balance: u64,
+}
+
+/// A block at a full node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The block.
+    pub id: BlockId,
+    /// Its verdict, if the node holds it.
+    pub judgement: Option<Judgement>,
+    /// For a payment to the asker, whether the node's own owner would be told to wait until it is final.
+    pub is_risky: bool,
+    /// If the node lacks the block, the last winner of its account.
+    pub head: Option<BlockId>,
+}
+
+impl Question {
+    /// The worst node whose answer shows that this route is what it claims to be.
+    pub(crate) fn expected_on(&self, route: &Route) -> Destination {
+        if self.is_retry { route.destination.max(Destination::Certified) } else { route.destination }
+    }
+}
+
+impl Query {
+    /// Signs a query. `key` is the asker's.
+    pub fn sign(network: &Network, key: &SecretKey, question: Question, evidence: Evidence) -> Self {
+        let unsigned = Self { question, evidence, signature: Signature::default() };
+        Self { signature: key.sign(Domain::Query, &unsigned.subject(network)), ..unsigned }
+    }
+
+    /// Covers all of it, the signature too.
+    pub fn digest(&self, network: &Network) -> Hash {
+        hash(network, self)
+    }
+
+    /// Whether the holder of this key signed it.
+    pub fn is_from(&self, network: &Network, key: &PublicKey) -> bool {
+        key.address() == self.question.asker && key.signed(Domain::Query, &self.subject(network), &self.signature)
+    }
+
+    fn subject(&self, network: &Network) -> Hash {
+        hash(network, &(&self.question, &self.evidence))
+    }
+}
+
+impl Report {
+    /// Signs a confirmation, after putting the hash of the evidence in it.
+    pub fn sign(
+        network: &Network,
+        key: &SecretKey,
+        certificate: Option<NodeCertificate>,
+        confirmation: Confirmation,
+        evidence: Evidence,
+    ) -> Self {
+        let confirmation = Confirmation { evidence: hash(network, &evidence), ..confirmation };
+        let signature = key.sign(Domain::Confirmation, &hash(network, &confirmation));
+        Self { signed: SignedConfirmation { confirmation, key: key.public(), certificate, signature }, evidence }
+    }
+
+    /// If it is a signed answer to this query, and later than report number `after`: how far it shows that the route
+    /// goes. `minute` is the ledger's clock, as far as the reader knows.
+    pub fn verify(&self, network: &Network, query: &Hash, after: u32, minute: u32) -> Option<Destination> {
+        let SignedConfirmation { confirmation, key, certificate, signature } = &self.signed;
+        let is_authentic = confirmation.query == *query
+            && (after + 1..=MOST_REPORTS).contains(&confirmation.counter)
+            && confirmation.evidence == hash(network, &self.evidence)
+            && key.signed(Domain::Confirmation, &hash(network, confirmation), signature);
+        if !is_authentic {
+            return None;
+        }
+        let is_certified =
+            key == network.ledger() || certificate.is_some_and(|it| it.certifies(network, &key.address(), minute));
+        Some(if is_certified { confirmation.destination.min(Destination::Certified) } else { Destination::Full })
+    }
+}
+
+fn hash(network: &Network, value: &impl Serialize) -> Hash {
+    network.subject(&postcard::to_stdvec(value).expect("plain data always serialises"))
+}

@@ -1,0 +1,275 @@
+//! A full node's answers to queries: one report at once, and another whenever what it would say changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{
+    Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, NodeCertificate, Ref, SecretKey, Verdict,
+};
+use kestrel_proof::{Builder, Evidence, FullProver, Prover};
+use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
+
+use crate::query::{MOST_BLOCKS, MOST_REPORTS};
+use crate::{AccountStanding, Confirmation, Destination, Message, Question, Report, Standing};
+
+/// A link may have so many queries that can still get reports.
+const MOST_SUBSCRIPTIONS: usize = 2048;
+/// So many items of each list of the asker's leaf are shown.
+const SHOWN: usize = 32;
+/// A report takes no further proof once it has this many bytes, so that the next query need not wait long.
+const ENOUGH_BYTES: usize = 64 << 10;
+/// The index of unclaimed sends is dropped once nobody has asked for this many blocks.
+const IDLE_BLOCKS: u32 = 1 << 16;
+
+/// A full node, as far as its reports need it.
+pub struct Answerer<'a, S> {
+    /// Its blocks.
+    pub lattice: &'a Lattice<S>,
+    /// The same, with its state tree.
+    pub prover: FullProver<'a, S>,
+    /// Its key.
+    pub key: &'a SecretKey,
+    /// Its certificate.
+    pub certificate: Option<NodeCertificate>,
+    /// How far its own route goes.
+    pub destination: Destination,
+    /// See [`kestrel_sync::Config::proof_bytes`].
+    pub proof_bytes: usize,
+}
+
+/// The queries that a full node has taken on.
+#[derive(Default)]
+pub struct Server {
+    subscriptions: BTreeMap<(Peer, u32), Subscription>,
+    /// Those that have had no report yet.
+    unanswered: BTreeSet<(Peer, u32)>,
+    unclaimed: Option<Unclaimed>,
+    /// The state of the node when all were last looked at, and when that was.
+    reviewed: Option<(NodeState, Duration)>,
+}
+
+/// Changes whenever a report may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NodeState {
+    blocks: u32,
+    revisions: u64,
+    checkpoint: u64,
+    root: Option<u64>,
+}
+
+struct Subscription {
+    question: Question,
+    digest: Hash,
+    since: Duration,
+    last: Option<Confirmation>,
+    /// The counts of cheats, losers and waiting blocks when her payments were last traced.
+    traced_at: [usize; 3],
+}
+
+/// The provisional sends that their payees have not claimed, each after its payee.
+struct Unclaimed {
+    sends: BTreeSet<(Acct, Ref)>,
+    /// It reflects the blocks below this.
+    indexed: u32,
+}
+
+impl Server {
+    /// Takes on a question. `digest` is that of its query.
+    pub fn add(&mut self, clock: &Clock, peer: Peer, label: u32, question: Question, digest: Hash) {
+        let of_link = || self.subscriptions.range((peer, 0)..=(peer, u32::MAX));
+        if self.subscriptions.len() >= MOST_SUBSCRIPTIONS && of_link().count() >= MOST_SUBSCRIPTIONS {
+            let oldest = of_link().min_by_key(|(_, it)| it.since).map(|(key, _)| *key);
+            self.subscriptions.retain(|key, _| Some(*key) != oldest);
+        }
+        let subscription = Subscription { question, digest, since: clock.now(), last: None, traced_at: [0; 3] };
+        self.subscriptions.insert((peer, label), subscription);
+        self.unanswered.insert((peer, label));
+    }
+
+    /// Forgets a link's queries.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.subscriptions.retain(|(from, _), _| *from != peer);
+    }
+
+    /// Forgets the queries that have been answered. The node has stopped being the end of their route.
+    pub fn clear(&mut self) {
+        self.subscriptions.retain(|_, subscription| subscription.last.is_none());
+    }
+
+    /// The first reports on new queries. They may leave once the node's log is synced.
+    pub fn answer<S: BlockStore>(&mut self, node: &Answerer<S>) -> Vec<(Peer, Message)> {
+        let keys = std::mem::take(&mut self.unanswered);
+        self.report_on(node, keys)
+    }
+
+    /// The reports on what has changed. They may leave once the node's log is synced.
+    pub fn review<S: BlockStore>(&mut self, clock: &Clock, node: &Answerer<S>) -> Vec<(Peer, Message)> {
+        let lattice = node.lattice;
+        if self.subscriptions.is_empty() {
+            self.unclaimed.take_if(|unclaimed| lattice.len() - unclaimed.indexed > IDLE_BLOCKS);
+            return Vec::new();
+        }
+        let (checkpoint, root) = (lattice.last_checkpoint().0, node.prover.root().map(|root| root.number));
+        let state = NodeState { blocks: lattice.len(), revisions: lattice.revisions(), checkpoint, root };
+        if self.reviewed.is_some_and(|(old, at)| old == state || !clock.expired(Timer::QueryReview, at)) {
+            return Vec::new();
+        }
+        self.reviewed = Some((state, clock.now()));
+        self.subscriptions.retain(|_, it| clock.now() < it.since + Timer::QueryLifetime.period());
+        self.report_on(node, self.subscriptions.keys().copied().collect())
+    }
+
+    fn report_on<S: BlockStore>(&mut self, node: &Answerer<S>, keys: BTreeSet<(Peer, u32)>) -> Vec<(Peer, Message)> {
+        let mut out = Vec::new();
+        for key in keys {
+            let Some(subscription) = self.subscriptions.get_mut(&key) else { continue };
+            let unclaimed = self.unclaimed.get_or_insert_with(|| Unclaimed::new(node.lattice));
+            unclaimed.follow(node.lattice);
+            let Some(report) = subscription.report(node, unclaimed) else { continue };
+            if subscription.question.is_retry || report.signed.confirmation.counter == MOST_REPORTS {
+                self.subscriptions.remove(&key);
+            }
+            out.push((key.0, Message::Report(key.1, Box::new(report))));
+        }
+        out
+    }
+}
+
+impl Subscription {
+    /// The next report, unless it would say nothing new.
+    fn report<S: BlockStore>(&mut self, node: &Answerer<S>, unclaimed: &mut Unclaimed) -> Option<Report> {
+        let (lattice, asker) = (node.lattice, self.question.asker);
+        let blocks = self.standings(node);
+        let mut incoming = lattice.enrolled(&asker).map_or(Vec::new(), |account| unclaimed.payments_to(lattice, account));
+        incoming.retain(|send| !self.question.blocks.contains(send));
+        let account = head(lattice, &asker).zip(lattice.enrolled(&asker));
+        let account = account.map(|(head, account)| AccountStanding { head, balance: lattice.balance(account) });
+        let leaf = node.prover.leaf_digest(&asker);
+        let has_new_leaf = leaf.is_some() && leaf != self.question.leaf;
+
+        let says_the_same = |last: &Confirmation| {
+            last.blocks == blocks && last.account.map(|it| it.head) == account.map(|it| it.head)
+                && incoming.iter().all(|send| last.incoming.contains(send))
+        };
+        if !has_new_leaf && self.last.as_ref().is_some_and(says_the_same) {
+            return None;
+        }
+        let evidence = self.evidence(node, has_new_leaf);
+        self.question.leaf = leaf;
+        let confirmation = Confirmation {
+            query: self.digest,
+            counter: self.last.as_ref().map_or(1, |last| last.counter + 1),
+            destination: node.destination,
+            minute: node.prover.root().map_or(0, |root| root.minute),
+            account,
+            blocks,
+            incoming,
+            payees: self.question.payees.iter().map(|payee| lattice.enrolled(payee).is_some()).collect(),
+            evidence: Hash::default(),
+        };
+        self.last = Some(confirmation.clone());
+        Some(Report::sign(lattice.network(), node.key, node.certificate, confirmation, evidence))
+    }
+
+    fn standings<S: BlockStore>(&mut self, node: &Answerer<S>) -> Vec<Standing> {
+        let lattice = node.lattice;
+        let counts = [lattice.cheats().len(), lattice.losers(), lattice.waiting().len()];
+        let traced = if counts == self.traced_at { self.last.as_ref() } else { None };
+        let mut search = Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET);
+        let asker = lattice.account(&self.question.asker);
+        let mut standings = Vec::new();
+        for (index, id) in self.question.blocks.iter().enumerate() {
+            // A block that came in a slice of a large bundle has no proof until a later slice.
+            let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
+                let is_risky = lattice.account(&id.account).is_some_and(|account| lattice.is_cheat(account));
+                standings.push(Standing { id: *id, judgement: None, is_risky, head: head(lattice, &id.account) });
+                continue;
+            };
+            let judgement = Some(node.prover.judge(&self.question.asker, id));
+            let is_hers = matches!(lattice.fields(at).body, LocalBody::Send { to, .. } if Some(to) == asker);
+            let is_risky = match traced.map(|last| last.blocks[index]) {
+                Some(earlier) if earlier.judgement == judgement => earlier.is_risky,
+                _ => is_hers && counts != [0; 3] && search.of(at).origin != Origin::Clean,
+            };
+            standings.push(Standing { id: *id, judgement, is_risky, head: None });
+        }
+        self.traced_at = counts;
+        standings
+    }
+
+    /// The asker's leaf, and in the first report what she wants proved.
+    fn evidence<S: BlockStore>(&mut self, node: &Answerer<S>, has_new_leaf: bool) -> Evidence {
+        let mut builder = Builder::new(&node.prover, Evidence::MOST_BYTES * 3 / 4);
+        if let Some(root) = node.prover.root()
+            && has_new_leaf
+        {
+            _ = builder.add_base((self.question.asker, root.number), &self.question.blocks, SHOWN);
+        }
+        for want in std::mem::take(&mut self.question.wants) {
+            if builder.bytes() < ENOUGH_BYTES {
+                want.add_to(&mut builder, &node.prover, node.proof_bytes);
+            }
+        }
+        builder.finish_message()
+    }
+}
+
+impl Unclaimed {
+    fn new(lattice: &Lattice<impl BlockStore>) -> Self {
+        let mut unclaimed = Self { sends: BTreeSet::new(), indexed: lattice.len() };
+        lattice.unclaimed_sends().for_each(|send| unclaimed.add(lattice, send));
+        unclaimed
+    }
+
+    fn follow(&mut self, lattice: &Lattice<impl BlockStore>) {
+        for at in lattice.refs(self.indexed..lattice.len()) {
+            let fields = lattice.fields(at);
+            match fields.body {
+                LocalBody::Send { .. } => self.add(lattice, at),
+                LocalBody::Receive { source: Some(send), .. } => _ = self.sends.remove(&(fields.account, send)),
+                _ => {}
+            }
+        }
+        self.indexed = lattice.len();
+    }
+
+    fn add(&mut self, lattice: &Lattice<impl BlockStore>, send: Ref) {
+        if let LocalBody::Send { to, .. } = lattice.fields(send).body
+            && is_open(lattice, send)
+        {
+            self.sends.insert((to, send));
+        }
+    }
+
+    /// The latest provisional payments to an account that it has not claimed, or whose claims are rejected. Its leaf lists
+    /// those that are anchored.
+    fn payments_to(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
+        let hers = (payee, Ref(0))..=(payee, Ref(u32::MAX));
+        let (mut sends, mut stale) = (Vec::new(), Vec::new());
+        for &(_, send) in self.sends.range(hers).rev() {
+            if !is_open(lattice, send) {
+                stale.push(send);
+            } else if sends.len() < MOST_BLOCKS / 2 {
+                sends.push(send);
+            } else {
+                break;
+            }
+        }
+        stale.into_iter().for_each(|send| _ = self.sends.remove(&(payee, send)));
+        if lattice.losers() > 0 {
+            let is_rejected = |at: &Ref| !matches!(lattice.status(*at).verdict, Verdict::Applied | Verdict::Waiting);
+            let claims = lattice.unanchored(payee).iter().rev().copied().filter(is_rejected);
+            sends.extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
+        }
+        sends.into_iter().map(|send| lattice.id(send)).collect()
+    }
+}
+
+fn is_open(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
+    !lattice.status(send).is_final && lattice.claim(send).is_none()
+}
+
+fn head(lattice: &Lattice<impl BlockStore>, account: &Address) -> Option<BlockId> {
+    Some(lattice.id(lattice.winners(lattice.account(account)?).last()?))
+}

@@ -1,0 +1,85 @@
+//! The cheats that a light wallet knows of. Their proofs are kept apart from its other evidence, since the two blocks of
+//! a proof need not chain back to anything.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Address, BlockId, Hash, Network};
+use kestrel_proof::{Evidence, Forged, PartialLattice};
+
+use super::Record;
+use crate::cheats_digest;
+
+/// The most cheats that are remembered.
+const MOST_CHEATS: usize = 1 << 16;
+/// The bytes that are kept of proofs of the usual size, and of all longer ones. A cheat can pad his.
+const SHORT_BYTES: usize = 4 << 20;
+const LONG_BYTES: usize = 512 << 10;
+const LONGEST_SHORT: usize = 4 << 10;
+
+#[derive(Default)]
+pub(super) struct Cheats {
+    /// A proof is empty if there was no room for it. The wallet then knows of the cheat, and cannot tell others.
+    proofs: BTreeMap<Address, Evidence>,
+    short_bytes: usize,
+    long_bytes: usize,
+}
+
+impl Cheats {
+    pub fn contains(&self, account: &Address) -> bool {
+        self.proofs.contains_key(account)
+    }
+
+    pub fn len(&self) -> usize {
+        self.proofs.len()
+    }
+
+    pub fn proof(&self, account: &Address) -> Evidence {
+        self.proofs.get(account).cloned().unwrap_or_default()
+    }
+
+    /// Those whose proof it can pass on.
+    pub fn provable(&self) -> impl Iterator<Item = Address> {
+        self.proofs.iter().filter(|(_, proof)| !proof.is_empty()).map(|(account, _)| *account)
+    }
+
+    pub fn digest(&self) -> Hash {
+        cheats_digest(self.proofs.keys())
+    }
+
+    /// Returns the record to keep, if the cheat is news.
+    pub fn add(&mut self, account: Address, mut proof: Evidence) -> Option<Record> {
+        if self.contains(&account) || self.len() == MOST_CHEATS {
+            return None;
+        }
+        let bytes = proof.bytes();
+        let (used, most) =
+            if bytes <= LONGEST_SHORT { (&mut self.short_bytes, SHORT_BYTES) } else { (&mut self.long_bytes, LONG_BYTES) };
+        if *used + bytes <= most {
+            *used += bytes;
+        } else {
+            proof = Evidence::default();
+        }
+        self.proofs.insert(account, proof.clone());
+        Some(Record::Cheat(account, proof))
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.proofs.iter().map(|(account, proof)| Record::Cheat(*account, proof.clone()))
+    }
+}
+
+/// Whether evidence shows, all by itself, two blocks of an account with one sequence number or two receives of one send.
+pub(super) fn proves_cheating(network: &Network, account: &Address, evidence: Evidence) -> Result<bool, Forged> {
+    let verified = PartialLattice::new(network.clone()).verify(evidence)?;
+    let (mut by_seq, mut by_source) = (BTreeMap::<u32, BlockId>::new(), BTreeMap::<BlockId, BlockId>::new());
+    for run in verified.runs().iter().filter(|run| run.last().account == *account) {
+        for (id, block) in run.run().blocks(network) {
+            let rival = *by_seq.entry(id.seq).or_insert(id);
+            let first_receive = block.source_id().map_or(id, |source| *by_source.entry(source).or_insert(id));
+            if rival != id || first_receive != id {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,260 @@
+//! What a light wallet must keep, and how it forgets the rest.
+//!
+//! Evidence comes into one [`PartialLattice`], where at first it is only carried. Two things bind the wallet to keep some
+//! of it: calling a payment to the owner proved, and signing a receipt. Each is done only if all that it needs fits in
+//! the room that is left. Compaction then copies all such evidence with no limit, so it cannot fail, and follows only
+//! the sources that were chosen then, so nobody can add to it afterwards.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId, Hash, Keyring, Network};
+use kestrel_proof::{Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified};
+use kestrel_sync::Config;
+
+use super::Record;
+
+/// One key may take this share of what the others have left, so that a few keys cannot take it all.
+const SHARE: usize = 4;
+/// So many items of each list are kept of the owner's leaf, and of a carried one.
+const OWN_ITEMS: usize = 256;
+const CARRIED_ITEMS: usize = 16;
+
+pub(super) struct Holdings {
+    pub held: PartialLattice,
+    /// The sends whose proofs of funds it keeps: the owner's open payments, and the sources that those rest on.
+    proved: BTreeSet<BlockId>,
+    /// The bytes that each of those payments added.
+    proof_bytes: Charges,
+    /// The latest block of each branch that it has witnessed, and the bytes of its chain.
+    duties: Charges,
+    /// When each account last changed, by a count.
+    touched: BTreeMap<Address, u64>,
+    changes: u64,
+    /// The heap that it had when it last compacted.
+    kept_heap: usize,
+}
+
+/// Bytes that are charged to blocks.
+#[derive(Default)]
+struct Charges {
+    charges: BTreeMap<BlockId, usize>,
+    by_account: BTreeMap<Address, usize>,
+    total: usize,
+}
+
+/// A payment whose proof is to be kept.
+pub(super) struct Pledge {
+    pub payee: Address,
+    pub send: BlockId,
+    /// Whether it is kept whatever its size, since the owner signed it or it is final.
+    pub is_unlimited: bool,
+}
+
+/// What compaction needs to know of the owner's history.
+pub(super) struct Owned<'a> {
+    pub owner: Address,
+    /// Her open payments that are not waiting, each with its payee.
+    pub decided: Vec<(Address, BlockId)>,
+    /// All her open payments.
+    pub open: Vec<BlockId>,
+    /// Her own blocks whose way to a leaf must stay known.
+    pub linked: BTreeSet<BlockId>,
+    /// Whether a certified node has said that a block is final.
+    pub is_finished: &'a dyn Fn(&BlockId) -> bool,
+}
+
+/// How much of each kind of room is in use, in bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Usage {
+    /// By the proofs of the payments to the owner.
+    pub proved: usize,
+    /// By the chains that it has witnessed.
+    pub witnessed: usize,
+}
+
+impl Holdings {
+    pub fn new(network: Network) -> Self {
+        let (proved, proof_bytes, duties, touched) = Default::default();
+        Self { held: PartialLattice::new(network), proved, proof_bytes, duties, touched, changes: 0, kept_heap: 0 }
+    }
+
+    pub fn insert(&mut self, evidence: &Verified) -> Changes {
+        let changes = self.held.insert(evidence);
+        self.changes += 1;
+        self.touched.extend(changes.accounts.iter().map(|account| (*account, self.changes)));
+        changes
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage { proved: self.proof_bytes.total, witnessed: self.duties.total }
+    }
+
+    /// Binds itself to keep these payments' proofs, as far as there is room. Returns those for which there was none.
+    pub fn keep_proofs(&mut self, mut pledges: Vec<Pledge>, config: &Config) -> BTreeSet<BlockId> {
+        // One payer's latest send comes first, since its proof serves for those before it.
+        pledges.sort_by_key(|pledge| Reverse(pledge.send));
+        let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
+        builder.skip_funds(&self.proved);
+        let mut refused = BTreeSet::new();
+        for Pledge { payee, send, is_unlimited } in pledges {
+            let room = if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
+            let (bytes, count) = (builder.bytes(), builder.proved_anew());
+            match builder.whole(room, |builder| builder.add_payment(&payee, &send, Sources::Fewest)) {
+                Ok(()) if !is_unlimited && builder.proved_anew() > count => self.proof_bytes.add(send, builder.bytes() - bytes),
+                Ok(()) => {}
+                Err(TooLarge) => _ = refused.insert(send),
+            }
+        }
+        let proved = builder.proved().clone();
+        drop(builder);
+        self.proved.extend(proved);
+        refused
+    }
+
+    /// A payment's proof is no longer needed.
+    pub fn release_proof(&mut self, send: &BlockId) {
+        self.proof_bytes.remove(send);
+    }
+
+    /// The blocks that it keeps as a witness.
+    pub fn duties(&self) -> impl ExactSizeIterator<Item = &BlockId> {
+        self.duties.charges.keys()
+    }
+
+    pub fn is_duty(&self, id: &BlockId) -> bool {
+        self.duties.charges.contains_key(id)
+    }
+
+    /// The bytes that witnessing a held block would be charged, if there is room. They replace those of its ancestors.
+    pub fn price_of_duty(&self, id: &BlockId, config: &Config) -> Option<usize> {
+        let inherited: usize = self.duties_before(id).iter().map(|duty| self.duties.charges[duty]).sum();
+        let room = self.duties.room(&id.account, config.light_witnessed_bytes) + inherited;
+        let price = |inherited: usize, is_kept: &dyn Fn(&BlockId) -> bool| {
+            let mut builder = Builder::new(&self.held, room.checked_sub(inherited)?).keeping_signatures();
+            builder.skip(is_kept);
+            builder.add_chain(id).ok()?;
+            Some(inherited + builder.bytes())
+        };
+        // What it inherits may have been anchored since, so if that does not fit, the chain is counted afresh.
+        price(inherited, &|id| self.is_duty(id) || self.proved.contains(id)).or_else(|| price(0, &|id| self.proved.contains(id)))
+    }
+
+    pub fn add_duty(&mut self, id: BlockId, bytes: usize) {
+        self.duties_before(&id).iter().for_each(|duty| self.duties.remove(duty));
+        self.duties.add(id, bytes);
+    }
+
+    /// Ends the duties that `is_over`, and returns the records of that.
+    pub fn release_duties(&mut self, is_over: impl Fn(&PartialLattice, &BlockId) -> bool) -> Vec<Record> {
+        let over: Vec<BlockId> = self.duties().copied().filter(|id| is_over(&self.held, id)).collect();
+        over.iter().for_each(|id| self.duties.remove(id));
+        over.into_iter().map(Record::Released).collect()
+    }
+
+    /// Whether it is time to compact.
+    pub fn is_overgrown(&self, written: usize, config: &Config) -> bool {
+        let slack = config.light_slack_bytes.max(self.kept_heap / 4);
+        self.held.heap() > self.kept_heap + slack || written > slack
+    }
+
+    /// Forgets all that it need not keep and has no room to carry. Returns the records that stand for the rest.
+    pub fn compact(&mut self, owned: &Owned, config: &Config) -> Vec<Record> {
+        let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
+        self.add_owned(&mut builder, owned);
+        let proved = builder.proved().clone();
+        for duty in self.duties() {
+            _ = builder.add_chain(duty);
+        }
+        self.add_carried(&mut builder, owned, config.light_carried_bytes);
+        let evidence = builder.finish();
+
+        self.proved = proved;
+        self.rebuild(&evidence);
+        let duties = self.duties.charges.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
+        Record::of_evidence(evidence).into_iter().chain(duties).collect()
+    }
+
+    /// None of these can run out of room. One fails only if a new ledger key has voided the leaf that it rested on.
+    fn add_owned(&self, builder: &mut Builder<PartialLattice>, owned: &Owned) {
+        let (held, me, sources) = (&self.held, owned.owner, Sources::Among(&self.proved));
+        _ = builder.add_base((me, 0), &[], 0);
+        if let Some(newest) = held.newest(&me) {
+            _ = builder.add_base(newest.id(), &owned.open, OWN_ITEMS);
+        }
+        let mut linked_to = 0;
+        for id in &owned.linked {
+            if let Some(leaf) = held.first_anchor(id).filter(|leaf| leaf.head.seq > linked_to) {
+                linked_to = leaf.head.seq;
+                _ = builder.add_links(id);
+            }
+        }
+        for tip in held.tips(me).filter(|tip| !held.is_anchored(tip)) {
+            if Some(tip) == held.head(&me) || !(owned.is_finished)(&tip) {
+                _ = builder.add_payment(&me, &tip, sources);
+                _ = builder.add_chain(&tip);
+            }
+        }
+        for (payee, send) in owned.decided.iter().rev() {
+            _ = builder.add_payment(payee, send, sources);
+        }
+    }
+
+    /// The accounts that have changed most lately, with their unsettled branches.
+    fn add_carried(&self, builder: &mut Builder<PartialLattice>, owned: &Owned, most: usize) {
+        let held = &self.held;
+        let mut accounts: Vec<Address> = held.addresses().collect();
+        accounts.sort_by_key(|account| Reverse(self.touched.get(account)));
+        let end = builder.bytes() + most;
+        for account in accounts {
+            let Some(newest) = held.newest(&account) else { continue };
+            let account_end = end.min(builder.bytes() + most / SHARE);
+            let mut add = |add: &dyn Fn(&mut Builder<PartialLattice>) -> Result<(), TooLarge>| {
+                _ = builder.whole(account_end.saturating_sub(builder.bytes()), add);
+            };
+            add(&|builder| builder.add_base(newest.id(), &[], CARRIED_ITEMS));
+            for tip in held.tips(account).filter(|tip| !(owned.is_finished)(tip)) {
+                // The way from a carried block to its leaf is what brings finality back to a village that is cut off.
+                add(&|builder| if held.is_anchored(&tip) { builder.add_links(&tip) } else { builder.add_chain(&tip) });
+            }
+        }
+    }
+
+    fn rebuild(&mut self, evidence: &Evidence) {
+        let network = self.held.network().clone();
+        let evidence = evidence.clone().trusted(&network);
+        self.held = PartialLattice::new(network);
+        let accounts = self.held.insert(&evidence).accounts;
+        self.touched.retain(|account, _| accounts.contains(account));
+        self.kept_heap = self.held.heap();
+    }
+
+    fn duties_before(&self, id: &BlockId) -> Vec<BlockId> {
+        let earlier = self.duties.charges.range(BlockId { seq: 0, hash: Hash::default(), ..*id }..=*id);
+        earlier.map(|(duty, _)| *duty).filter(|duty| self.held.leads_to(duty, id)).collect()
+    }
+}
+
+impl Charges {
+    /// How many more bytes an account may be charged, out of `most` for all.
+    fn room(&self, account: &Address, most: usize) -> usize {
+        let own = self.by_account.get(account).copied().unwrap_or(0);
+        (most.saturating_sub(self.total - own) / SHARE).saturating_sub(own)
+    }
+
+    fn add(&mut self, id: BlockId, bytes: usize) {
+        *self.charges.entry(id).or_default() += bytes;
+        *self.by_account.entry(id.account).or_default() += bytes;
+        self.total += bytes;
+    }
+
+    fn remove(&mut self, id: &BlockId) {
+        let Some(bytes) = self.charges.remove(id) else { return };
+        self.total -= bytes;
+        let of_account = self.by_account.entry(id.account).or_default();
+        *of_account -= bytes;
+        if *of_account == 0 {
+            self.by_account.remove(&id.account);
+        }
+    }
+}

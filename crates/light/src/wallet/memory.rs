@@ -1,0 +1,87 @@
+//! How much of her own chain the owner of a light wallet remembers, and so whether she can be sure that she has not
+//! claimed a send. Two receives of one send would brand her a cheat.
+//!
+//! A wallet that has lost its disk starts again from a leaf, which hides the claims before it. From then on she is sure
+//! only of a send that her own leaf lists as unclaimed, or that a leaf of its payer, at least as new, ends before.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{BlockId, Keyring};
+use kestrel_proof::{PartialLattice, Prover};
+
+/// She gets back so many of the anchored blocks before that leaf, so that she can spot a retry of one of those payments.
+pub(super) const RETURNED_BLOCKS: u16 = 64;
+/// Stands for a leaf that has not been seen yet.
+const NO_ROOT: u64 = u64::MAX;
+
+pub(super) struct Memory {
+    /// Her history reflects her chain up to this block.
+    pub read_to: BlockId,
+    /// She remembers every claim of a send that was not yet anchored at the root with this number.
+    pub since: u64,
+    /// The latest block that she must get back before she reads on.
+    pub missing: Option<BlockId>,
+}
+
+/// What she has learned of her own chain.
+#[derive(Default)]
+pub(super) struct Reading {
+    /// Her blocks that are new to her history, in order.
+    pub blocks: Vec<BlockId>,
+    /// Whether there are blocks before those that she will never see.
+    pub has_skipped: bool,
+    /// The sources of her anchored receives that still wait, each with her leaf's head in place of the receive.
+    pub waiting: Vec<(BlockId, BlockId)>,
+}
+
+impl Memory {
+    pub fn new(open: BlockId) -> Self {
+        Self { read_to: open, since: 0, missing: None }
+    }
+
+    /// A new ledger key has voided leaves that she has relied on.
+    pub fn start_again(&mut self, open: BlockId) {
+        *self = Self { read_to: open, since: NO_ROOT, missing: None };
+    }
+
+    /// Whether she would remember having claimed this send.
+    pub fn would_remember(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        let ends_before = |proof: &kestrel_proof::AccountProof| proof.number >= self.since && proof.leaf.head.seq < send.seq;
+        self.missing.is_none() && (self.since == 0 || held.leaves(&send.account).any(ends_before))
+    }
+
+    /// She no longer remembers a payment that was over by the root with this number.
+    pub fn forget(&mut self, closed_at: u64) {
+        self.since = self.since.max(closed_at);
+    }
+
+    /// Reads on to her head.
+    pub fn read(&mut self, held: &PartialLattice) -> Reading {
+        let me = self.read_to.account;
+        let (head, leaf) = (held.head(&me).unwrap_or(self.read_to), held.leaves(&me).next());
+        let mut reading = Reading::default();
+        self.missing = None;
+        if head != self.read_to {
+            let is_extension = held.lineage(head).take_while(|id| id.seq >= self.read_to.seq).any(|id| id == self.read_to);
+            let read: BTreeSet<BlockId> = held.lineage(self.read_to).take(if is_extension { 1 } else { usize::MAX }).collect();
+            reading.blocks = held.lineage(head).take_while(|id| id.seq > 0 && !read.contains(id)).collect();
+            if let Some(lacking) = reading.blocks.pop_if(|id| !held.holds(id)) {
+                if lacking.seq + u32::from(RETURNED_BLOCKS) > held.newest(&me).map_or(0, |base| base.head.seq) {
+                    self.missing = Some(lacking);
+                    return Reading::default();
+                }
+                (self.since, reading.has_skipped) = (NO_ROOT, true);
+            }
+            reading.blocks.reverse();
+            self.read_to = head;
+        }
+        if let Some(proof) = leaf {
+            reading.waiting = proof.leaf.waiting.items().map(|waiting| (waiting.source, proof.leaf.head)).collect();
+            // A receive that waits is a claim too, and later leaves will no longer show it.
+            if self.since == NO_ROOT && proof.leaf.waiting.is_complete() {
+                self.since = proof.number;
+            }
+        }
+        reading
+    }
+}

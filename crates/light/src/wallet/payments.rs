@@ -1,0 +1,324 @@
+//! The payments from and to the owner of a light wallet. A payment is open, and its evidence is kept, until her own leaf
+//! has taken it in. After that only its entry is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict};
+use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
+use kestrel_sync::Config;
+use serde::{Deserialize, Serialize};
+
+use super::Record;
+use super::holdings::{Holdings, Pledge};
+use super::memory::Memory;
+
+/// So many payments to the owner may be listed as waiting and unclaimed: of one payer, and in all.
+const MOST_WAITING_A_PAYER: usize = 16;
+const MOST_WAITING: usize = 1024;
+
+/// One payment from or to the owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Counts the entries in the order in which they appeared.
+    pub number: u32,
+    /// The sequence number of the owner's last block then.
+    pub turn: u32,
+    /// What it says. That is unknown for a send that only a receive of hers has named so far.
+    pub terms: Option<Terms>,
+    /// How it stands.
+    pub judgement: Judgement,
+    /// The payee's receive of it, if one is known.
+    pub claim: Option<BlockId>,
+    /// For a payment to the owner, whether she is sure that she has signed no other receive of it.
+    pub is_first_claim: bool,
+    /// Once nothing more can happen to it: the number of the newest root that its verdict may rest on.
+    pub closed_at: Option<u64>,
+}
+
+pub(super) struct Payments {
+    owner: Address,
+    pub memory: Memory,
+    entries: BTreeMap<BlockId, Entry>,
+    by_number: BTreeMap<u32, BlockId>,
+    open: BTreeSet<BlockId>,
+    /// The closed ones that may be forgotten, by number. One that cost her money counts against her limit, and stays.
+    forgettable: BTreeSet<u32>,
+    /// The open ones to her that are waiting and unclaimed.
+    waiting: BTreeSet<BlockId>,
+    next_number: u32,
+    /// The sends to look at in the next review.
+    stale: BTreeSet<BlockId>,
+    /// Grows when an entry gets its terms, is forgotten or is reopened.
+    pub listings: u64,
+}
+
+impl Payments {
+    pub fn new(open: BlockId) -> Self {
+        let (entries, by_number, opened, forgettable, waiting, stale) = Default::default();
+        let (owner, memory) = (open.account, Memory::new(open));
+        Self { owner, memory, entries, by_number, open: opened, forgettable, waiting, next_number: 0, stale, listings: 0 }
+    }
+
+    pub fn get(&self, send: &BlockId) -> Option<&Entry> {
+        self.entries.get(send)
+    }
+
+    pub fn by_number(&self, number: u32) -> Option<(&BlockId, &Entry)> {
+        self.entries.get_key_value(self.by_number.get(&number)?)
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = (&BlockId, &Entry)> {
+        self.entries.iter()
+    }
+
+    /// The owner's own sends from a sequence number on.
+    pub fn sent_from(&self, seq: u32) -> impl Iterator<Item = (&BlockId, &Entry)> {
+        let first = BlockId { account: self.owner, seq, hash: Hash::default() };
+        self.entries.range(first..).take_while(|(send, _)| send.account == self.owner)
+    }
+
+    pub fn open_entries(&self) -> impl DoubleEndedIterator<Item = (&BlockId, &Entry)> {
+        self.open.iter().map(|send| (send, &self.entries[send]))
+    }
+
+    pub fn next_number(&self) -> u32 {
+        self.next_number
+    }
+
+    /// Whether she can be sure that a receive of this send would be her first.
+    pub fn is_sure(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
+        self.memory.missing.is_none() && (entry.is_first_claim || self.is_listed(held, send))
+    }
+
+    /// Has the next review look at a send.
+    pub fn mark(&mut self, send: BlockId) {
+        self.stale.insert(send);
+    }
+
+    /// Has it look at all that may concern her.
+    pub fn mark_all(&mut self, held: &PartialLattice) {
+        let listed = held.leaves(&self.owner).take(1).flat_map(|proof| proof.leaf.unclaimed.items());
+        self.stale.extend(self.open.iter().copied().chain(held.sends_to(self.owner)).chain(listed.map(|it| it.send)));
+    }
+
+    /// Has it look at what these changes bear on.
+    pub fn mark_changes(&mut self, held: &PartialLattice, changes: &Changes) {
+        for id in &changes.blocks {
+            match held.block(id).map(|block| block.body) {
+                Some(Body::Send { to, .. }) if to == self.owner || id.account == self.owner => self.mark(*id),
+                Some(Body::Receive { source }) if self.open.contains(&source) => self.mark(source),
+                _ => {}
+            }
+        }
+        for account in &changes.revised {
+            let of_payer = self.open.range(BlockId { account: *account, ..BlockId::FIRST }..);
+            self.stale.extend(of_payer.take_while(|send| send.account == *account));
+        }
+        if changes.revised.contains(&self.owner) {
+            self.mark_all(held);
+        }
+    }
+
+    /// The ledger's checkpoints after this number are void, so the payments that may rest on them are judged again.
+    pub fn reopen_after(&mut self, number: u64, open: BlockId) {
+        let void = self.entries.iter().filter(|(_, entry)| entry.closed_at.is_none_or(|at| at > number));
+        for (send, entry) in Vec::from_iter(void.map(|(send, entry)| (*send, *entry))) {
+            self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });
+        }
+        self.memory.start_again(open);
+        self.listings += 1;
+    }
+
+    /// Brings the entries up to date with the evidence. Returns the records of what has changed.
+    ///
+    /// An entry gets a verdict other than `waiting` only once the holdings keep all that this rests on. `is_starting` says
+    /// that they were bound to keep it in an earlier run.
+    pub fn review(&mut self, holdings: &mut Holdings, config: &Config, is_starting: bool) -> Vec<Record> {
+        let remembered = (self.memory.read_to, self.memory.since);
+        let mut changed = self.read_own_chain(&holdings.held);
+
+        let stale = std::mem::take(&mut self.stale);
+        let held = &holdings.held;
+        let reviewed: Vec<(BlockId, Entry)> = stale.iter().filter_map(|send| Some((*send, self.judge(held, send)?))).collect();
+        let decided = reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
+        let pledges = decided.map(|(send, entry)| {
+            let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
+            let is_unlimited = was_kept || send.account == self.owner || entry.judgement.is_final;
+            Pledge { payee: entry.terms.map_or(self.owner, |terms| terms.to), send: *send, is_unlimited }
+        });
+        let refused = holdings.keep_proofs(pledges.collect(), config);
+
+        for (send, mut entry) in reviewed {
+            let old = self.get(&send).copied();
+            let old_judgement = old.map_or(Judgement::WAITING, |old| old.judgement);
+            // Bad news is never held back.
+            if refused.contains(&send) && entry.judgement.moved >= old_judgement.moved {
+                entry.judgement = old_judgement;
+            }
+            if old == Some(entry) || old.is_none() && entry.judgement == Judgement::WAITING && !self.may_wait(&send) {
+                continue;
+            }
+            if entry.closed_at.is_some() {
+                holdings.release_proof(&send);
+            }
+            self.store(send, Entry { number: old.map_or(self.next_number, |old| old.number), ..entry });
+            changed.insert(send);
+        }
+
+        let mut records: Vec<Record> = changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
+        self.forget_oldest(config.light_history);
+        if remembered != (self.memory.read_to, self.memory.since) {
+            records.push(Record::Memory(self.memory.read_to, self.memory.since));
+        }
+        records
+    }
+
+    /// Puts an entry in place, and in the sets that it belongs in.
+    pub fn store(&mut self, send: BlockId, entry: Entry) {
+        let old = self.entries.insert(send, entry);
+        let is_reopened = old.is_some_and(|old| old.closed_at.is_some()) && entry.closed_at.is_none();
+        if is_reopened || old.and_then(|old| old.terms) != entry.terms {
+            self.listings += 1;
+        }
+        if let Some(old) = old.filter(|old| old.number != entry.number) {
+            self.by_number.remove(&old.number);
+            self.forgettable.remove(&old.number);
+        }
+        self.by_number.insert(entry.number, send);
+        self.next_number = self.next_number.max(entry.number + 1);
+
+        let is_incoming = send.account != self.owner;
+        let is_loss = is_incoming && entry.claim.is_some() && entry.terms.is_some() && entry.judgement.verdict != Verdict::Applied;
+        let is_waiting = is_incoming && entry.claim.is_none() && entry.judgement == Judgement::WAITING;
+        put(&mut self.open, send, entry.closed_at.is_none());
+        put(&mut self.waiting, send, entry.closed_at.is_none() && is_waiting);
+        put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && !is_loss);
+    }
+
+    /// Lists the payments that her own new blocks make or claim. Returns those whose entries have changed.
+    fn read_own_chain(&mut self, held: &PartialLattice) -> BTreeSet<BlockId> {
+        let was_missing = self.memory.missing.is_some();
+        let reading = self.memory.read(held);
+        let mut changed = BTreeSet::new();
+        if reading.has_skipped {
+            for send in self.open.clone() {
+                self.store(send, Entry { is_first_claim: false, ..self.entries[&send] });
+                changed.insert(send);
+            }
+        }
+        if was_missing && self.memory.missing.is_none() {
+            self.mark_all(held);
+        }
+        for id in reading.blocks {
+            let (send, claim) = match held.block(&id).map(|block| block.body) {
+                Some(Body::Send { .. }) => (id, None),
+                Some(Body::Receive { source }) => (source, Some(id)),
+                _ => continue,
+            };
+            let entry = self.get(&send).copied().unwrap_or_else(|| self.new_entry(id.seq));
+            self.store(send, Entry { claim: claim.or(entry.claim), ..entry });
+            changed.insert(send);
+        }
+        for (send, head) in reading.waiting {
+            let entry = self.get(&send).copied().unwrap_or_else(|| self.new_entry(head.seq));
+            if entry.claim.is_none() && self.memory.missing.is_none() {
+                self.store(send, Entry { claim: Some(head), is_first_claim: false, ..entry });
+                changed.insert(send);
+            }
+        }
+        self.stale.extend(&changed);
+        changed
+    }
+
+    fn new_entry(&self, turn: u32) -> Entry {
+        let (number, judgement) = (self.next_number, Judgement::WAITING);
+        Entry { number, turn, terms: None, judgement, claim: None, is_first_claim: false, closed_at: None }
+    }
+
+    /// How a send stands by the evidence. None if it has no entry and should get none, or its entry is closed.
+    fn judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
+        let (me, is_listed) = (self.owner, self.is_listed(held, send));
+        let terms = held.terms(&me, send);
+        let would_remember = self.memory.would_remember(held, send);
+        let old = match self.get(send) {
+            // Her claim of a closed one may have been on a branch that has lost since.
+            Some(old) if old.closed_at.is_some() && !is_listed => return None,
+            Some(old) => *old,
+            None if send.account == me && terms.is_some() && held.has_lost(send) => self.new_entry(send.seq),
+            None if send.account == me && !is_listed || terms?.to != me => return None,
+            // An old payment that is shown to her again must not look new.
+            None if !would_remember && !is_listed && held.covered_since(send).is_some() => return None,
+            None => self.new_entry(self.memory.read_to.seq),
+        };
+        let terms = old.terms.or(terms);
+        let payee = terms.map_or(me, |terms| terms.to);
+        let claim = self.claim(held, &payee, send, old.claim);
+        let is_first_claim = old.is_first_claim || claim.is_none() && (would_remember || is_listed && self.memory.missing.is_none());
+        let judgement = if old.judgement.is_final {
+            old.judgement
+        } else if payee == me && is_first_claim && self.memory.missing.is_none() {
+            held.judge_first_claim(&me, send, claim.map_or(u32::MAX, |claim| claim.seq))
+        } else {
+            held.judge_payment(&payee, send)
+        };
+        let entry = Entry { terms, judgement, claim, is_first_claim, ..old };
+        Some(Entry { closed_at: if self.is_over(held, send, &entry) { Some(held.last_root()) } else { None }, ..entry })
+    }
+
+    /// The payee's receive of a send, unless it has lost. `known` may no longer be held.
+    fn claim(&self, held: &PartialLattice, payee: &Address, send: &BlockId, known: Option<BlockId>) -> Option<BlockId> {
+        let anchored_head = held.newest(payee).map_or(0, |base| base.head.seq);
+        // A leaf that covers a claim's sequence number, and still lists the send, shows that a rival was anchored there.
+        let is_listed = *payee == self.owner && self.is_listed(held, send);
+        let stands = |claim: &BlockId| !held.has_lost(claim) && !(is_listed && claim.seq <= anchored_head);
+        held.claims(*payee, *send).chain(known).find(stands)
+    }
+
+    /// Whether her own leaf has taken the payment in, or there is nothing for it to take.
+    fn is_over(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
+        let Judgement { verdict, moved, is_final } = entry.judgement;
+        let leaf = held.leaves(&self.owner).next().map(|proof| &proof.leaf);
+        let covers = |id: &BlockId| leaf.is_some_and(|leaf| id.seq <= leaf.head.seq);
+        if entry.terms.is_some_and(|terms| terms.to != self.owner) && send.account == self.owner {
+            return is_final && (verdict == Verdict::Lost || covers(send));
+        }
+        let key = Leaf::key_of_send(send);
+        let is_absent = |leaf: &Leaf| leaf.waiting.get(&key) == Lookup::Absent && leaf.unclaimed.get(&key) == Lookup::Absent;
+        match entry.claim {
+            // One that she claimed on a lost disk, and has never been shown since, is not in her history.
+            Some(claim) => covers(&claim) && leaf.is_some_and(is_absent) && (is_final || entry.terms.is_none()),
+            None if moved == 0 => is_final || entry.terms.is_none(),
+            // She claimed it before the leaf that she started from.
+            None => is_final && !entry.is_first_claim && held.is_unlisted(&self.owner, send),
+        }
+    }
+
+    fn is_listed(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        let newest = held.leaves(&self.owner).next();
+        newest.is_some_and(|proof| matches!(proof.leaf.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_)))
+    }
+
+    fn may_wait(&self, send: &BlockId) -> bool {
+        let of_payer = self.waiting.range(BlockId { account: send.account, ..BlockId::FIRST }..);
+        let of_payer = of_payer.take_while(|other| other.account == send.account).count();
+        of_payer < MOST_WAITING_A_PAYER && self.waiting.len() < MOST_WAITING
+    }
+
+    fn forget_oldest(&mut self, most: usize) {
+        while self.forgettable.len() > most
+            && let Some(send) = self.forgettable.pop_first().and_then(|number| self.by_number.remove(&number))
+        {
+            let entry = self.entries.remove(&send).expect("a numbered entry is held");
+            self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten"));
+            self.listings += 1;
+        }
+    }
+}
+
+fn put<T: Ord>(set: &mut BTreeSet<T>, item: T, is_member: bool) {
+    if is_member {
+        set.insert(item);
+    } else {
+        set.remove(&item);
+    }
+}

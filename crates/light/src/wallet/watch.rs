@@ -1,0 +1,91 @@
+//! The blocks that a light wallet asks full nodes about, and when it next asks about each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::{Clock, Timer};
+
+use crate::Standing;
+
+#[derive(Default)]
+pub(super) struct Watches {
+    watches: BTreeMap<BlockId, Watch>,
+    schedule: BTreeSet<(Duration, BlockId)>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Watch {
+    /// What a full node last said of it, certified or not.
+    pub standing: Option<Standing>,
+    /// Whether a certified node has said that it holds it.
+    pub is_confirmed: bool,
+    /// Whether it is handed over with the first question, before any node has said that it lacks it.
+    pub is_news: bool,
+    /// How many answers in a row have changed nothing.
+    pub repeats: u32,
+    due_at: Duration,
+}
+
+impl Watches {
+    pub fn get(&self, id: &BlockId) -> Option<&Watch> {
+        self.watches.get(id)
+    }
+
+    /// Watches a block, and asks about it by `due_at` at the latest.
+    pub fn add(&mut self, id: BlockId, due_at: Duration, is_news: bool) {
+        let watch = self.get(&id).copied();
+        let watch = watch.unwrap_or(Watch { standing: None, is_confirmed: false, is_news, repeats: 0, due_at });
+        self.set(id, watch, due_at.min(watch.due_at));
+    }
+
+    pub fn set(&mut self, id: BlockId, watch: Watch, due_at: Duration) {
+        self.remove(&id);
+        self.schedule.insert((due_at, id));
+        self.watches.insert(id, Watch { due_at, ..watch });
+    }
+
+    /// Changes a watch, and leaves it due when it was.
+    pub fn update(&mut self, id: BlockId, watch: Watch) {
+        self.set(id, watch, watch.due_at);
+    }
+
+    /// The first so many blocks in order of urgency, each with whether it is due. Those that no longer `matter` go.
+    pub fn first(&mut self, clock: &Clock, most: usize, matters: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, bool)> {
+        let (mut first, mut over) = (Vec::new(), Vec::new());
+        for (due_at, id) in &self.schedule {
+            if first.len() == most {
+                break;
+            } else if matters(id) {
+                first.push((*id, clock.reached(*due_at)));
+            } else {
+                over.push(*id);
+            }
+        }
+        over.iter().for_each(|id| self.remove(id));
+        first
+    }
+
+    pub fn retain(&mut self, matters: impl Fn(&BlockId) -> bool) {
+        self.watches.retain(|id, _| matters(id));
+        self.schedule.retain(|(_, id)| self.watches.contains_key(id));
+    }
+
+    /// Another kind of node has come in reach, so all are asked about afresh.
+    pub fn restart(&mut self, now: Duration) {
+        for (id, watch) in self.watches.clone() {
+            self.set(id, Watch { repeats: 0, ..watch }, watch.due_at.min(now));
+        }
+    }
+
+    fn remove(&mut self, id: &BlockId) {
+        if let Some(watch) = self.watches.remove(id) {
+            self.schedule.remove(&(watch.due_at, *id));
+        }
+    }
+}
+
+/// The pause before the next try, after so many that changed nothing.
+pub(super) fn backoff(first: Timer, longest: Timer, repeats: u32) -> Duration {
+    first.period().saturating_mul(2u32.saturating_pow(repeats)).min(longest.period())
+}

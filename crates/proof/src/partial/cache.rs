@@ -1,0 +1,116 @@
+//! Verdicts are worked out when they are asked for, and kept until evidence comes that bears on them. A wallet asks only
+//! about its own payments, so what it merely carries costs it no work.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId};
+
+use super::judge::After;
+use super::{Changes, PartialLattice};
+
+/// Something whose [`After`] can be worked out.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Goal {
+    Block(BlockId),
+    Leaf(Address, u64),
+}
+
+/// The value, or a goal to reach first.
+pub(super) type Step<T> = Result<T, Goal>;
+
+pub(super) type Cache = BTreeMap<Goal, After>;
+
+impl PartialLattice {
+    /// Runs a step, reaching first whatever goals it asks for. Chains are long, so there is no recursion.
+    pub(super) fn solve<T>(&self, step: impl Fn() -> Step<T>) -> T {
+        loop {
+            match step() {
+                Ok(value) => return value,
+                Err(goal) => self.reach(goal),
+            }
+        }
+    }
+
+    pub(super) fn reached(&self, goal: Goal) -> Step<After> {
+        self.cache.borrow().get(&goal).copied().ok_or(goal)
+    }
+
+    fn reach(&self, goal: Goal) {
+        let (mut stack, mut entered) = (vec![goal], BTreeSet::from([goal]));
+        while let Some(&goal) = stack.last() {
+            let step = match goal {
+                Goal::Block(id) => self.block_step(&id),
+                Goal::Leaf(account, number) => self.leaf_step(&self.accounts[&account].leaves[&number]),
+            };
+            match step {
+                Ok(after) => {
+                    self.cache.borrow_mut().insert(goal, after);
+                    stack.pop();
+                }
+                // Hashes rule out a cycle. Were there one all the same, it would prove nothing.
+                Err(needed) if entered.contains(&needed) => _ = self.cache.borrow_mut().insert(needed, After::UNKNOWN),
+                Err(needed) => {
+                    entered.insert(needed);
+                    stack.push(needed);
+                }
+            }
+        }
+    }
+
+    /// Drops the verdicts that these changes bear on, adds them to the changes, and finds the accounts' heads again.
+    pub(super) fn forget_verdicts(&mut self, changes: &mut Changes) {
+        let mut stale = Vec::new();
+        for id in &changes.blocks {
+            stale.push(Goal::Block(*id));
+            self.push_dependents(Goal::Block(*id), &mut stale);
+        }
+        for account in &changes.revised {
+            self.push_all_about(*account, &mut stale);
+        }
+        while let Some(goal) = stale.pop() {
+            if self.cache.get_mut().remove(&goal).is_some() {
+                self.push_dependents(goal, &mut stale);
+                if let Goal::Block(id) = goal {
+                    changes.blocks.insert(id);
+                }
+            }
+        }
+        for account in &changes.accounts {
+            let is_revised = changes.revised.contains(account);
+            let from = if is_revised { self.newest_base_head(account) } else { self.accounts[account].head };
+            self.find_head(account, from);
+        }
+    }
+
+    fn push_dependents(&self, goal: Goal, stale: &mut Vec<Goal>) {
+        match goal {
+            Goal::Leaf(account, number) => {
+                stale.extend(self.children(self.accounts[&account].leaves[&number].leaf.head).map(Goal::Block))
+            }
+            Goal::Block(id) => {
+                stale.extend(self.children(id).map(Goal::Block));
+                self.push_claimants(id, |source| *source == id, stale);
+            }
+        }
+    }
+
+    /// An account's leaves and anchors bear on its own blocks, on the sends to it, and on whoever claims its sends.
+    fn push_all_about(&self, account: Address, stale: &mut Vec<Goal>) {
+        let first = BlockId { account, ..BlockId::FIRST };
+        let cache = self.cache.borrow();
+        let goals = cache.range(Goal::Block(first)..).map(|(goal, _)| *goal);
+        stale.extend(goals.take_while(|goal| matches!(goal, Goal::Block(id) if id.account == account)));
+        stale.extend(self.leaves(&account).map(|proof| Goal::Leaf(account, proof.number)));
+        stale.extend(self.sends_to(account).map(Goal::Block));
+        self.push_claimants(first, |source| source.account == account, stale);
+    }
+
+    /// The receives and the leaves that name the ids from `first` on, for as long as those match.
+    fn push_claimants(&self, first: BlockId, matches: impl Fn(&BlockId) -> bool, stale: &mut Vec<Goal>) {
+        let claims = self.claims.range((first, BlockId::FIRST)..).take_while(|(source, _)| matches(source));
+        stale.extend(claims.map(|(_, claim)| Goal::Block(*claim)));
+        for (_, account) in self.awaited.range((first, Address::default())..).take_while(|(it, _)| matches(it)) {
+            stale.extend(self.leaves(account).map(|proof| Goal::Leaf(*account, proof.number)));
+        }
+    }
+}

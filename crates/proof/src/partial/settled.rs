@@ -1,0 +1,129 @@
+//! What leaves say of a send: its payer's, by the anchored head and the rejected list, and its payee's, by all three lists.
+
+use kestrel_lattice::{Address, BlockId, Outcome, Verdict};
+
+use super::{Judgement, PartialLattice};
+use crate::{AccountProof, BaseId, Leaf, Lookup, Rejected, Unclaimed};
+
+/// What one leaf says of the block that is anchored at some sequence number.
+struct Anchored {
+    /// The number of the leaf's root.
+    number: u64,
+    /// None if the block is applied.
+    rejected: Option<Rejected>,
+}
+
+impl PartialLattice {
+    /// The verdict on a send whose payee knows that she signed no receive of it before sequence number `claimed_at`.
+    ///
+    /// If its sequence number is anchored and her leaf does not list it, then it moved nothing or a rival was anchored.
+    /// Nobody else can conclude that, since she might have claimed it long ago.
+    pub fn judge_first_claim(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> Judgement {
+        let judged = self.judge_payment(payee, send);
+        let is_unlisted = self.unlisted_at(payee, send, claimed_at).is_some();
+        if !judged.is_final && is_unlisted && self.anchored_at(send, |_| true).is_some() {
+            return Judgement::DEAD;
+        }
+        judged
+    }
+
+    /// The number of the oldest leaf that shows this sequence number to be anchored, to whatever block.
+    pub fn covered_since(&self, id: &BlockId) -> Option<u64> {
+        self.leaves(&id.account).rfind(|proof| proof.leaf.head.seq >= id.seq).map(|proof| proof.number)
+    }
+
+    /// The item for a send in the newest of its payee's leaves that shows one, and that leaf's number.
+    pub(super) fn listed(&self, payee: &Address, send: &BlockId) -> Option<(u64, Unclaimed)> {
+        let mut leaves = self.leaves(payee).peekable();
+        leaves.peek()?;
+        let key = Leaf::key_of_send(send);
+        leaves.find_map(|proof| match proof.leaf.unclaimed.get(&key) {
+            Lookup::Present(item) => Some((proof.number, *item)),
+            Lookup::Absent | Lookup::Unknown => None,
+        })
+    }
+
+    /// A send's final verdict, if some leaf shows that.
+    pub(super) fn settled(&self, payee: &Address, send: &BlockId) -> Option<Judgement> {
+        if let Some((_, item)) = self.listed(payee, send) {
+            return Some(Judgement::of(Outcome::of_send(item.amount, item.moved.into()), true));
+        }
+        let applied = || {
+            let amount = self.terms(payee, send)?.amount;
+            Some(Judgement { verdict: Verdict::Applied, moved: amount.cents(), is_final: true })
+        };
+        let rejected = |it: Rejected| match it.verdict {
+            Verdict::Lost | Verdict::Unfunded => Some(Judgement { verdict: it.verdict, moved: it.moved, is_final: true }),
+            _ => None,
+        };
+        match self.anchored_at(send, |_| true).map(|anchored| anchored.rejected) {
+            Some(Some(item)) if item.hash != send.hash => return Some(Judgement::DEAD),
+            Some(Some(item)) if item.verdict == Verdict::Unfunded => return rejected(item),
+            Some(None) if self.is_anchored(send) => return applied(),
+            _ => {}
+        }
+        let claim = self.anchored_claim(payee, send)?;
+        match claim.rejected {
+            // A second receive is listed with its send's verdict, which may be `applied`.
+            Some(item) if item.verdict == Verdict::Applied => applied(),
+            Some(item) => rejected(item),
+            None => applied(),
+        }
+    }
+
+    /// Whether a leaf shows that this anchored receive got its money.
+    pub(super) fn is_applied_receive(&self, receive: &BlockId, source: &BlockId) -> bool {
+        self.anchored_at(receive, |leaf| has_stopped_waiting(leaf, source)).is_some_and(|it| it.rejected.is_none())
+    }
+
+    /// If a send's sequence number is anchored: a leaf of its payee's from then or later that does not list it, though it
+    /// covers none of her blocks from `claimed_at` on. The send has then lost, moved nothing, or been claimed before.
+    pub(super) fn unlisted_at(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> Option<u64> {
+        let listed = self.listed(payee, send).map(|(number, _)| number);
+        let since = self.covered_since(send).into_iter().chain(listed).min()?;
+        let key = Leaf::key_of_send(send);
+        let is_silent = |proof: &&AccountProof| {
+            proof.number >= since && proof.leaf.head.seq < claimed_at && proof.leaf.unclaimed.get(&key) == Lookup::Absent
+        };
+        self.leaves(payee).find(is_silent).map(|proof| proof.number)
+    }
+
+    /// The leaves that the functions above read for this send.
+    pub(super) fn leaves_read_for(&self, payee: &Address, send: &BlockId) -> Vec<BaseId> {
+        let claimed_at = self.claims(*payee, *send).last().map_or(u32::MAX, |claim| claim.seq);
+        let listed = self.listed(payee, send).map(|(number, _)| number);
+        let claimed = self.anchored_claim(payee, send).map(|anchored| anchored.number);
+        let of_payee = [listed, self.unlisted_at(payee, send, claimed_at), claimed];
+        let mut leaves: Vec<BaseId> = of_payee.into_iter().flatten().map(|number| (*payee, number)).collect();
+        if listed.is_none() {
+            let of_payer = [self.covered_since(send), self.anchored_at(send, |_| true).map(|it| it.number)];
+            leaves.extend(of_payer.into_iter().flatten().map(|number| (send.account, number)));
+        }
+        leaves
+    }
+
+    /// What a leaf says of the payee's anchored receive of a send, once that receive is final.
+    fn anchored_claim(&self, payee: &Address, send: &BlockId) -> Option<Anchored> {
+        let claim = self.claims(*payee, *send).find(|claim| self.is_anchored(claim))?;
+        self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))
+    }
+
+    /// What the newest fit leaf that covers this id's sequence number, and does not hide it, says.
+    fn anchored_at(&self, id: &BlockId, is_fit: impl Fn(&Leaf) -> bool) -> Option<Anchored> {
+        for AccountProof { number, leaf, .. } in self.leaves(&id.account) {
+            if leaf.head.seq < id.seq || !is_fit(leaf) {
+                continue;
+            }
+            match leaf.rejected.get(&Leaf::key_of_place(id.seq)) {
+                Lookup::Present(item) => return Some(Anchored { number: *number, rejected: Some(*item) }),
+                Lookup::Absent => return Some(Anchored { number: *number, rejected: None }),
+                Lookup::Unknown => {}
+            }
+        }
+        None
+    }
+}
+
+fn has_stopped_waiting(leaf: &Leaf, source: &BlockId) -> bool {
+    leaf.waiting.get(&Leaf::key_of_send(source)) == Lookup::Absent
+}

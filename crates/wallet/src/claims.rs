@@ -1,0 +1,121 @@
+//! Which payments the owner claims by herself.
+//!
+//! She traces each first. Provisional money that rests on a known cheat's send can be undone at his will, and money that
+//! can be made to wait would freeze whomever she paid with it. Such a payment stays unclaimed until it is final, or she
+//! says otherwise. It does not count against her limit meanwhile, so a cheat's mule cannot use that up.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_sync::{Clock, Meter, Timer};
+
+use crate::provenance::Origin;
+use crate::{Check, View};
+
+/// So many payments are traced at a time, so that a heap of small ones cannot hold up the rest.
+const TRACED_AT_ONCE: usize = 256;
+/// Every receive must reach a witness before her next payment can be saved. So after this many, one payer's payments are
+/// claimed no faster than a radio link can carry the claims.
+const BURST: u32 = 2048;
+
+/// The sends to her that move money and are unclaimed. Each is in one of the three sets.
+pub(crate) struct Claims {
+    untraced: BTreeSet<BlockId>,
+    due: BTreeSet<BlockId>,
+    withheld: BTreeSet<BlockId>,
+    /// The [`View::revision`] at which `due` was traced.
+    due_as_of: u64,
+    /// The same for `withheld`, and when that was.
+    withheld_as_of: (u64, Duration),
+    rate: Meter,
+}
+
+impl Claims {
+    pub fn new() -> Self {
+        let (untraced, due, withheld, due_as_of, withheld_as_of) = Default::default();
+        Self { untraced, due, withheld, due_as_of, withheld_as_of, rate: Meter::new(BURST, Timer::ClaimRefill.period()) }
+    }
+
+    /// Whether she means to claim this send.
+    pub fn is_due(&self, send: &BlockId) -> bool {
+        self.due.contains(send)
+    }
+
+    /// Traces the sends that are new, and the others again if something has changed.
+    pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
+        for send in new {
+            self.due.remove(&send);
+            self.withheld.remove(&send);
+            self.untraced.insert(send);
+        }
+        let revision = view.revision();
+        if self.due_as_of != revision {
+            self.due_as_of = revision;
+            self.untraced.append(&mut self.due);
+        }
+        let (withheld_revision, withheld_at) = self.withheld_as_of;
+        if !self.withheld.is_empty() && withheld_revision != revision && clock.expired(Timer::Retrace, withheld_at) {
+            self.withheld_as_of = (revision, clock.now());
+            self.untraced.append(&mut self.withheld);
+        }
+
+        for send in self.take_turns() {
+            if !is_claimable(view, &send) {
+                continue;
+            }
+            if is_safe(view, &send) { self.due.insert(send) } else { self.withheld.insert(send) };
+        }
+        if !self.untraced.is_empty() {
+            clock.wake_after(Timer::NextSlice);
+        }
+    }
+
+    /// The next send to claim, from a payer whose turn it is. It stays due until it is seen to be claimed.
+    pub fn next(&mut self, clock: &Clock, view: &dyn View) -> Option<BlockId> {
+        let mut after = BlockId::FIRST;
+        loop {
+            let send = *self.due.range(after..).next()?;
+            if !is_claimable(view, &send) {
+                self.due.remove(&send);
+            } else if self.rate.take(clock.now(), send.account) {
+                return Some(send);
+            } else {
+                clock.wake_after(Timer::FollowUp);
+                after = last_of(send.account);
+            }
+        }
+    }
+
+    /// The untraced sends to look at now. The payers take turns.
+    fn take_turns(&mut self) -> Vec<BlockId> {
+        let (mut taken, mut after) = (Vec::new(), BlockId::FIRST);
+        while taken.len() < TRACED_AT_ONCE
+            && let Some(&send) = self.untraced.range(after..).next().or(self.untraced.first())
+        {
+            self.untraced.remove(&send);
+            taken.push(send);
+            after = last_of(send.account);
+        }
+        taken
+    }
+}
+
+/// Whether a receive of this send would bring her money. No send is claimed twice in one chain, since the first receive
+/// gets whatever its send moves later too.
+pub(crate) fn is_claimable(view: &dyn View, send: &BlockId) -> bool {
+    view.payment(send).is_some_and(|payment| payment.judgement.moved > 0 && payment.claimed_at.is_none())
+}
+
+fn is_safe(view: &dyn View, send: &BlockId) -> bool {
+    if view.is_all_clean() {
+        return true;
+    }
+    let trace = view.trace(send);
+    trace.funds.origin == Origin::Clean && matches!(trace.check, Check::Passed | Check::Unchecked)
+}
+
+/// Sorts after all of an account's ids.
+fn last_of(account: Address) -> BlockId {
+    BlockId { account, seq: u32::MAX, hash: Hash::MAX }
+}

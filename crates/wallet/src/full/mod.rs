@@ -1,0 +1,188 @@
+//! A full node's lattice as its owner's [`View`].
+
+mod backlog;
+mod inbox;
+mod index;
+
+use std::cell::RefCell;
+
+use inbox::Inbox;
+use index::Index;
+use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
+use kestrel_proof::{FullProver, Judgement, Prover};
+
+use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
+use crate::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
+
+/// What a full node keeps beside its lattice in order to find one account's payments.
+pub struct FullAccount {
+    account: Acct,
+    inbox: Inbox,
+    index: Index,
+}
+
+/// One account of a lattice.
+pub struct FullView<'a, S: BlockStore> {
+    lattice: &'a Lattice<S>,
+    account: &'a FullAccount,
+    is_caught_up: bool,
+    search: RefCell<Provenance<'a, S>>,
+}
+
+impl FullAccount {
+    /// The account must be open in the lattice.
+    pub fn new(account: Acct) -> Self {
+        Self { account, inbox: Inbox::default(), index: Index::default() }
+    }
+
+    /// The account's number in the lattice.
+    pub fn account(&self) -> Acct {
+        self.account
+    }
+
+    /// The account as of now. All the traces through one view share one budget.
+    pub fn view<'a, S: BlockStore>(&'a self, lattice: &'a Lattice<S>, is_caught_up: bool) -> FullView<'a, S> {
+        let search = RefCell::new(Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET));
+        FullView { lattice, account: self, is_caught_up, search }
+    }
+
+    /// The sends to the account that have become worth claiming since the last call.
+    pub fn take_claimable(&mut self, lattice: &Lattice<impl BlockStore>) -> Vec<BlockId> {
+        self.inbox.take_claimable(lattice, self.account).into_iter().map(|send| lattice.id(send)).collect()
+    }
+
+    /// Looks for the account's payments among up to `most` more blocks.
+    pub fn list(&mut self, lattice: &Lattice<impl BlockStore>, most: u32) -> Listing {
+        self.index.scan(lattice, self.account, most)
+    }
+
+    /// The listed payment that arrived last.
+    pub fn newest_listed(&self) -> Option<Ref> {
+        self.index.payments.last().copied()
+    }
+}
+
+impl<S: BlockStore> FullView<'_, S> {
+    fn payment_at(&self, at: Ref) -> Option<Payment> {
+        let (lattice, fields) = (self.lattice, self.lattice.fields(at));
+        let (payee, amount, minute, claim) = match fields.body {
+            LocalBody::Send { to, amount, minute } => (to, amount, Some(minute), lattice.claim(at)),
+            LocalBody::Mint { amount } => (fields.account, amount, None, None),
+            LocalBody::Open | LocalBody::Receive { .. } => return None,
+        };
+        let status = lattice.status(at);
+        let moved = if status.verdict == Verdict::Applied { amount.cents() } else { lattice.moved(at) };
+        Some(Payment {
+            payer: lattice.address(fields.account),
+            payee: lattice.address(payee),
+            amount,
+            minute,
+            judgement: Judgement { verdict: status.verdict, moved, is_final: status.is_final },
+            claimed_at: claim.map(|claim| lattice.fields(claim).seq),
+            payer_cheated: lattice.is_cheat(fields.account),
+        })
+    }
+}
+
+impl<S: BlockStore> View for FullView<'_, S> {
+    fn network(&self) -> &Network {
+        self.lattice.network()
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    fn certified_answer(&self) -> CertifiedAnswer {
+        CertifiedAnswer::None
+    }
+
+    fn head(&self) -> Option<BlockId> {
+        let (lattice, account) = (self.lattice, self.account.account);
+        let head = lattice.id(lattice.winner(account, lattice.height(account).checked_sub(1)?)?);
+        let mut later = lattice.others(account).rev().take_while(|at| lattice.record(*at).seq > head.seq);
+        let has_gap = later.any(|at| lattice.status(at).verdict == Verdict::Waiting);
+        if has_gap { None } else { Some(head) }
+    }
+
+    fn holds(&self, id: &BlockId) -> bool {
+        self.lattice.find(id).is_some()
+    }
+
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
+        FullProver::new(self.lattice, None).leads_to(earlier, later)
+    }
+
+    fn balance(&self) -> Balance {
+        let (lattice, account) = (self.lattice, self.account.account);
+        Balance {
+            cents: lattice.balance(account),
+            settled: lattice.final_balance(account),
+            mintable: Amount::MOST - lattice.minted(),
+            has_waiting_send: lattice.has_waiting_send(account),
+        }
+    }
+
+    fn is_proving_balance(&self) -> bool {
+        false
+    }
+
+    fn is_enrolled(&self, payee: &Address) -> Option<bool> {
+        Some(self.lattice.enrolled(payee).is_some())
+    }
+
+    fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)> {
+        let (lattice, account) = (self.lattice, self.account.account);
+        let payment = |at: Ref| match lattice.fields(at).body {
+            LocalBody::Send { to, amount, .. } => Some((lattice.id(at), lattice.address(to), amount)),
+            LocalBody::Mint { amount } => Some((lattice.id(at), lattice.address(account), amount)),
+            LocalBody::Open | LocalBody::Receive { .. } => None,
+        };
+        (seq..).map_while(|seq| lattice.winner(account, seq)).filter_map(payment).collect()
+    }
+
+    fn payment(&self, id: &BlockId) -> Option<Payment> {
+        self.payment_at(self.lattice.find(id)?)
+    }
+
+    fn trace(&self, send: &BlockId) -> Trace {
+        let funds = match self.lattice.find(send) {
+            Some(at) => self.search.borrow_mut().of(at),
+            None => Funds::none(Origin::Untraced),
+        };
+        Trace { funds, check: Check::Passed }
+    }
+
+    fn is_all_clean(&self) -> bool {
+        self.lattice.cheats().len() == 0 && self.lattice.waiting().len() == 0
+    }
+
+    fn revision(&self) -> u64 {
+        let lattice = self.lattice;
+        lattice.revisions() + lattice.last_checkpoint().0 + u64::from(lattice.len())
+    }
+
+    fn is_forked(&self) -> bool {
+        self.lattice.is_forked(self.account.account)
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.lattice.is_disputed()
+    }
+
+    fn listed(&self, number: u32) -> Option<Payment> {
+        self.payment_at(*self.account.index.payments.get(number as usize)?)
+    }
+
+    fn id_of(&self, number: u32) -> BlockId {
+        self.lattice.id(self.account.index.payments[number as usize])
+    }
+
+    fn number_of(&self, id: &BlockId) -> Option<u32> {
+        Some(self.account.index.payments.binary_search(&self.lattice.find(id)?).ok()? as u32)
+    }
+
+    fn next_number(&self) -> u32 {
+        self.account.index.payments.len() as u32
+    }
+}

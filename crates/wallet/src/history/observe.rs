@@ -1,0 +1,41 @@
+//! How one payment stands for its owner, from what her store says of it and what she has done.
+
+use kestrel_lattice::{BlockStatus, Verdict};
+use kestrel_proof::Judgement;
+
+use super::{Direction, Entry, Observation, State};
+use crate::{Owner, Payment, View};
+
+/// `entry` is how it stood at the last review. `is_durable` says whether all that the store says is on its disk.
+pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry, is_durable: bool) -> Observation {
+    let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
+    let Payment { judgement: Judgement { verdict, moved, is_final }, claimed_at, payer_cheated, .. } = payment;
+    let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
+    let saved = match entry.direction {
+        // A block is on its payer's disk before it leaves there.
+        Direction::In => Some(is_durable || entry.state.saved == Some(true) && entry.state.moved == moved),
+        // The ledger, or a payee that claims, first makes the send durable.
+        _ if is_final && verdict != Verdict::Lost || claimed && payment.payee != owner.address() => Some(true),
+        _ if entry.state.saved == Some(false) => owner.is_saved(&view.id_of(number)),
+        _ => entry.state.saved,
+    };
+    let state = State { status: BlockStatus { verdict, is_final }, moved, saved, claimed, payer_cheated };
+    let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
+    if entry.direction != Direction::In {
+        return observation;
+    }
+    match claimed_at {
+        Some(seq) => {
+            observation.turn = seq;
+            // Nearly every payment is fully relied on after its first review, and its id is then not worked out again.
+            if entry.relied_on < entry.cents {
+                observation.relied_on = owner.recovered_when_claimed(&view.id_of(number)).unwrap_or(entry.cents);
+            }
+        }
+        None if moved > 0 && owner.is_due(&view.id_of(number)) => {
+            (observation.is_due, observation.relied_on) = (true, moved);
+        }
+        None => {}
+    }
+    observation
+}

@@ -1,0 +1,151 @@
+//! The payments that an owner has made: for which request, and whether each is saved.
+//!
+//! Idempotency keys are only in the wallet log, so they go with a lost or old disk, while peers give the chain back. A
+//! retry then looks like a new order. All that it shares with the earlier payment is the payee and the amount, so an order
+//! with an unknown key that matches such a payment is not signed until the client says that it is a different one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, Amount, BlockId, Hash};
+
+use crate::View;
+
+/// A client's wish to pay.
+#[derive(Debug, Clone, Copy)]
+pub struct Order {
+    /// The hash of its idempotency key.
+    pub request: Hash,
+    /// The payee.
+    pub to: Address,
+    /// How much.
+    pub amount: Amount,
+    /// This device's clock, in minutes since 1970.
+    pub minute: u32,
+}
+
+/// Why nothing was signed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Signing now could fork the account. It is worth asking again.
+    #[error("this wallet has not yet caught up with another device, so it may not sign")]
+    NotReady,
+    /// A light wallet has asked a neighbour about the payee, or for proof of its own money. It is worth asking again.
+    #[error("this wallet is waiting for a neighbour's answer; nothing was paid")]
+    Checking,
+    /// The block could not be made durable.
+    #[error("this device's storage is full; nothing was paid")]
+    StorageFull,
+    /// That key has signed for another payee or amount.
+    #[error("this idempotency key was used for a different payment")]
+    KeyReused,
+    /// The key is unknown, but may be that of this earlier payment, which was made from a disk that is since lost.
+    #[error(
+        "this wallet has paid that payee this amount before, in {0}, and has lost its record of which request that \
+         was for; nothing was paid now"
+    )]
+    MaybePaid(BlockId),
+    /// The send would be `waiting`, and nobody could say for how long.
+    #[error("an earlier payment from this account is waiting for its money to arrive, and so would this one")]
+    Waiting,
+    /// The payee's `open` is not held.
+    #[error("no enrolled account with that address is known here")]
+    UnknownPayee,
+    /// A receive of it would bring nothing, or might be a second one.
+    #[error("that payment cannot be claimed now")]
+    NotClaimable,
+    /// The mint would be `unfunded`.
+    #[error("that would take all the money there is past 2^63-1 cents")]
+    TooMuch,
+    /// The send would be `unfunded`.
+    #[error("too little money: the balance is {balance} cents")]
+    TooLittle {
+        /// What there is.
+        balance: u64,
+    },
+}
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    by_request: BTreeMap<Hash, (BlockId, Address, Amount)>,
+    saved: BTreeSet<BlockId>,
+    /// Each with its payee.
+    unsaved: BTreeMap<BlockId, Address>,
+    /// Of the payments in her chain that have no entry in the wallet log, the latest for each payee and amount.
+    forgotten: BTreeMap<(Address, Amount), BlockId>,
+    /// The head up to which her chain has been searched for those.
+    searched_to: Option<BlockId>,
+}
+
+impl Orders {
+    pub fn add(&mut self, request: Hash, id: BlockId, to: Address, amount: Amount) {
+        self.by_request.insert(request, (id, to, amount));
+        self.unsaved.insert(id, to);
+    }
+
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        match self.by_request.get(&order.request) {
+            Some((_, to, amount)) if (*to, *amount) != (order.to, order.amount) => Err(Refusal::KeyReused),
+            paid => Ok(paid.map(|(id, ..)| *id)),
+        }
+    }
+
+    /// The latest payment up to `head` that an order with an unknown key could be a retry of.
+    pub fn maybe_paid(&mut self, view: &dyn View, head: BlockId, order: &Order) -> Option<BlockId> {
+        let from = match self.searched_to {
+            Some(searched) if view.leads_to(&searched, &head) => searched.seq + 1,
+            _ => {
+                self.forgotten.clear();
+                0
+            }
+        };
+        for (id, to, amount) in view.payments_from(from) {
+            if self.is_saved(&id).is_none() {
+                self.forgotten.insert((to, amount), id);
+            }
+        }
+        self.searched_to = Some(head);
+        self.forgotten.get(&(order.to, order.amount)).copied()
+    }
+
+    pub fn paid_under(&self, prefix: &[u8]) -> u64 {
+        let padded = |fill| Hash(std::array::from_fn(|i| prefix.get(i).copied().unwrap_or(fill)));
+        let orders = self.by_request.range(padded(0)..=padded(0xff));
+        orders.fold(0, |sum, (_, (.., amount))| sum.saturating_add(amount.cents()))
+    }
+
+    pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
+        if self.saved.contains(id) {
+            Some(true)
+        } else if self.unsaved.contains_key(id) {
+            Some(false)
+        } else {
+            None
+        }
+    }
+
+    pub fn unsaved(&self) -> &BTreeMap<BlockId, Address> {
+        &self.unsaved
+    }
+
+    /// The unsaved payments below a block that are not on its branch. None if no payment is on it.
+    pub fn uncovered_by(&self, view: &dyn View, id: &BlockId) -> Option<Vec<BlockId>> {
+        let (mut covered, mut except) = (None, Vec::new());
+        for payment in self.unsaved.range(..=id).rev().map(|(payment, _)| *payment) {
+            // Each is compared with the last one found, so that a long chain is walked once.
+            if payment == *id || view.leads_to(&payment, &covered.unwrap_or(*id)) {
+                covered = Some(payment);
+            } else {
+                except.push(payment);
+            }
+        }
+        covered.map(|_| except)
+    }
+
+    /// Returns the payments that become saved.
+    pub fn save(&mut self, id: &BlockId, except: &[BlockId]) -> Vec<BlockId> {
+        let saved = self.unsaved.extract_if(..=id, |payment, _| !except.contains(payment));
+        let saved: Vec<BlockId> = saved.map(|(payment, _)| payment).collect();
+        self.saved.extend(&saved);
+        saved
+    }
+}

@@ -1,0 +1,135 @@
+//! What an owner's page shows. The web pages and a phone library read this, and need not know the kind of device.
+
+use kestrel_lattice::{Address, BlockId, Verdict};
+
+use crate::history::{Advice, AdviceContext, Direction, History, Money, State};
+use crate::{Owner, Readiness, Trace, View};
+
+/// How much the owner will risk on provisional money, in cents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Limit {
+    /// The limit.
+    pub cents: u64,
+    /// Her final losses when she last set it. Those no longer count against it, or one bad day would use it up for good.
+    pub written_off: u64,
+}
+
+/// An owner's money and payments as of one moment. A payment is named by its number in the history.
+pub struct Page<'a> {
+    owner: &'a Owner,
+    view: Box<dyn View + 'a>,
+    limit: Limit,
+}
+
+/// The account as a whole.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Summary {
+    /// Missing until the device has caught up, since it would be wrong. The losses that she has written off are left out.
+    pub money: Option<Money>,
+    /// Whether she may sign.
+    pub readiness: Readiness,
+    /// Whether one of her payments waits for its money. She cannot pay until that is decided.
+    pub has_waiting_send: bool,
+    /// Whether her own key has signed two blocks with one sequence number.
+    pub is_forked: bool,
+    /// Whether the ledger has contradicted itself.
+    pub is_disputed: bool,
+    /// The number that the next payment will get.
+    pub next_number: u32,
+}
+
+/// One payment.
+#[derive(Debug, Clone, Copy)]
+pub struct Row {
+    /// Its send or mint.
+    pub id: BlockId,
+    /// Counts payments as they reach this device, from 0.
+    pub number: u32,
+    /// See [`crate::history::Entry::turn`].
+    pub turn: u32,
+    /// Which way it goes.
+    pub direction: Direction,
+    /// The address at its other end.
+    pub with: Address,
+    /// How much.
+    pub cents: u64,
+    /// The payer's clock, in minutes since 1970. A mint has none.
+    pub minute: Option<u32>,
+    /// How it stands.
+    pub state: State,
+    /// For a payment to the owner: what is known of its money, and whether to hand over the goods.
+    pub advice: Option<(Trace, Advice)>,
+}
+
+impl<'a> Page<'a> {
+    /// Call it straight after [`Owner::review_history`], with a view of the same moment.
+    pub fn new(owner: &'a Owner, view: Box<dyn View + 'a>, limit: Limit) -> Self {
+        Self { owner, view, limit }
+    }
+
+    /// The order of the payments, and what has changed.
+    pub fn history(&self) -> &History {
+        self.owner.history()
+    }
+
+    /// The account as a whole.
+    pub fn summary(&self) -> Summary {
+        let is_caught_up = self.view.is_caught_up();
+        Summary {
+            money: if is_caught_up { Some(self.money()) } else { None },
+            readiness: self.owner.readiness(&*self.view),
+            has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
+            is_forked: self.view.is_forked(),
+            is_disputed: self.view.is_disputed(),
+            next_number: self.view.next_number(),
+        }
+    }
+
+    /// The number of a payment, if it is in the history.
+    pub fn number_of(&self, id: &BlockId) -> Option<u32> {
+        self.view.number_of(id).filter(|number| self.history().entries().contains_key(number))
+    }
+
+    /// The address at the other end of a payment in the history. That costs far less than its [`Page::row`].
+    pub fn other_party(&self, number: u32) -> Address {
+        let payment = self.view.listed(number).expect("the history has just been reviewed");
+        if payment.payer == self.owner.address() { payment.payee } else { payment.payer }
+    }
+
+    /// A payment in the history.
+    pub fn row(&self, number: u32) -> Row {
+        let (entry, id) = (self.history().entries()[&number], self.view.id_of(number));
+        let payment = self.view.listed(number).expect("the history has just been reviewed");
+        // The history stops following a payment that is final, and these two can change later.
+        let claimed = entry.state.claimed || entry.state.moved > 0 && payment.claimed_at.is_some();
+        let state = State { claimed, payer_cheated: payment.payer_cheated, ..entry.state };
+        let advice = match entry.direction {
+            Direction::In => Some(self.advise(&id, &state)),
+            Direction::Out | Direction::Mint => None,
+        };
+        let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
+        Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice }
+    }
+
+    fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {
+        let trace = self.view.trace(send);
+        let is_comparing = matches!(self.owner.readiness(&*self.view), Readiness::Asking | Readiness::Listening);
+        // What she has claimed or is about to claim is counted already.
+        let is_counted = state.claimed || self.owner.is_due(send) || state.status.verdict != Verdict::Applied;
+        let context = AdviceContext {
+            caught_up: self.view.is_caught_up(),
+            may_have_claimed: is_comparing && !state.claimed,
+            equivocation: self.view.is_disputed(),
+            at_risk: self.money().at_risk.saturating_add(if is_counted { 0 } else { state.moved }),
+            limit: self.limit.cents,
+        };
+        (trace, context.advise(state, trace.funds.origin, trace.check))
+    }
+
+    fn money(&self) -> Money {
+        let money = self.history().money();
+        let written_off = self.limit.written_off.min(money.lost_for_good);
+        let lost_for_good = money.lost_for_good - written_off;
+        Money { lost: money.lost - written_off, lost_for_good, at_risk: money.at_risk - written_off, ..money }
+    }
+}

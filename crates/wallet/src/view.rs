@@ -1,0 +1,150 @@
+//! An account as its owner reads it. A full node's lattice and a light wallet's evidence both provide this.
+
+use kestrel_lattice::{Address, Amount, BlockId, Network};
+use kestrel_proof::Judgement;
+
+use crate::provenance::Funds;
+
+/// One account, and the payments from and to it, as of one moment.
+pub trait View {
+    /// The network.
+    fn network(&self) -> &Network;
+
+    /// Whether the store has had the account's past from a node that could be expected to know it. If not, its not
+    /// knowing of a block or of a cheat means nothing.
+    fn is_caught_up(&self) -> bool;
+
+    /// What a certified node has said of the account since the start.
+    fn certified_answer(&self) -> CertifiedAnswer;
+
+    /// The block to sign after, unless the store knows that it lacks part of the account's chain.
+    fn head(&self) -> Option<BlockId>;
+
+    /// Whether a block of the account is held, or is too old to matter.
+    fn holds(&self, id: &BlockId) -> bool;
+
+    /// Whether `earlier` is `later`, or is known to come before it on its branch.
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool;
+
+    /// The account's money.
+    fn balance(&self) -> Balance;
+
+    /// Whether proofs of more of her money have been asked for, and may come within seconds.
+    fn is_proving_balance(&self) -> bool;
+
+    /// Whether an address may be paid. None while a full node is being asked.
+    fn is_enrolled(&self, payee: &Address) -> Option<bool>;
+
+    /// The account's sends and mints that have not lost, from a sequence number on. A mint's payee is the account.
+    fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)>;
+
+    /// How a send or a mint stands, if it is known.
+    fn payment(&self, id: &BlockId) -> Option<Payment>;
+
+    /// For a payment to the owner, where its money comes from and whether it may replay an old state.
+    fn trace(&self, send: &BlockId) -> Trace;
+
+    /// Whether it is plain without a search that every [`View::trace`] would be clean and checked.
+    fn is_all_clean(&self) -> bool;
+
+    /// Grows whenever a [`View::trace`] may have changed.
+    fn revision(&self) -> u64;
+
+    /// Whether the owner's own key has signed two blocks with one sequence number.
+    fn is_forked(&self) -> bool;
+
+    /// Whether the ledger has signed two checkpoints with one number, so that not even a final payment is sure.
+    fn is_disputed(&self) -> bool;
+
+    /// The payment that has this number in a [`Listing`], unless the store has forgotten it.
+    fn listed(&self, number: u32) -> Option<Payment>;
+
+    /// The id of a listed payment. For an archived block that takes far longer than [`View::listed`].
+    fn id_of(&self, number: u32) -> BlockId;
+
+    /// The number of a listed payment.
+    fn number_of(&self, id: &BlockId) -> Option<u32>;
+
+    /// The number that the next payment will get.
+    fn next_number(&self) -> u32;
+}
+
+/// Whether a certified node agrees that the store has the account's latest block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CertifiedAnswer {
+    /// None is in reach, or this is a full node, which asks its neighbours instead.
+    None,
+    /// One is in reach, and has not answered or knows of a block that is not held.
+    Pending,
+    /// It does.
+    Agrees,
+}
+
+/// An account's money, in cents.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Balance {
+    /// What can be spent.
+    pub cents: u64,
+    /// What the anchored blocks alone give.
+    pub settled: u64,
+    /// What may still be minted.
+    pub mintable: u64,
+    /// Whether one of its sends waits for its money, as every later one then would.
+    pub has_waiting_send: bool,
+}
+
+/// A send or a mint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Payment {
+    /// Who signed it.
+    pub payer: Address,
+    /// Whom it pays. For a mint, that is the payer.
+    pub payee: Address,
+    /// How much.
+    pub amount: Amount,
+    /// The signer's clock. A mint has none.
+    pub minute: Option<u32>,
+    /// How it stands.
+    pub judgement: Judgement,
+    /// The sequence number of the payee's receive of it, if one is known.
+    pub claimed_at: Option<u32>,
+    /// Whether the payer is known to have cheated, ever.
+    pub payer_cheated: bool,
+}
+
+/// What is known of the money of a payment to the owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Trace {
+    /// Where it comes from.
+    pub funds: Funds,
+    /// Whether it may replay an old state.
+    pub check: Check,
+}
+
+/// What a light wallet can say of whether a payment replays an old state. A full node sees that for itself.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    /// It is final, or a certified node holds it with all that it rests on, and calls it applied and not risky.
+    Passed,
+    /// A certified node is in reach, and has not had long to answer.
+    Pending,
+    /// A certified node says that it is rejected, waiting or risky.
+    Failed,
+    /// No certified node has answered, but the proof is about as new as the newest state root.
+    Unchecked,
+    /// No certified node has answered, and the proof is much older than that.
+    Outdated,
+    /// The owner cannot tell it from an old payment that she has claimed already.
+    MaybeClaimed,
+}
+
+/// The payments that a store has found since it was last asked.
+#[derive(Debug, Default)]
+pub struct Listing {
+    /// The number and the [`crate::history::Entry::turn`] of each. Those that were listed before may be repeated.
+    pub payments: Vec<(u32, u32)>,
+    /// Whether even final payments may have changed, or been forgotten.
+    pub is_reset: bool,
+    /// Whether it has looked at all its blocks.
+    pub is_complete: bool,
+}
