@@ -49,10 +49,12 @@ checkpoint that killed it. The lattice keeps the dead ids that each account has 
   profile on a busy machine. A walk would take 400 million steps.
 - 1,000 seeds of the deterministic simulation: no failure, 47 postings that forfeit, 772 forced sends. Only 2 of those were
   forced early for an overdue send downstream, so that path rests mostly on the lattice's own tests.
+- Six bugs are planted for the lien and the policy, and each is caught within 700 seeds. A seventh, which forgets dead ids, was
+  not caught in 1,500, and is left out: only the lattice's own tests cover that.
 - Promise 7's check lost both its exceptions: forced sends, and money whose rival has not arrived.
 
-## Wrong guesses
-- That running totals would do in the lattice, as they do in a leaf. They give only a bound, because they cannot say how much of
+## Two tempting shortcuts that are wrong
+- Running totals in the lattice, as in a leaf. They give only a bound, because they cannot say how much of
   a shortfall other late money has paid.
-- That a leaf's waiting item could be built from any receive of its source. A cheat's second receive has a different running
+- Building a leaf's waiting item from any receive of its source. A cheat's second receive has a different running
   total, and the root would have depended on which a node listed last. It is always the first.

@@ -70,7 +70,11 @@ fn an_archive_outlasts_kills_and_damage_and_still_answers_judges_and_serves() {
     assert_eq!(dump(&valley, "net/all"), due);
 
     // A rival of one of its oldest blocks turns up.
-    let rival = dump(&valley, "net/late").into_iter().find(|(_, row)| row.contains(",999,")).unwrap().0;
+    let rival = dump(&valley, "net/late")
+        .into_iter()
+        .find(|(_, row)| row.contains(",send,") && row.contains(",999,"))
+        .unwrap()
+        .0;
     let (node, late) = (keeper(), neighbour("2", "net/late"));
     for node in [&node, &late] {
         let payment = || node.call(&format!("GET /v1/payments/{rival}"), "");

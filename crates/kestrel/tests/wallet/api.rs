@@ -165,6 +165,7 @@ fn the_description_of_the_console_is_true() {
     api.get(&format!("double-spends/{cheat}/2"), 200);
     api.get(&format!("double-spends/{cheat}/1"), 404);
     api.get("console", 200);
+    api.get("forfeits", 200);
     // The forged history has this payment, and no wallet log knows it.
     assert_eq!(api.post("payments", json!({ "to": cheat, "amount": 9 }), 409)["code"], "maybe-paid");
     api.post("enrolments", json!({ "key": town.run("key public --key net/keys/1.key") }), 200);
@@ -177,7 +178,7 @@ fn the_description_of_the_console_is_true() {
     api.check(grants(&api, "?programme=May"), 422);
     let (progress, schema) = api.send(grants(&api, "?programme=May&skip_faults=true"), 200);
     progress.text().unwrap().lines().for_each(|line| api.validate(&schema, &serde_json::from_str(line).unwrap()));
-    for name in ["postings.csv", "losses.csv", "evidence.bin"] {
+    for name in ["postings.csv", "losses.csv", "forfeits.csv", "evidence.bin"] {
         api.send(api.request(&format!("get /v1/export/{name}")), 200);
     }
     assert_eq!(api.untried, BTreeSet::new());

@@ -173,7 +173,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
 
     drop(stall);
     let (dump, id) = (town.run("dump --data stall"), told["id"].as_str().unwrap());
-    assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250")), "{dump}");
+    assert!(dump.lines().any(|row| row.starts_with(id) && row.ends_with(",1250,,,applied,0,1250,")), "{dump}");
     assert!(dump.contains(&format!(",receive,,,{id},,applied,0,1250")), "{dump}");
 
     // A walker has brought today's root, and the payer shows a proof that is three days older.
