@@ -47,7 +47,7 @@ checkpoint that killed it. The lattice keeps the dead ids that each account has 
 ## Numbers
 - 20,000 waiting receives, 20,000 short sends, and a source that is replaced 20,000 times: 0.3 s for the whole test, in the test
   profile on a busy machine. A walk would take 400 million steps.
-- 1,000 seeds of the deterministic simulation: no failure, 47 postings that forfeit, 772 forced sends. Only 2 of those were
+- 5,000 seeds of the deterministic simulation: no failure. The first 1,000 have 47 postings that forfeit and 772 forced sends. Only 2 of those were
   forced early for an overdue send downstream, so that path rests mostly on the lattice's own tests.
 - Six bugs are planted for the lien and the policy, and each is caught within 700 seeds. A seventh, which forgets dead ids, was
   not caught in 1,500, and is left out: only the lattice's own tests cover that.
