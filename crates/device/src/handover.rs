@@ -56,7 +56,6 @@ impl<D: Disk> Device<D> {
         self.alarm.is_raised = equivocation.is_some();
         if std::mem::replace(&mut self.alarm.resets, self.lattice.resets()) != self.lattice.resets() {
             tracing::warn!(ledger = %self.lattice.network().ledger().address(), "the agency has named a new ledger key");
-            self.roots.reset(&self.lattice);
             // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
             self.hang_up_all();
         }

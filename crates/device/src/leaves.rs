@@ -109,14 +109,14 @@ impl<D: Disk> Device<D> {
             return;
         }
         let (lattice, prover) = (&self.lattice, self.roots.prover(&self.lattice));
-        let counted = lattice.last_checkpoint().0;
+        let number = self.roots.proving_root().map_or(0, |root| root.number);
         for (peer, (looked_at, watched)) in &mut self.leaves.watched {
-            if looked_at.replace(counted) == Some(counted) {
+            if looked_at.replace(number) == Some(number) {
                 continue;
             }
             let mut builder = Builder::new(&prover);
             for (prefix, sent) in watched {
-                let height = lattice.accounts_in(*prefix..=*prefix).map(|(_, account)| lattice.anchored(account)).sum();
+                let height = lattice.accounts_in(*prefix..=*prefix).map(|(_, account)| prover.anchored(account)).sum();
                 if std::mem::replace(sent, height) != height {
                     let bases = prover.accounts(*prefix).into_iter().filter_map(|account| prover.newest(&account));
                     bases.for_each(|base| builder.add_base((base.head.account, base.number), &[], SHOWN));

@@ -27,6 +27,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
+use kestrel_proof::StateRoot;
 use kestrel_store::{Disk, Log, WalletLog};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
@@ -34,7 +35,7 @@ use kestrel_sync::session::{Job, Output, Sessions};
 use kestrel_sync::{Budgets, Clock, Config, Meter, Peer, Role};
 use kestrel_wallet::{Identity, Wallet};
 pub use message::{Evidence, Lane, Message};
-pub use roots::ROOTS_FILE;
+pub use roots::{FullNeighbour, ROOTS_FILE, Roots};
 pub use settlement::{SettlementReport, SettlementState};
 pub use uplink::Uplink;
 pub use versions::Incompatible;
@@ -256,6 +257,7 @@ impl<D: Disk> Device<D> {
                 self.sync_log();
                 self.actions.extend(receipts);
             }
+            self.save_roots();
         }
         self.failure.take().map_or(Ok(()), Err)?;
         self.compact()?;
@@ -266,8 +268,7 @@ impl<D: Disk> Device<D> {
             self.send(peer, Message::Feed(message));
         }
         self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
-        self.update_state_tree();
-        self.pass_on_root();
+        self.poll_roots();
         self.poll_light_peers();
         self.poll_leaves();
         self.log_uncounted();
@@ -325,6 +326,46 @@ impl<D: Disk> Device<D> {
     /// Whether the last write failed. The device then takes no blocks and signs none, until there is room.
     pub fn is_storage_full(&self) -> bool {
         self.storage_full
+    }
+
+    /// Tells it the time of day, in minutes since 1970. The ledger writes that in the state roots that it signs.
+    pub fn set_minute(&mut self, minute: u32) {
+        self.roots.set_minute(minute);
+    }
+
+    /// The newest state root that it has seen.
+    pub fn state_root(&self) -> Option<StateRoot> {
+        self.light.as_ref().map_or_else(|| self.roots.newest(), |light| light.wallet.root())
+    }
+
+    /// The number of a state root that the ledger signed, and that is not the root of its checkpoint's state.
+    pub fn false_state_root(&self) -> Option<u64> {
+        self.roots.false_root()
+    }
+
+    fn poll_roots(&mut self) {
+        let is_signing = self.ledger.as_ref().is_some_and(|ledger| ledger.report.state == SettlementState::Signing);
+        self.roots.update(&self.lattice, &self.clock, if is_signing { Some(&self.identity.key) } else { None });
+        let peers = self.neighbours.keys().copied().filter(|peer| self.serving.exchange.hello(*peer).is_none());
+        let neighbours = peers.map(|peer| FullNeighbour {
+            peer,
+            counted: self.gossip.tip(peer).unwrap_or(0),
+            is_fed: self.feed.is_feeding(peer),
+        });
+        for (peer, root) in self.roots.poll(&self.lattice, &self.clock, neighbours) {
+            self.send(peer, Message::Light(kestrel_light::Message::Root(root)));
+        }
+    }
+
+    /// Makes the proving root durable now and then, after its checkpoint. If the disk refuses, the old file stays.
+    fn save_roots(&mut self) {
+        if !self.roots.wants_saving() {
+            return;
+        }
+        self.sync_log();
+        if self.failure.is_none() {
+            _ = self.roots.save(&mut self.disk);
+        }
     }
 
     fn handle(&mut self, peer: Peer, message: Message) -> Result<(), Offence> {

@@ -24,19 +24,18 @@ pub(super) struct Serving {
     /// The sends that their payees have not claimed, each after its payee, as of so many blocks. It is kept only while
     /// a light wallet is linked, or lately was.
     unclaimed: Option<(BTreeSet<(Acct, Ref)>, u32)>,
-    /// What was last looked at for all links: the checkpoint, revisions and readiness; and when.
+    /// What was last looked at for all links: the proving root, revisions and readiness; and when.
     reviewed: ((u64, u64, bool), Duration),
     /// How many cheats there were, and how many blocks they had beside their winners.
     cheats: (usize, usize),
-    unready_since: Option<Duration>,
     /// The owner's newest payment with no witness, and since when it has had none.
     unsaved: Option<(BlockId, Duration)>,
 }
 
 impl Serving {
     pub fn new(secret: [u8; 32]) -> Self {
-        let (unclaimed, reviewed, cheats, unready_since, unsaved) = Default::default();
-        Self { exchange: Exchange::new(false, secret), unclaimed, reviewed, cheats, unready_since, unsaved }
+        let (unclaimed, reviewed, cheats, unsaved) = Default::default();
+        Self { exchange: Exchange::new(false, secret), unclaimed, reviewed, cheats, unsaved }
     }
 
     /// Indexes the blocks that have come, and marks the accounts that they bear on.
@@ -110,7 +109,7 @@ impl<D: Disk> Device<D> {
     pub(super) fn serve(&mut self, peer: Peer, mut message: kestrel_light::Message) -> Result<(), Offence> {
         let address = self.neighbours[&peer].key.address();
         match &mut message {
-            kestrel_light::Message::Root(root) => self.take_root(peer, *root),
+            kestrel_light::Message::Root(root) => self.roots.receive(&self.lattice, peer, *root),
             kestrel_light::Message::Hello(hello) if hello.is_light && self.serving.exchange.hello(peer).is_none() => {
                 self.gossip.link_down(peer);
                 self.feed.link_down(peer);
@@ -155,16 +154,15 @@ impl<D: Disk> Device<D> {
             serving.unclaimed.take_if(|(_, indexed)| lattice.len() - *indexed > 1 << 16);
             return;
         }
-        // The root of a checkpoint comes just after it.
-        let is_ready = self.roots.is_ready(lattice);
-        serving.unready_since = serving.unready_since.or(Some(clock.now())).filter(|_| !is_ready);
-        if serving.unready_since.is_some_and(|since| !clock.expired(Timer::RootDelay, since)) {
+        if self.roots.is_busy(lattice) {
             return;
         }
+        let is_ready = self.roots.is_ready(lattice);
         serving.follow(lattice);
         let prover = self.roots.prover(lattice);
         let cheats = (lattice.cheats().len(), lattice.losers());
-        let state = (lattice.last_checkpoint().0, lattice.revisions(), is_ready && is_caught_up);
+        let root = self.roots.proving_root().map_or(0, |root| root.number);
+        let state = (root, lattice.revisions(), is_ready && is_caught_up);
         if (serving.reviewed.0, serving.cheats) != (state, cheats)
             && clock.expired(Timer::WalletReview, serving.reviewed.1)
         {

@@ -25,6 +25,8 @@ struct Line {
     now: Duration,
     /// Whether the ledger's checkpoints and blocks are stuck behind a backlog on the way to the gateway.
     is_downloading: bool,
+    /// Whether the ledger's roots are lost on the way to the gateway.
+    loses_roots: bool,
 }
 
 impl Line {
@@ -51,7 +53,7 @@ impl Line {
             let proof = StoredProof::Signed(key.sign_block(&id(block)));
             devices[LEDGER].admit(|lattice| lattice.insert(&id(block), block, Some(&proof)));
         }
-        let mut line = Self { fixture, devices, now: Duration::ZERO, is_downloading: false };
+        let mut line = Self { fixture, devices, now: Duration::ZERO, is_downloading: false, loses_roots: false };
         line.settle();
         line.link(LEDGER, GATEWAY);
         line.link(GATEWAY, WALLET);
@@ -82,6 +84,10 @@ impl Line {
                 for action in self.devices[from].flush(self.now).unwrap() {
                     let Action::Send(Peer(to), message) = action else { continue };
                     let is_small = matches!(message, Message::Light(_) | Message::Gossip(gossip::Message::Tip { .. }));
+                    let is_root = matches!(message, Message::Light(kestrel_light::Message::Root(_)));
+                    if self.loses_roots && from == LEDGER && is_root {
+                        continue;
+                    }
                     if !self.is_downloading || from != LEDGER || is_small {
                         self.devices[to as usize].receive(Peer(from as u64), &message.encode(), self.now);
                     }
@@ -112,6 +118,29 @@ fn a_payment_is_final_on_the_wallet_while_its_gateway_is_still_downloading() {
     line.settle();
     line.run(1);
     assert_eq!((line.status(&id), line.devices[GATEWAY].lattice().last_checkpoint().0), ((Verdict::Applied, true), 1));
+}
+
+#[test]
+fn a_gateway_that_lacks_its_last_root_starts_a_new_wallet_from_the_root_before() {
+    let mut line = Line::new();
+    line.loses_roots = true;
+    let id = line.pay(1);
+    line.run(1);
+    line.settle();
+    line.run(5);
+    assert_eq!(line.devices[GATEWAY].lattice().last_checkpoint().0, 2);
+
+    let identity = Identity { key: line.fixture.key(2), enrolment: Some(line.fixture.enrolment(2)) };
+    line.devices[WALLET] = Device::open(MemoryDisk::default(), &line.fixture.network, identity, [7; 32]).unwrap();
+    line.devices[WALLET].become_light([8; 32]).unwrap();
+    line.link(GATEWAY, WALLET);
+    line.run(30);
+    assert_eq!((line.devices[WALLET].may_sign(), line.status(&id)), (true, (Verdict::Applied, false)));
+
+    line.loses_roots = false;
+    line.link(LEDGER, GATEWAY);
+    line.run(5);
+    assert_eq!(line.status(&id), (Verdict::Applied, true));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Hash, Lattice, Proof, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Hash, Lattice, LocalBody, Proof, Ref, Verdict};
 
 use crate::{Base, BaseId, Judgement, Prover, Run, RunProof, Start, State, StateRoot};
 
@@ -11,9 +11,10 @@ const WAITING_SHOWN: usize = 64;
 /// A run goes on past an aggregate signature for this many blocks in the hope of a plain one, which is far smaller.
 const FURTHER: usize = 200;
 
-/// A lattice, with its state tree if the ledger's root for its last checkpoint is held.
+/// A lattice, with its state tree at a checkpoint whose root is held.
 ///
-/// Without that it can show only accounts that have nothing anchored, and blocks that have signatures.
+/// It speaks as of that root: blocks that were anchored later are shown like provisional ones, with whatever signatures
+/// are still held. Without a tree it can show only accounts that have nothing anchored, and blocks that have signatures.
 pub struct FullProver<'a, S> {
     lattice: &'a Lattice<S>,
     tree: Option<(&'a State, StateRoot)>,
@@ -22,29 +23,56 @@ pub struct FullProver<'a, S> {
 impl<'a, S: BlockStore> FullProver<'a, S> {
     /// `tree` must be ready, and its root the ledger's.
     pub fn new(lattice: &'a Lattice<S>, tree: Option<(&'a State, StateRoot)>) -> Self {
-        assert!(tree.is_none_or(|(state, root)| state.is_ready(lattice) && root.number == lattice.last_checkpoint().0));
+        assert!(tree.is_none_or(|(state, root)| state.is_ready() && root.number == state.number()));
         Self { lattice, tree }
+    }
+
+    /// How many of an account's blocks are anchored as of the root.
+    pub fn anchored(&self, account: Acct) -> u32 {
+        self.tree.map_or(self.lattice.anchored(account), |(state, _)| state.height(account))
+    }
+
+    fn is_anchored(&self, at: Ref) -> bool {
+        let fields = self.lattice.fields(at);
+        self.lattice.is_anchored(at) && fields.seq < self.anchored(fields.account)
+    }
+
+    /// Whether a block was final by the root. It may wrongly say no of a rejected receive, or a loser after its leaf.
+    fn is_final(&self, at: Ref) -> bool {
+        let (lattice, status) = (self.lattice, self.lattice.status(at));
+        if !status.is_final || self.tree.is_none_or(|(_, root)| root.number == lattice.last_checkpoint().0) {
+            return status.is_final;
+        }
+        let fields = lattice.fields(at);
+        let anchored = self.anchored(fields.account);
+        if status.verdict == Verdict::Lost {
+            return fields.seq < anchored || anchored == lattice.anchored(fields.account);
+        }
+        if let LocalBody::Receive { .. } = fields.body {
+            let has_source = lattice.source(at, &lattice.record(at)).is_some_and(|send| self.is_anchored(send));
+            return fields.seq < anchored && status.verdict == Verdict::Applied && has_source;
+        }
+        fields.seq < anchored
     }
 
     fn start(&self, account: Acct) -> Option<Start> {
         let lattice = self.lattice;
-        if lattice.anchored(account) == 0 {
+        if self.anchored(account) == 0 {
             let head = lattice.id(lattice.winner(account, 0)?);
             return Some(Start { number: 0, head, balance: 0, digest: Hash::default(), waiting: Vec::new() });
         }
         let (state, root) = self.tree?;
         let leaf = state.leaf(lattice, account, &[], 0)?;
-        let sources = lattice.unsettled_receives(account).filter_map(|at| lattice.block(at).source_id());
-        let waiting = sources.take(WAITING_SHOWN).collect();
+        let waiting = state.waiting_sources(account).take(WAITING_SHOWN).collect();
         Some(Start { number: root.number, head: leaf.head, balance: leaf.balance, digest: leaf.digest(), waiting })
     }
 
     /// The first block from `at` on that has a signature, or else an aggregate one, or else is its account's leaf's head.
     fn proved_descendant(&self, at: Ref, most: usize) -> Option<Ref> {
         let lattice = self.lattice;
-        if lattice.is_anchored(at) && lattice.signed(at).is_none() {
+        if self.is_anchored(at) && lattice.signed(at).is_none() {
             let account = lattice.record(at).account;
-            return lattice.winner(account, lattice.anchored(account) - 1).filter(|_| self.tree.is_some());
+            return lattice.winner(account, self.anchored(account) - 1).filter(|_| self.tree.is_some());
         }
         let (mut stack, mut aggregated) = (vec![at], None);
         for looked_at in 0..most {
@@ -93,12 +121,18 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
     fn judge(&self, send: &BlockId) -> Judgement {
         let Some(at) = self.lattice.find(send) else { return Judgement::WAITING };
         let status = self.lattice.status(at);
-        Judgement { verdict: status.verdict, moved: self.lattice.moved(at), is_final: status.is_final }
+        Judgement { verdict: status.verdict, moved: self.lattice.moved(at), is_final: self.is_final(at) }
     }
 
     fn start_before(&self, id: &BlockId) -> Option<Start> {
-        let is_dead = self.judge(id) == Judgement::DEAD;
-        self.start(self.lattice.account(&id.account)?).filter(|start| start.head.seq < id.seq && !is_dead)
+        let start = self.start(self.lattice.account(&id.account)?).filter(|start| start.head.seq < id.seq)?;
+        let status = self.lattice.find(id).map(|at| self.lattice.status(at));
+        let is_dead = status.is_some_and(|status| status.verdict == Verdict::Lost && status.is_final);
+        // A branch that died after the root still follows its leaf.
+        if is_dead && !self.leads_to(&start.head, id) {
+            return None;
+        }
+        Some(start)
     }
 
     fn newest(&self, account: &Address) -> Option<Start> {
@@ -108,10 +142,9 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
     fn listed_at(&self, payee: &Address, send: &BlockId) -> Option<u64> {
         let (lattice, at) = (self.lattice, self.lattice.find(send)?);
         let is_hers = matches!(lattice.block(at).body, kestrel_lattice::Body::Send { to, .. } if to == *payee);
-        let is_unclaimed = lattice.claim(at).is_none_or(|claim| !lattice.is_anchored(claim));
-        let has_leaf = lattice.account(payee).is_some_and(|payee| lattice.anchored(payee) > 0);
-        let is_listed = is_hers && has_leaf && lattice.is_anchored(at) && lattice.moved(at) > 0 && is_unclaimed;
-        self.tree.filter(|_| is_listed).map(|(_, root)| root.number)
+        let (state, root) = self.tree?;
+        let has_leaf = lattice.account(payee).is_some_and(|payee| state.height(payee) > 0);
+        if is_hers && has_leaf && state.is_unclaimed(lattice, at) { Some(root.number) } else { None }
     }
 
     fn rival(&self, id: &BlockId) -> Option<BlockId> {
@@ -139,7 +172,7 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         let blocks: Vec<Block> = lattice.lineage(last).take(length).map(|at| lattice.block(at)).collect();
         let proof = match lattice.proof(last) {
             Some(Proof::Signed(signed)) => Some(RunProof::Signed(signed)),
-            Some(Proof::Aggregated(aggregate)) if !lattice.is_anchored(last) => {
+            Some(Proof::Aggregated(aggregate)) if !self.is_anchored(last) => {
                 let keys = aggregate.heads.iter().map(|head| lattice.key(lattice.account(&head.account)?));
                 let keys = keys.collect::<Option<_>>()?;
                 Some(RunProof::Aggregated(aggregate, keys))

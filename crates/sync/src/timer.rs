@@ -70,8 +70,6 @@ timers! {
     RootAtRest = 1_500,
     /// or at least this often.
     RootToPeer = 30_000,
-    /// A full node whose last checkpoint has no state root yet keeps light wallets waiting for it this long.
-    RootDelay = 1_000,
     /// The ledger signs a state root at most this often, so that a backlog is not slowed by hashing.
     SignRoot = 500,
     /// Blocks that a full node has not confirmed are sent to it again after this long. It may have had no room.

@@ -171,6 +171,15 @@ impl<S: BlockStore> Lattice<S> {
         Some(recent.range(recent.len().checked_sub(usize::try_from(wanted).ok()?)?..).flatten().copied())
     }
 
+    /// The heads that a checkpoint which counts has anchored, in no particular order. It seldom needs a block's hash.
+    pub fn heads_anchored_by(&self, number: u64) -> Vec<Ref> {
+        let (checkpoint, mut heads) = self.store.checkpoint_by_refs(self.checkpoints.counted[number as usize - 1]);
+        heads.extend(checkpoint.heads.iter().filter_map(|head| self.find(head)));
+        // A new ledger key repeats the heads of both sides of an equivocation, and some of those lose.
+        heads.retain(|at| self.is_anchored(*at));
+        heads
+    }
+
     /// The lowest number that the ledger signed twice. No checkpoint from there on starts to count.
     pub fn equivocation(&self) -> Option<u64> {
         self.checkpoints.equivocation

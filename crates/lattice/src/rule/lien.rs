@@ -130,6 +130,12 @@ impl<S: BlockStore> Lattice<S> {
         self.liens.get(&account).map_or(0, |lien| lien.shortfall_of_first(lien.count_before(seq)))
     }
 
+    /// What the lien kept from settled balances in the checkpoints after `from`, up to and including `to`.
+    pub fn withheld_between(&self, from: u64, to: u64) -> impl Iterator<Item = (Acct, u64)> {
+        let later = self.withheld.range((from + 1, Acct(0))..);
+        later.take_while(move |((number, _), _)| *number <= to).map(|((_, account), cents)| (*account, *cents))
+    }
+
     /// Notes a send that has just been anchored short, and takes what it forfeits of the provisional money before it.
     pub(super) fn add_short_send(&mut self, account: Acct, seq: u32, shortfall: u64) {
         let mut lien = self.liens.remove(&account).unwrap_or_else(|| {

@@ -1,0 +1,191 @@
+//! The three lists of every leaf: unclaimed sends, waiting receives and rejected blocks.
+//!
+//! Which list a block is in depends on the tree's own heights. What an item says is final by the time that it is
+//! listed, so a list keeps only the block's number, and the item is read from the lattice again for each proof.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Ref, Verdict};
+
+use super::heights::Heights;
+use super::source;
+use crate::merkle::{Item, MerkleMap, MerkleProof};
+use crate::{Leaf, Rejected, Unclaimed, Waiting};
+
+#[derive(Default)]
+pub(super) struct Lists {
+    unclaimed: List,
+    waiting: List,
+    rejected: List,
+    /// The receives that wait, each after the place that it waits for.
+    waiting_for: BTreeSet<(Address, u32, Ref)>,
+    /// For each item in `waiting`, the sequence number of its receive. Only the first receive of an id brings money.
+    first_receives: BTreeMap<(Acct, BlockId), u32>,
+}
+
+/// One kind of list, for each account that has anything in it.
+#[derive(Default)]
+struct List(BTreeMap<Acct, MerkleMap<Ref>>);
+
+impl Lists {
+    /// Puts a block that `heights` includes in the lists that it belongs in, and takes it and its source out of the
+    /// others. Returns the accounts whose leaves may have changed.
+    pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref) -> Vec<Acct> {
+        let fields = lattice.fields(at);
+        match fields.body {
+            LocalBody::Open | LocalBody::Mint { .. } => Vec::new(),
+            LocalBody::Send { to, .. } => self.update_send(lattice, heights, at, to),
+            LocalBody::Receive { .. } => {
+                self.update_receive(lattice, heights, at);
+                vec![fields.account]
+            }
+        }
+    }
+
+    fn update_send(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref, to: Acct) -> Vec<Acct> {
+        let mut changed = Vec::new();
+        if is_unclaimed(lattice, heights, at) {
+            self.unclaimed.insert(to, &unclaimed(lattice, at), at);
+            changed.push(to);
+        }
+        if lattice.status(at).verdict != Verdict::Applied {
+            let payer = lattice.fields(at).account;
+            self.rejected.insert(payer, &rejected(lattice, at), at);
+            changed.push(payer);
+        }
+        changed
+    }
+
+    fn update_receive(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref) {
+        let fields = lattice.fields(at);
+        let (account, is_applied) = (fields.account, lattice.status(at).verdict == Verdict::Applied);
+        let has_items = self.unclaimed.0.contains_key(&account) || self.waiting.0.contains_key(&account);
+        // Nearly every receive ends here, which spares computing its source's hash.
+        if is_applied && !has_items && source(lattice, at).is_some_and(|send| heights.includes(lattice, send)) {
+            return;
+        }
+        let source = source_id(lattice, at);
+        self.unclaimed.remove(account, &Leaf::key_of_send(&source));
+        if lattice.account(&source.account).is_none_or(|payer| heights.get(payer) <= source.seq) {
+            self.waiting_for.insert((source.account, source.seq, at));
+            let first = self.first_receives.entry((account, source)).or_insert(fields.seq);
+            if fields.seq <= *first {
+                *first = fields.seq;
+                self.waiting.insert(account, &waiting(lattice, at), at);
+            }
+            return;
+        }
+        self.first_receives.remove(&(account, source));
+        self.waiting.remove(account, &Leaf::key_of_send(&source));
+        if !is_applied {
+            self.rejected.insert(account, &rejected(lattice, at), at);
+        }
+    }
+
+    /// The receives that wait for one of the first `height` places of this payer. The caller must update each.
+    pub fn take_receives_waiting_for(&mut self, payer: Address, height: u32) -> impl Iterator<Item = Ref> {
+        self.waiting_for.extract_if((payer, 0, Ref(0))..(payer, height, Ref(0)), |_| true).map(|(.., receive)| receive)
+    }
+
+    pub fn rehash(&mut self, account: Acct) {
+        for list in [&mut self.unclaimed, &mut self.waiting, &mut self.rejected] {
+            if let Some(items) = list.0.get_mut(&account) {
+                items.root();
+            }
+        }
+    }
+
+    pub fn waiting_sources(&self, account: Acct) -> impl Iterator<Item = BlockId> {
+        let lowest = BlockId { account: Address(Default::default()), seq: 0, hash: Hash::default() };
+        let from_account = self.first_receives.range((account, lowest)..).map(|(key, _)| *key);
+        from_account.take_while(move |(payee, _)| *payee == account).map(|(_, source)| source)
+    }
+
+    pub fn prove_unclaimed(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        account: Acct,
+        sends: &[BlockId],
+        more: usize,
+    ) -> MerkleProof<Unclaimed> {
+        self.unclaimed.prove(account, sends.iter().map(Leaf::key_of_send), more, |at| unclaimed(lattice, at))
+    }
+
+    pub fn prove_waiting(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        account: Acct,
+        sends: &[BlockId],
+        more: usize,
+    ) -> MerkleProof<Waiting> {
+        self.waiting.prove(account, sends.iter().map(Leaf::key_of_send), more, |at| waiting(lattice, at))
+    }
+
+    pub fn prove_rejected(
+        &self,
+        lattice: &Lattice<impl BlockStore>,
+        account: Acct,
+        places: impl Iterator<Item = u32>,
+        more: usize,
+    ) -> MerkleProof<Rejected> {
+        self.rejected.prove(account, places.map(Leaf::key_of_place), more, |at| rejected(lattice, at))
+    }
+}
+
+/// Whether a send that `heights` includes has moved money, and has no claim that it includes.
+pub(super) fn is_unclaimed(lattice: &Lattice<impl BlockStore>, heights: &Heights, send: Ref) -> bool {
+    lattice.moved(send) > 0 && lattice.claim(send).is_none_or(|claim| !heights.includes(lattice, claim))
+}
+
+fn source_id(lattice: &Lattice<impl BlockStore>, receive: Ref) -> BlockId {
+    lattice.block(receive).source_id().expect("a receive has a source")
+}
+
+fn waiting(lattice: &Lattice<impl BlockStore>, at: Ref) -> Waiting {
+    let fields = lattice.fields(at);
+    Waiting { source: source_id(lattice, at), shortfall_before: lattice.shortfall_before(fields.account, fields.seq) }
+}
+
+fn unclaimed(lattice: &Lattice<impl BlockStore>, at: Ref) -> Unclaimed {
+    let LocalBody::Send { amount, minute, .. } = lattice.record(at).body else { unreachable!("only sends are listed") };
+    Unclaimed { send: lattice.id(at), amount, minute, moved: lattice.moved(at) }
+}
+
+fn rejected(lattice: &Lattice<impl BlockStore>, at: Ref) -> Rejected {
+    let record = lattice.record(at);
+    let send = if let LocalBody::Send { .. } = record.body { Some(at) } else { lattice.source(at, &record) };
+    let (verdict, moved) = match send.filter(|send| lattice.is_anchored(*send)).map(|it| (it, lattice.record(it).body))
+    {
+        Some((send, LocalBody::Send { .. })) => (lattice.status(send).verdict, lattice.moved(send)),
+        Some(_) => (Verdict::BadSource, 0),
+        None => (Verdict::Lost, 0),
+    };
+    Rejected { seq: record.seq, hash: record.hash, verdict, moved }
+}
+
+impl List {
+    fn insert(&mut self, account: Acct, item: &impl Item, at: Ref) {
+        self.0.entry(account).or_default().insert(item, at);
+    }
+
+    fn remove(&mut self, account: Acct, key: &Hash) {
+        if let Some(list) = self.0.get_mut(&account) {
+            list.remove(key);
+            if list.is_empty() {
+                self.0.remove(&account);
+            }
+        }
+    }
+
+    /// Shows whether an account's list has each of `keys`, and shows up to `more` other items.
+    fn prove<T>(
+        &self,
+        account: Acct,
+        keys: impl Iterator<Item = Hash>,
+        more: usize,
+        item: impl Fn(Ref) -> T,
+    ) -> MerkleProof<T> {
+        let Some(list) = self.0.get(&account) else { return MerkleProof::Empty };
+        list.prove(keys.chain(list.keys().take(more)).collect(), item)
+    }
+}
