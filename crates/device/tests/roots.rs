@@ -104,6 +104,21 @@ fn it_proves_at_its_newest_root_however_many_checkpoints_follow_and_after_a_powe
 }
 
 #[test]
+fn a_recent_root_ends_the_scan_for_an_old_one() {
+    let mut node = Node::new();
+    // One slice of work scans fewer checkpoints than this.
+    (0..70_000).for_each(|_| node.town.anchor());
+    node.receive(node.last_root());
+    (0..100).for_each(|_| node.town.anchor());
+    node.roots.update(&node.town.lattice, &Clock::default(), None);
+    assert!(node.roots.is_busy(&node.town.lattice));
+    let recent = node.count();
+    node.receive(recent);
+    node.roots.update(&node.town.lattice, &Clock::default(), None);
+    assert_eq!(node.roots.proving_root(), Some(recent));
+}
+
+#[test]
 fn a_flood_of_roots_that_are_ahead_does_not_displace_the_one_in_use() {
     let mut node = Node::new();
     node.receive(node.last_root());

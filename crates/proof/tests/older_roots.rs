@@ -218,7 +218,10 @@ impl World {
             let (judged, due) = (prover.judge(id), earlier_prover.judge(id));
             (judged.verdict, judged.moved) == (due.verdict, due.moved)
         };
-        let is_undisturbed = self.blocks.iter().all(|(id, ..)| agrees(id));
+        // And a source that is itself a rejected receive is not known to be final, so its proof has more blocks.
+        let mut sources = self.blocks.iter().filter_map(|(_, block, _)| prover.block(&block.source_id()?));
+        let is_undisturbed =
+            self.blocks.iter().all(|(id, ..)| agrees(id)) && sources.all(|source| source.source_id().is_none());
         assert!(is_undisturbed || !self.is_honest);
         for (id, block, _) in self.blocks[..self.delivered].iter().rev().step_by(3).take(6) {
             let Body::Send { to, .. } = block.body else { continue };

@@ -140,6 +140,15 @@ impl<F: File> Roots<F> {
     /// once it is there. A ledger that may sign passes its key: it then also signs roots for its last checkpoint.
     pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, clock: &Clock, ledger_key: Option<&SecretKey>) {
         self.follow_new_ledger_key(lattice);
+        // A scan of the whole history can take minutes. A root of a recent checkpoint needs none.
+        if let Some(state) = &self.state
+            && state.is_scanning()
+            && let Some(number) = self.next_checkpoint(lattice, clock, ledger_key)
+            && number > state.number()
+            && lattice.anchored_since(number).is_some()
+        {
+            self.state = None;
+        }
         if self.state.as_ref().is_none_or(State::is_ready) {
             let Some(number) = self.next_checkpoint(lattice, clock, ledger_key) else { return };
             match &mut self.state {

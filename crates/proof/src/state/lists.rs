@@ -29,41 +29,43 @@ struct List(BTreeMap<Acct, MerkleMap<Ref>>);
 
 impl Lists {
     /// Puts a block that `heights` includes in the lists that it belongs in, and takes it and its source out of the
-    /// others. Returns the accounts whose leaves may have changed.
-    pub fn update(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref) -> Vec<Acct> {
+    /// others. Adds to `changed` the accounts whose leaves that may change.
+    pub fn update(
+        &mut self,
+        lattice: &Lattice<impl BlockStore>,
+        heights: &Heights,
+        at: Ref,
+        changed: &mut BTreeSet<Acct>,
+    ) {
         let fields = lattice.fields(at);
+        let (account, is_applied) = (fields.account, lattice.status(at).verdict == Verdict::Applied);
         match fields.body {
-            LocalBody::Open | LocalBody::Mint { .. } => Vec::new(),
-            LocalBody::Send { to, .. } => self.update_send(lattice, heights, at, to),
+            LocalBody::Open | LocalBody::Mint { .. } => {}
+            LocalBody::Send { to, .. } => {
+                if is_unclaimed(lattice, heights, at) {
+                    self.unclaimed.insert(to, &unclaimed(lattice, at), at);
+                    changed.insert(to);
+                }
+                if !is_applied {
+                    self.rejected.insert(account, &rejected(lattice, at), at);
+                    changed.insert(account);
+                }
+            }
             LocalBody::Receive { .. } => {
+                let has_items = self.unclaimed.0.contains_key(&account) || self.waiting.0.contains_key(&account);
+                // Nearly every receive ends here, which spares computing its source's hash.
+                if is_applied && !has_items && source(lattice, at).is_some_and(|send| heights.includes(lattice, send)) {
+                    return;
+                }
                 self.update_receive(lattice, heights, at);
-                vec![fields.account]
+                changed.insert(account);
             }
         }
-    }
-
-    fn update_send(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref, to: Acct) -> Vec<Acct> {
-        let mut changed = Vec::new();
-        if is_unclaimed(lattice, heights, at) {
-            self.unclaimed.insert(to, &unclaimed(lattice, at), at);
-            changed.push(to);
-        }
-        if lattice.status(at).verdict != Verdict::Applied {
-            let payer = lattice.fields(at).account;
-            self.rejected.insert(payer, &rejected(lattice, at), at);
-            changed.push(payer);
-        }
-        changed
     }
 
     fn update_receive(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref) {
         let fields = lattice.fields(at);
         let (account, is_applied) = (fields.account, lattice.status(at).verdict == Verdict::Applied);
-        let has_items = self.unclaimed.0.contains_key(&account) || self.waiting.0.contains_key(&account);
-        // Nearly every receive ends here, which spares computing its source's hash.
-        if is_applied && !has_items && source(lattice, at).is_some_and(|send| heights.includes(lattice, send)) {
-            return;
-        }
         let source = source_id(lattice, at);
         self.unclaimed.remove(account, &Leaf::key_of_send(&source));
         if lattice.account(&source.account).is_none_or(|payer| heights.get(payer) <= source.seq) {

@@ -87,13 +87,25 @@ impl State {
 
     /// Whether it has arrived there.
     pub fn is_ready(&self) -> bool {
-        self.scanned == self.number && self.unread.is_empty() && self.unlisted.is_empty() && self.changed.is_empty()
+        !self.is_scanning() && self.unread.is_empty() && self.unlisted.is_empty() && self.changed.is_empty()
+    }
+
+    /// Whether it still has checkpoints to read. After [`State::at`], those may be the whole history.
+    pub fn is_scanning(&self) -> bool {
+        self.scanned < self.number
     }
 
     /// Sets a tree that is ready on its way to a later checkpoint that counts.
     pub fn advance_to(&mut self, lattice: &Lattice<impl BlockStore>, number: u64) {
         assert!(self.is_ready() && (self.number..=lattice.last_checkpoint().0).contains(&number));
         self.balances.withhold(lattice, self.number, number);
+        // After many blocks, comparing every account's height is quicker than scanning the checkpoints.
+        let is_long_way = lattice.anchored_since(self.number).is_none();
+        if is_long_way && number == lattice.last_checkpoint().0 && !lattice.is_switching() {
+            let accounts = (0..lattice.store().addresses()).map(Acct);
+            self.unread = accounts.filter(|account| lattice.anchored(*account) > self.height(*account)).collect();
+            (self.heights, self.scanned) = (Heights::anchored(lattice), number);
+        }
         self.number = number;
     }
 
@@ -119,7 +131,7 @@ impl State {
 
     /// Does the next piece of work, and returns its cost. Each kind needs all of the kinds before it to be done.
     fn step(&mut self, lattice: &Lattice<impl BlockStore>, budget: usize) -> usize {
-        if self.scanned < self.number {
+        if self.is_scanning() {
             return self.scan_checkpoint(lattice);
         }
         if let Some(account) = self.unread.pop_first() {
@@ -181,7 +193,7 @@ impl State {
 
     fn list(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref) {
         if self.heights.includes(lattice, at) {
-            self.changed.extend(self.lists.update(lattice, &self.heights, at));
+            self.lists.update(lattice, &self.heights, at, &mut self.changed);
         }
     }
 }
