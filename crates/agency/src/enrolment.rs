@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use kestrel_lattice::{Certificate, Enrolment, PublicKey};
+use kestrel_lattice::{Certificate, Enrolment, NodeCertificate, PublicKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,11 +18,15 @@ pub enum EnrolmentText {
     Voucher(Box<Enrolment>),
     /// The agency's answer to a kiosk.
     Certificate(Certificate),
+    /// The agency's answer to a full node.
+    NodeCertificate(NodeCertificate),
 }
 
 /// Text that is no [`EnrolmentText`], or whose checksum fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("that is not a whole kestrel-key, kestrel-voucher or kestrel-certificate: copy all of it again")]
+#[error(
+    "that is not a whole kestrel-key, kestrel-voucher, kestrel-certificate or kestrel-node-certificate: copy all of it again"
+)]
 pub struct BadEnrolmentText;
 
 impl fmt::Display for EnrolmentText {
@@ -31,6 +35,7 @@ impl fmt::Display for EnrolmentText {
             Self::Key(key) => write!(f, "kestrel-key:{}", encode(key)),
             Self::Voucher(voucher) => write!(f, "kestrel-voucher:{}", encode(voucher)),
             Self::Certificate(certificate) => write!(f, "kestrel-certificate:{}", encode(certificate)),
+            Self::NodeCertificate(certificate) => write!(f, "kestrel-node-certificate:{}", encode(certificate)),
         }
     }
 }
@@ -45,6 +50,7 @@ impl FromStr for EnrolmentText {
             Some(("kestrel-key", rest)) => decode(rest).filter(PublicKey::is_sound).map(Self::Key),
             Some(("kestrel-voucher", rest)) => decode(rest).map(Self::Voucher),
             Some(("kestrel-certificate", rest)) => decode(rest).map(Self::Certificate),
+            Some(("kestrel-node-certificate", rest)) => decode(rest).map(Self::NodeCertificate),
             _ => None,
         };
         read.ok_or(BadEnrolmentText)

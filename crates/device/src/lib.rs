@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{Block, BlockId, Lattice, Network, PublicKey};
+use kestrel_lattice::{Block, BlockId, Lattice, Network, NodeCertificate, PublicKey};
 use kestrel_store::{Disk, Log, WalletLog};
 use kestrel_sync::feed::{self, Feed};
 use kestrel_sync::gossip::{self, Gossip};
@@ -53,6 +53,7 @@ pub enum Action {
 /// One node's state. Times are measured from its start.
 pub struct Device<D: Disk> {
     identity: Identity,
+    certificate: Option<NodeCertificate>,
     lattice: Lattice<Log<D::File>>,
     /// The ledger has none.
     owner: Option<Owner<D>>,
@@ -159,6 +160,7 @@ impl<D: Disk> Device<D> {
             light: None,
             alarm: handover::Alarm::new(&lattice),
             identity,
+            certificate: None,
             lattice,
             owner,
             neighbours: BTreeMap::new(),
@@ -179,6 +181,11 @@ impl<D: Disk> Device<D> {
             ledger,
             disk,
         })
+    }
+
+    /// Makes it a certified node. The caller has checked that the agency signed this for the device's key.
+    pub fn certify(&mut self, certificate: NodeCertificate) {
+        self.certificate = Some(certificate);
     }
 
     /// A link has come up to a device that proved it holds `key`.

@@ -23,6 +23,7 @@ pub(super) struct Light<F> {
     has_signed: bool,
     /// The owner's revision when her history was last made durable for her page.
     kept_revision: Option<u64>,
+    seed: [u8; 32],
 }
 
 impl<D: Disk> Device<D> {
@@ -30,14 +31,33 @@ impl<D: Disk> Device<D> {
     pub fn become_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
         self.hang_up_all();
         self.owner.take().expect("only a wallet can be a light one").wallet_log.sync()?;
+        self.open_light(seed)?;
+        self.sessions.become_carrier();
+        Ok(())
+    }
+
+    /// Records durably that this key has never signed, so a light wallet need not treat its empty disk as a lost one.
+    /// Call it before any link comes up, and at most once in the key's life.
+    pub fn declare_new_key(&mut self) -> io::Result<()> {
+        let Some(light) = &mut self.light else { return Ok(()) };
+        light.unwritten.extend(light.wallet.take_records());
+        light.unwritten.push(Record::Restored);
+        light.log.append(&light.unwritten)?;
+        light.log.sync()?;
+        // The wallet reads that record only when it opens its log.
+        let seed = light.seed;
+        self.open_light(seed).map_err(io::Error::other)
+    }
+
+    fn open_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
         let (address, enrolment) = (self.identity.address(), self.identity.enrolment.clone().expect("it has an owner"));
         let (wallet_log, entries) = WalletLog::open(&mut self.disk, &address)?;
         let (log, records) = RecordLog::open(&mut self.disk, format!("light-{address}.log"))?;
         let wallet =
             LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
-        self.sessions.become_carrier();
         let (unwritten, kept) = Default::default();
-        self.light = Some(Light { wallet, log, wallet_log, unwritten, kept, has_signed: false, kept_revision: None });
+        self.light =
+            Some(Light { wallet, log, wallet_log, unwritten, kept, has_signed: false, kept_revision: None, seed });
         Ok(())
     }
 

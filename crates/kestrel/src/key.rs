@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_agency::enrolment::EnrolmentText;
-use kestrel_lattice::SecretKey;
+use kestrel_lattice::{Enrolment, Network, NodeCertificate, SecretKey};
 use kestrel_node::files::{self, KeyFile};
+use kestrel_node::{api, unused_key};
 use kestrel_wallet::{Identity, keystore};
 
 use crate::spinner::busy;
@@ -28,9 +29,9 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
-    /// Take a kiosk's voucher, or the agency's certificate, into a key file
+    /// Take a kiosk's voucher, or either of the agency's certificates, into a key file
     Accept {
-        /// What `kestrel enrol` or `kestrel certify` printed, or a file that holds it
+        /// What `kestrel enrol`, `kestrel certify` or `kestrel certify-node` printed, or a file that holds it
         #[arg(value_name = "VOUCHER", value_parser = enrolment_text)]
         answer: EnrolmentText,
         #[command(flatten)]
@@ -86,6 +87,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::New(new) => {
             new.check_is_free()?;
             new.write(&Identity { key: SecretKey::from_seed(rand::random()), enrolment: None })?;
+            unused_key::mark(&new.file.key)?;
             eprintln!("Write down its recovery phrase: kestrel key phrase --key {}", new.file.key.display());
         }
         Command::Address { key } => println!("{}", KeyFile::read(&key)?.public.address()),
@@ -98,9 +100,18 @@ pub fn run(command: Command) -> Result<()> {
 }
 
 impl Args {
+    pub fn path(&self) -> &Path {
+        &self.key
+    }
+
     /// Reads the key, asking for its passphrase if it has one.
     pub fn open(&self) -> Result<Identity> {
-        let (file, name) = (KeyFile::read(&self.key)?, self.key.display());
+        self.unlock(&KeyFile::read(&self.key)?)
+    }
+
+    /// The same, once the file has been read.
+    pub fn unlock(&self, file: &KeyFile) -> Result<Identity> {
+        let name = self.key.display();
         if !file.is_locked() {
             return file.open("").with_context(|| format!("{name} is damaged: restore it from its recovery phrase"));
         }
@@ -151,17 +162,47 @@ pub fn new_passphrase(file: Option<&Path>, lock: bool) -> Result<Option<String>>
 
 fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
-    let (enrolment, role) = match answer {
-        EnrolmentText::Voucher(enrolment) => (*enrolment, "enrolled"),
-        EnrolmentText::Certificate(it) => (network.enrol(&args.open()?.key, Some(it), file.public), "a registrar"),
+    let role = match answer {
+        EnrolmentText::Voucher(enrolment) => {
+            set_enrolment(&mut file, &network, *enrolment)?;
+            "enrolled"
+        }
+        EnrolmentText::Certificate(certificate) => {
+            let enrolment = network.enrol(&args.unlock(&file)?.key, Some(certificate), file.public);
+            set_enrolment(&mut file, &network, enrolment)?;
+            "a registrar"
+        }
+        EnrolmentText::NodeCertificate(certificate) => {
+            set_node_certificate(&mut file, &network, certificate)?;
+            "a certified node from its next start"
+        }
         EnrolmentText::Key(_) => {
             bail!("that is a public key: give it to `kestrel enrol` at a kiosk, and accept the answer")
         }
     };
+    // The marker names the file that is about to be replaced.
+    let is_unused = unused_key::take(&args.key)?;
+    file.write(&args.key)?;
+    if is_unused {
+        unused_key::mark(&args.key)?;
+    }
+    println!("{} is {role}.", file.public.address());
+    Ok(())
+}
+
+fn set_enrolment(file: &mut KeyFile, network: &Network, enrolment: Enrolment) -> Result<()> {
     ensure!(enrolment.key == file.public && network.enrols(&enrolment), "that is for another key, or another network");
     file.enrolment = Some(enrolment);
-    file.write(&args.key)?;
-    println!("{} is {role}.", file.public.address());
+    Ok(())
+}
+
+fn set_node_certificate(file: &mut KeyFile, network: &Network, certificate: NodeCertificate) -> Result<()> {
+    ensure!(certificate.is_signed_for(network, &file.public.address()), "that is for another key, or another network");
+    ensure!(
+        api::minute() < certificate.expires,
+        "by this machine's clock that has expired: ask the agency for a new one"
+    );
+    file.node_certificate = Some(certificate);
     Ok(())
 }
 

@@ -4,7 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use kestrel_node::{Node, Options, files};
+use kestrel_node::files::{self, KeyFile};
+use kestrel_node::{Node, Options};
 use kestrel_sync::Config;
 
 use crate::{client, key, memory};
@@ -63,6 +64,12 @@ pub fn run(Args { device, peer, ledger, discover, light }: Args) -> Result<()> {
     );
 
     let node = Node::start(&config)?;
+    if is_gateway && config.certificate.is_none() {
+        tracing::warn!(
+            "this gateway is not certified, so light wallets will not rely on it: give what `kestrel key public` prints \
+             to the agency for `kestrel certify-node`, install the answer with `kestrel key accept`, and restart"
+        );
+    }
     let mut site = kestrel_web::wallet::site(node.handle(), &config.data, config.identity.address());
     if has_console {
         site = site.merge(kestrel_web::console::site(node.handle(), &config));
@@ -76,9 +83,12 @@ impl DeviceArgs {
     pub fn config(self, dial: Vec<String>) -> Result<Options> {
         let Self { network, key, data, listen, api, segment_blocks, pretend_version } = self;
         let sizes = segment_blocks.map_or(Config::DEFAULT, |blocks| Config::DEFAULT.with_segments_of(blocks));
+        let (network, key_file) = (files::read_network(&network)?, KeyFile::read(key.path())?);
         Ok(Options {
-            network: files::read_network(&network)?,
-            identity: key.open()?,
+            network,
+            identity: key.unlock(&key_file)?,
+            key_file: Some(key.path().into()),
+            certificate: key_file.node_certificate,
             data,
             listen,
             api,

@@ -130,7 +130,7 @@ fn grants_are_paid_once_whatever_is_killed_or_lost() {
         "trace.csv",
         &(1..=20).fold(TRACE_HEADER.into(), |rows: String, n| rows + &format!("0,all,0,{n},1,1\n")),
     );
-    machine.run("kestrel forge trace.csv net --keys 0");
+    machine.run("kestrel forge trace.csv net --keys 0 --certify 0");
     let accounts = machine.read("net/accounts.csv");
     let payees: Vec<&str> = accounts.lines().skip(2).map(|row| row.split_once(',').unwrap().1).collect();
     let rows: Vec<String> = (0..ROWS).map(|n| format!("{},{},{n}\n", payees[n % 20], 100 + n)).collect();
@@ -181,7 +181,7 @@ fn a_double_spend_is_exported_audited_and_made_good_once() {
     let mut machine = Machine::new();
     let sides = "0,all,0,1,900,1\n1,west,1,2,900,1\n1,east,1,3,900,1\n2,east,3,4,600,1\n";
     machine.write("trace.csv", &format!("{TRACE_HEADER}{sides}"));
-    machine.run("kestrel forge trace.csv net --keys 0,2,3");
+    machine.run("kestrel forge trace.csv net --keys 0,2,3 --certify 0,2,3");
     machine.start(LEDGER);
     machine.start(AGENCY);
     for (key, side) in [(2, "west"), (3, "east")] {
@@ -227,7 +227,7 @@ fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
         "trace.csv",
         &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,s2,1,2,900,1\n1,s3,1,3,900,1\n1,s4,1,4,900,1\n"),
     );
-    machine.run("kestrel forge trace.csv net --keys 0,1,2,3,4");
+    machine.run("kestrel forge trace.csv net --keys 0,1,2,3,4 --certify 0,1,2,3,4");
     machine.start(LEDGER);
     machine.start(AGENCY);
     machine.run("kestrel mint 5000 --name losses --data net/all");

@@ -41,7 +41,12 @@ impl Valleys {
             format!("{number},a,{payer},{payee},{},0\n", rand::random_range(1..1u64 << 43))
         }));
         fs::write(valleys.root.path().join("trace.csv"), trace).unwrap();
-        assert!(kestrel(valleys.root.path(), "forge trace.csv net --keys 1,2,3,4").status().unwrap().success());
+        assert!(
+            kestrel(valleys.root.path(), "forge trace.csv net --keys 1,2,3,4 --certify 1,2,3,4")
+                .status()
+                .unwrap()
+                .success()
+        );
         valleys
     }
 

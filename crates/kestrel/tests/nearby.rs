@@ -47,7 +47,9 @@ fn inside() {
     assert_eq!(sh("ip -o link show up"), "", "this is no fresh namespace");
     sh("ip link add lan type bridge mcast_snooping 0 && ip link set lan up");
     std::fs::write("trace.csv", format!("{TRACE_HEADER}0,all,0,1,5000,1\n")).unwrap();
-    sh(&format!("{BINARY} forge trace.csv ours --keys 1,2,3,4,5 && {BINARY} forge trace.csv theirs --keys 1"));
+    sh(&format!(
+        "{BINARY} forge trace.csv ours --keys 1,2,3,4,5 --certify 1,2,3,4,5 && {BINARY} forge trace.csv theirs --keys 1"
+    ));
 
     let mut phones = [1, 2, 3, 4].map(|number| Host::new(number, "ours", number, true));
     let (shy, stranger) = (Host::new(5, "ours", 5, false), Host::new(6, "theirs", 1, true));

@@ -21,8 +21,12 @@ impl NodeCertificate {
 
     /// Whether the agency signed it for this node, and it had not expired at `minute`.
     pub fn certifies(&self, network: &Network, node: &Address, minute: u32) -> bool {
-        let subject = subject(network, node, self.expires);
-        minute < self.expires && network.agency().signed(Domain::NodeCertificate, &subject, &self.signature)
+        minute < self.expires && self.is_signed_for(network, node)
+    }
+
+    /// Whether the agency signed it for this node, though it may have expired.
+    pub fn is_signed_for(&self, network: &Network, node: &Address) -> bool {
+        network.agency().signed(Domain::NodeCertificate, &subject(network, node, self.expires), &self.signature)
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use kestrel_lattice::{Enrolment, Network, PublicKey, SecretKey};
+use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ pub struct KeyFile {
     /// Its voucher, once it has one.
     #[serde(with = "in_hex")]
     pub enrolment: Option<Enrolment>,
+    /// The agency's certificate, if a full node that runs with this key is a certified node.
+    #[serde(with = "in_hex", default, skip_serializing_if = "Option::is_none")]
+    pub node_certificate: Option<NodeCertificate>,
     #[serde(with = "in_hex")]
     secret: Secret,
 }
@@ -49,6 +52,7 @@ impl KeyFile {
             address: identity.address().to_string(),
             public: identity.key.public(),
             enrolment: identity.enrolment.clone(),
+            node_certificate: None,
             secret: Secret::keep(&identity.key, passphrase, rand::random()),
         }
     }
@@ -132,10 +136,15 @@ pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
     file.write_all(bytes)?;
     file.sync_data()?;
     fs::rename(draft, path)?;
+    sync_parent(path)
+}
+
+/// Makes it durable that this file was created, renamed or removed.
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     fs::File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()
 }
 
-fn at<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> Result<T, BadFile> {
+pub(crate) fn at<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> Result<T, BadFile> {
     work().map_err(|cause| BadFile { path: path.into(), cause })
 }
 

@@ -6,6 +6,7 @@
 pub mod api;
 pub mod files;
 mod shell;
+pub mod unused_key;
 
 pub use kestrel_device::{
     Action, Device, Evidence, Lane, Message, ROOTS_FILE, SettlementReport, SettlementState, Uplink,

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use kestrel_lattice::{Address, Network, PublicKey};
+use kestrel_lattice::{Address, Network, NodeCertificate, PublicKey};
 use kestrel_link::Gate;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_wallet::{Credential, Identity};
@@ -65,27 +65,38 @@ impl Gate for Member {
 }
 
 impl Cluster {
-    /// Forges the network.
+    /// Forges the network. Every node that runs as a full node is certified.
     pub fn new(binary: &Path) -> Self {
+        Self::with_certified(binary, &Vec::from_iter(1..=KEYS))
+    }
+
+    /// Forges a network in which only these nodes are certified.
+    pub fn with_certified(binary: &Path, certified: &[usize]) -> Self {
         let (folder, binary) = (tempfile::tempdir().unwrap(), binary.canonicalize().unwrap());
         let grants: String = (1..PEOPLE).map(|payee| format!("0,all,0,{payee},{GRANT},1\n")).collect();
         fs::write(folder.path().join("trace.csv"), format!("time,side,payer,payee,amount,received\n{grants}")).unwrap();
         let keys = (1..=KEYS).map(|key| key.to_string()).collect::<Vec<_>>().join(",");
-        let forge =
-            Command::new(&binary).current_dir(&folder).args(["forge", "trace.csv", "net", "--keys", &keys]).output();
-        assert!(forge.unwrap().status.success());
+        let mut forge = Command::new(&binary);
+        forge.current_dir(&folder).args(["forge", "trace.csv", "net", "--keys", &keys]);
+        forge.args(certified.iter().map(|node| format!("--certify={node}")));
+        assert!(forge.output().unwrap().status.success());
         let accounts = fs::read_to_string(folder.path().join("net/accounts.csv")).unwrap();
         let addresses = accounts.lines().skip(1).map(|row| row.split_once(',').unwrap().1.parse().unwrap()).collect();
         let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random_range(1..255));
         Self { binary, folder, host, addresses }
     }
 
-    /// What a node needs to make links.
+    /// What a node needs to make links. It has no certificate in it, so an attacker who has only this is uncertified.
     pub fn member(&self, account: usize) -> Member {
         let name = if account == 0 { "ledger".into() } else { account.to_string() };
         let net = self.folder();
         let identity = KeyFile::read(&net.join(format!("keys/{name}.key"))).unwrap().open("").unwrap();
         Member { network: files::read_network(&net.join("network.json")).unwrap(), identity }
+    }
+
+    /// The certificate in this account's key file, for an attacker who has stolen that or replays it.
+    pub fn certificate(&self, account: usize) -> Option<NodeCertificate> {
+        KeyFile::read(&self.folder().join(format!("keys/{account}.key"))).unwrap().node_certificate
     }
 
     /// Runs `kestrel` in the network's folder, and returns what it printed. Panics if it fails.

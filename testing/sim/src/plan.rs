@@ -41,6 +41,8 @@ pub struct Node {
     pub role: Role,
     /// Whether it runs as a light wallet.
     pub light: bool,
+    /// Whether the agency has certified it, so that light wallets rely on it.
+    pub certified: bool,
     /// Its account's number in the forged trace. The ledger has none.
     pub account: Option<usize>,
     /// Counted from 1. The ledger is in none.
@@ -113,6 +115,7 @@ impl Plan {
         ensure!(phones >= 2, "a mesh needs at least 2 phones");
         let full_nodes = topology.full_nodes.unwrap_or(phones);
         ensure!(full_nodes <= phones, "there are more full nodes than phones");
+        ensure!(topology.uncertified <= full_nodes, "there are more uncertified phones than full nodes");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
         let each = topology.villages.unwrap_or((phones / valleys / PHONES_A_VILLAGE).max(1));
         ensure!(each >= 1 && phones >= valleys * each, "there are too few phones for every village to have one");
@@ -126,6 +129,7 @@ impl Plan {
             name: "ledger".into(),
             role: Role::Ledger,
             light: false,
+            certified: false,
             account: None,
             valley: None,
             village: None,
@@ -233,7 +237,19 @@ impl Plan {
             gateways.into_iter().for_each(|gateway| plan.join(gateway, plan.nodes.len() - 1, links.uplink));
         }
         plan.accounts += topology.idle_accounts;
+        plan.certify(topology);
         Ok(plan)
+    }
+
+    /// Certifies every full node but the ledger, the cheats and the phones that the topology leaves out.
+    fn certify(&mut self, topology: &Topology) {
+        for node in &mut self.nodes {
+            node.certified = !node.light && !matches!(node.role, Role::Ledger | Role::Cheat);
+        }
+        let full_phones = self.nodes[1..=topology.phones].iter_mut().filter(|phone| !phone.light);
+        for phone in full_phones.rev().take(topology.uncertified) {
+            phone.certified = false;
+        }
     }
 
     fn full_nodes_if_any(&self, nodes: &[usize]) -> Vec<usize> {
@@ -277,7 +293,15 @@ impl Plan {
 
     fn add(&mut self, name: String, role: Role, village: usize, villages_a_valley: usize) -> usize {
         let (valley, village) = (Some(village / villages_a_valley + 1), Some(village + 1));
-        self.nodes.push(Node { name, role, light: false, account: Some(self.accounts), valley, village });
+        self.nodes.push(Node {
+            name,
+            role,
+            light: false,
+            certified: false,
+            account: Some(self.accounts),
+            valley,
+            village,
+        });
         self.nodes.len() - 1
     }
 
@@ -336,6 +360,25 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gateways_and_honest_full_phones_are_certified_unless_left_out() {
+        let certified = |full_nodes, uncertified| {
+            let topology = Topology {
+                phones: 4,
+                full_nodes,
+                uncertified,
+                gateways: 1,
+                valleys: 2,
+                cheats: 1,
+                ..Topology::default()
+            };
+            let plan = Plan::new(&topology, &Links::default(), 7).unwrap();
+            Vec::from_iter(plan.nodes.into_iter().filter(|node| node.certified).map(|node| node.name))
+        };
+        assert_eq!(certified(None, 0), ["phone-1", "phone-2", "phone-3", "phone-4", "gateway-1"]);
+        assert_eq!(certified(Some(2), 1), ["phone-1", "gateway-1"]);
+    }
 
     #[test]
     fn every_valley_holds_together_by_itself() {

@@ -55,6 +55,8 @@ pub struct Topology {
     pub phones: usize,
     /// If given, only so many of those are full nodes. The rest are light wallets, as are walkers, newcomers and cheats.
     pub full_nodes: Option<usize>,
+    /// So many of the full nodes among `phones`, counted from the last, have no certificate from the agency.
+    pub uncertified: usize,
     /// More honest phones, whose only links are those of the contact trace.
     pub walkers: usize,
     /// More honest phones, each with one neighbour, an empty disk and an unclaimed grant.
@@ -326,6 +328,7 @@ impl Default for Topology {
         Self {
             phones: 12,
             full_nodes: None,
+            uncertified: 0,
             walkers: 0,
             newcomers: 0,
             agency: false,

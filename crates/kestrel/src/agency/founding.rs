@@ -1,17 +1,19 @@
-//! `kestrel create-network` and `kestrel certify`. Neither needs a running node.
+//! `kestrel create-network`, `kestrel certify` and `kestrel certify-node`. None needs a running node.
 
 use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_agency::enrolment::EnrolmentText;
-use kestrel_lattice::{Network, SecretKey};
+use kestrel_lattice::{Network, NodeCertificate, SecretKey};
 use kestrel_ledger::Postgres;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_store::{Folder, Log};
 use kestrel_wallet::Identity;
 
 use crate::{folder, key};
+
+const MINUTES_A_DAY: u32 = 24 * 60;
 
 #[derive(clap::Args)]
 pub struct Create {
@@ -30,7 +32,7 @@ pub struct Create {
 
 #[derive(clap::Args)]
 pub struct Certify {
-    /// What `kestrel key public` printed at the kiosk, or a file that holds it
+    /// What `kestrel key public` printed for the key to certify, or a file that holds it
     #[arg(value_name = "PUBLIC_KEY", value_parser = key::enrolment_text)]
     applicant: EnrolmentText,
     /// The network's public keys
@@ -38,6 +40,15 @@ pub struct Certify {
     network: PathBuf,
     #[command(flatten)]
     agency: key::Args,
+}
+
+#[derive(clap::Args)]
+pub struct CertifyNode {
+    #[command(flatten)]
+    request: Certify,
+    /// How long the certificate lasts. It should outlast the longest partition
+    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=36_500))]
+    days: u32,
 }
 
 pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Result<()> {
@@ -65,7 +76,7 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
 
     println!("Made a network in {name}.");
     println!("  network.json  public: every device and auditor needs a copy");
-    println!("  agency.key    mints, pays grants and certifies kiosks; its node runs in agency/");
+    println!("  agency.key    mints, pays grants and certifies kiosks and nodes; its node runs in agency/");
     println!("  ledger.key    signs checkpoints; its node runs in ledger/");
     println!(
         "The agency's key cannot be replaced. Write down each key's words: kestrel key phrase --key {name}/agency.key"
@@ -73,11 +84,29 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
     Ok(())
 }
 
-pub fn certify(Certify { applicant, network, agency }: &Certify) -> Result<()> {
-    let EnrolmentText::Key(kiosk) = applicant else { bail!("give what `kestrel key public` prints at the kiosk") };
-    let (network, agency) = (files::read_network(network)?, agency.open()?.key);
-    ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
+pub fn certify(request: &Certify) -> Result<()> {
+    let EnrolmentText::Key(kiosk) = request.applicant else {
+        bail!("give what `kestrel key public` prints at the kiosk")
+    };
+    let (network, agency) = request.open_agency()?;
     eprintln!("{} may now enrol phones. It takes this certificate with `kestrel key accept`.", kiosk.address());
-    println!("{}", EnrolmentText::Certificate(network.certify(&agency, *kiosk)));
+    println!("{}", EnrolmentText::Certificate(network.certify(&agency, kiosk)));
     Ok(())
+}
+
+pub fn certify_node(CertifyNode { request, days }: &CertifyNode) -> Result<()> {
+    let EnrolmentText::Key(key) = request.applicant else { bail!("give what `kestrel key public` prints at the node") };
+    let (network, agency) = request.open_agency()?;
+    let (node, expires) = (key.address(), kestrel_node::api::minute().saturating_add(days * MINUTES_A_DAY));
+    eprintln!("Light wallets may rely on {node} for {days} days. It takes this certificate with `kestrel key accept`.");
+    println!("{}", EnrolmentText::NodeCertificate(NodeCertificate::sign(&network, &agency, &node, expires)));
+    Ok(())
+}
+
+impl Certify {
+    fn open_agency(&self) -> Result<(Network, SecretKey)> {
+        let (network, agency) = (files::read_network(&self.network)?, self.agency.open()?.key);
+        ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
+        Ok((network, agency))
+    }
 }

@@ -27,6 +27,8 @@ pub enum Command {
     CreateNetwork(founding::Create),
     /// As the agency, let a kiosk's key enrol phones. Prints its certificate
     Certify(founding::Certify),
+    /// As the agency, let light wallets rely on a gateway or another full node. Prints its certificate
+    CertifyNode(founding::CertifyNode),
     /// At a running kiosk, enrol a phone's key. Prints its voucher
     Enrol {
         /// What `kestrel key public` printed on the phone, or a file that holds it
@@ -70,6 +72,7 @@ pub fn run(command: Command) -> Result<()> {
     match command {
         Command::CreateNetwork(args) => founding::create(&args),
         Command::Certify(args) => founding::certify(&args),
+        Command::CertifyNode(args) => founding::certify_node(&args),
         Command::Enrol { applicant, node } => enrol(&node.api()?, &applicant),
         Command::Mint { cents, name, even_if_doubtful, node } => mint(&node.api()?, cents, &name, even_if_doubtful),
         Command::Grants(args) => grants::run(&args),

@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use kestrel_lattice::fixture::Fixture;
-use kestrel_lattice::{Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, SecretKey, StoredProof};
+use kestrel_lattice::{
+    Amount, Block, BlockId, Body, Checkpoint, Lattice, Network, NodeCertificate, SecretKey, StoredProof,
+};
 use kestrel_ledger::Sqlite;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_proof::{State, StateRoot};
@@ -34,6 +36,9 @@ pub struct Args {
     /// The accounts to write key files for
     #[arg(long, value_delimiter = ',', value_name = "N,N,...")]
     keys: Vec<u64>,
+    /// Those of --keys whose nodes are certified nodes. Their certificates never expire
+    #[arg(long, value_delimiter = ',', value_name = "N,N,...")]
+    certify: Vec<u64>,
     /// Anchor each second of the trace with a checkpoint. With more than one side beside `all`, that is an equivocation
     #[arg(long)]
     settled: bool,
@@ -45,6 +50,9 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let (trace, dir) = (Trace::read(&args.trace)?, &args.dir);
     let money = money_needed(&trace)?;
+    for account in &args.certify {
+        ensure!(args.keys.contains(account), "account {account} has no key file to certify: add it to --keys");
+    }
     folder::require_empty(dir)?;
     fs::create_dir_all(dir.join("keys")).with_context(|| dir.display().to_string())?;
 
@@ -53,7 +61,7 @@ pub fn run(args: &Args) -> Result<()> {
     let numbers: Vec<u64> = named.collect::<BTreeSet<_>>().into_iter().collect();
     let keys: Vec<SecretKey> = numbers.par_iter().map(|n| fixture.key(*n)).collect();
     let opens: Vec<Block> = keys.par_iter().map(|key| Block::open(fixture.vouch(key))).collect();
-    write_keys(dir, &fixture, &args.keys)?;
+    write_keys(dir, &fixture, &args.keys, &args.certify)?;
     kestrel_ledger::create(&dir.join("ledger"), &fixture.network)?;
     let mut accounts = String::from("account,address\n");
     for (number, open) in numbers.iter().zip(&opens) {
@@ -184,13 +192,19 @@ fn money_needed(trace: &Trace) -> Result<Option<Amount>> {
     Ok(Amount::try_from(cents as u64).ok())
 }
 
-fn write_keys(dir: &Path, fixture: &Fixture, accounts: &[u64]) -> Result<()> {
+fn write_keys(dir: &Path, fixture: &Fixture, accounts: &[u64], certified: &[u64]) -> Result<()> {
     files::write_network(&dir.join("network.json"), &fixture.network)?;
     KeyFile::new(&Identity { key: fixture.ledger.clone(), enrolment: None }, None)
         .write(&dir.join("keys/ledger.key"))?;
+    let agency = fixture.key(AGENCY);
     for &n in accounts {
         let identity = Identity { key: fixture.key(n), enrolment: Some(fixture.enrolment(n)) };
-        KeyFile::new(&identity, None).write(&dir.join(format!("keys/{n}.key")))?;
+        let mut file = KeyFile::new(&identity, None);
+        if certified.contains(&n) {
+            file.node_certificate =
+                Some(NodeCertificate::sign(&fixture.network, &agency, &identity.address(), u32::MAX));
+        }
+        file.write(&dir.join(format!("keys/{n}.key")))?;
     }
     Ok(())
 }

@@ -41,7 +41,7 @@ impl Valley {
         let host = own_host().to_string();
         let valley = Self { root: tempfile::tempdir().unwrap(), host };
         fs::write(valley.path("trace.csv"), trace).unwrap();
-        valley.output(&format!("forge trace.csv net --keys {keys}")).unwrap();
+        valley.output(&format!("forge trace.csv net --keys {keys} --certify {keys}")).unwrap();
         valley
     }
 

@@ -150,7 +150,7 @@ fn the_description_of_the_console_is_true() {
     let mut town = Town::new();
     std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
     town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,a,1,2,9,1\n0,b,1,3,9,1\n");
-    town.run("forge trace.csv net --keys 0,1,2");
+    town.run("forge trace.csv net --keys 0,1,2 --certify 0,1,2");
     let agency = town.start("agency", "key = 'net/keys/0.key'\ndata = 'net/a'");
     let phone = town.start("phone", &format!("key = 'net/keys/2.key'\ndata = 'net/b'\npeer = ['{agency}']"));
     let mut api = Examiner::new(agency, town.read("net/a/api-token"));

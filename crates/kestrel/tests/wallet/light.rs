@@ -23,7 +23,7 @@ impl Village {
     fn new(rows: &str, flags: &str) -> Self {
         let town = Town { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
         town.write("trace.csv", &format!("{TRACE_HEADER}{rows}"));
-        town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 {flags}"));
+        town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 --certify 0,1,2,3,4 {flags}"));
         Self { town, addresses: BTreeMap::new() }
     }
 

@@ -26,7 +26,7 @@ impl Town {
     fn new() -> Self {
         let town = Self { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
         town.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,5000,1\n"));
-        town.run("forge trace.csv net --keys 1,2");
+        town.run("forge trace.csv net --keys 1,2 --certify 1,2");
         town
     }
 

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::thread::JoinHandle;
 
 pub use drive::{Handle, Stopped, lane};
-use kestrel_lattice::Network;
+use kestrel_lattice::{Network, NodeCertificate};
 use kestrel_link::{Links, Versions};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
@@ -23,7 +23,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::files::{self, BadFile};
-use crate::{Device, api};
+use crate::{Device, api, unused_key};
 
 /// The versions of the protocol that this build speaks.
 pub const VERSIONS: Versions = versions(&kestrel_sync::Config::DEFAULT);
@@ -39,6 +39,10 @@ pub struct Options {
     pub network: Network,
     /// This device's key.
     pub identity: Identity,
+    /// The file that the key came from, which may be [marked as unused](unused_key).
+    pub key_file: Option<PathBuf>,
+    /// The agency's certificate for this key, which makes a full node a certified node. A light wallet ignores it.
+    pub certificate: Option<NodeCertificate>,
     /// Its data folder, which is created if it is missing.
     pub data: PathBuf,
     /// The UDP address for links.
@@ -64,6 +68,11 @@ pub enum Error {
     /// No peer would accept its identity.
     #[error("that key is not enrolled in this network: a kiosk must enrol it first")]
     NotEnrolled,
+    /// No wallet would accept its certificate.
+    #[error(
+        "this network's agency did not sign that node certificate for this key: ask it to run `kestrel certify-node`"
+    )]
+    BadCertificate,
     /// That data folder cannot be opened.
     #[error("{}: {}", .0.display(), .1)]
     Store(PathBuf, kestrel_store::Error),
@@ -103,6 +112,7 @@ impl Node {
         if !identity.belongs_to(&network) {
             return Err(Error::NotEnrolled);
         }
+        let certificate = checked_certificate(config)?;
         let mut device = Folder::create(&config.data)
             .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
             .and_then(|mut device| {
@@ -110,6 +120,9 @@ impl Node {
             })
             .map_err(|error| Error::Store(config.data.clone(), error))?;
         device.set_config(config.sizes);
+        if let Some(certificate) = certificate {
+            device.certify(certificate);
+        }
         let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
 
@@ -124,6 +137,14 @@ impl Node {
         config.dial.iter().for_each(|address| _ = links.dial(address.clone()));
         if config.discover {
             runtime.spawn(nearby::Nearby::start(&config.network, &config.identity.address(), links.clone())?.run());
+        }
+        // This comes late, so that a start that fails keeps the marker. A full node removes it too, since it will sign.
+        if let Some(key_file) = &config.key_file {
+            let is_unused = unused_key::take(key_file)?;
+            if is_unused {
+                tracing::info!("this is the first start of a new key");
+                device.declare_new_key()?;
+            }
         }
         let (handle, device) = drive::spawn(device, links.clone(), events)?;
         runtime.spawn(look_ups.run(handle.clone()));
@@ -152,4 +173,25 @@ impl Node {
         runtime.shutdown_background();
         Ok(device.join().expect("a panic on the device's thread is a bug")?)
     }
+}
+
+/// The certificate to run with. One that seems to have expired is kept, since wallets judge that by the ledger's clock.
+fn checked_certificate(config: &Options) -> Result<Option<NodeCertificate>, Error> {
+    let Some(certificate) = config.certificate else { return Ok(None) };
+    if config.light {
+        return Ok(None);
+    }
+    if !certificate.is_signed_for(&config.network, &config.identity.address()) {
+        return Err(Error::BadCertificate);
+    }
+    let now = api::minute();
+    if now < certificate.expires {
+        tracing::info!(days_left = (certificate.expires - now) / (24 * 60), "this is a certified node");
+    } else {
+        tracing::warn!(
+            "this node's certificate has expired, so light wallets will not rely on it: ask the agency to run \
+             `kestrel certify-node` again, install the answer with `kestrel key accept`, and restart"
+        );
+    }
+    Ok(Some(certificate))
 }

@@ -16,6 +16,8 @@ static NODE: LazyLock<(String, String)> = LazyLock::new(|| {
     let config = Options {
         network,
         identity,
+        key_file: None,
+        certificate: None,
         data: folder.path().into(),
         listen: anywhere,
         api: anywhere,

@@ -43,10 +43,14 @@ pub(crate) fn forge(binary: &Path, folder: &Path, plan: &Plan, grant: u64, seed:
     let (launcher, rng) = (Launcher::new(binary, 1)?, &mut ChaCha8Rng::seed_from_u64(seed));
     let (trace, forged) = (folder.join("trace.csv"), folder.join("forged"));
     fs::write(&trace, write_trace(plan, grant, rng)?)?;
-    let keys: BTreeSet<_> = plan.nodes.iter().filter_map(|node| node.account).map(|key| key.to_string()).collect();
-    machine::output(
-        launcher.command("forge").arg(trace).arg(&forged).arg("--keys").arg(Vec::from_iter(keys).join(",")),
-    )?;
+    let (keys, certified) =
+        (account_list(plan.nodes.iter()), account_list(plan.nodes.iter().filter(|node| node.certified)));
+    machine::output(launcher.command("forge").arg(trace).arg(&forged).args([
+        "--keys",
+        &keys,
+        "--certify",
+        &certified,
+    ]))?;
 
     let valleys = plan.backlog.as_ref().map_or(0, |backlog| backlog.payments.len());
     let (mut before, mut ids, mut sizes) = (String::new(), BTreeSet::new(), Vec::new());
@@ -67,6 +71,12 @@ pub(crate) fn forge(binary: &Path, folder: &Path, plan: &Plan, grant: u64, seed:
     let (mut sends, others): (Vec<_>, Vec<_>) = sends.partition(|(_, payee)| payee.is_some());
     sends.extend(others.choose_multiple(rng, SAMPLE).cloned());
     Ok(fs::write(folder.join(SUMMARY), serde_json::to_string(&Forged { sizes, blocks: blocks.len(), sends })?)?)
+}
+
+/// These nodes' account numbers, with commas between.
+fn account_list<'a>(nodes: impl Iterator<Item = &'a Node>) -> String {
+    let accounts: BTreeSet<usize> = nodes.filter_map(|node| node.account).collect();
+    Vec::from_iter(accounts.iter().map(usize::to_string)).join(",")
 }
 
 /// Each account's address, by its number. The agency's is 0.

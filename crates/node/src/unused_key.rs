@@ -1,0 +1,85 @@
+//! The marker which says that a key has never run a node.
+//!
+//! A light wallet with an empty data folder cannot tell a new key from a lost disk, and after a lost disk it must hear
+//! from a certified node before it signs. So `kestrel key new` writes `KEY.unused` beside the key file, and the first
+//! start removes it.
+//!
+//! To lose the marker costs only that wait, but to count it twice could fork the account. So it names the key file by
+//! inode and change time, and does not count beside a file that was copied, renamed or restored from a backup.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use crate::files::{self, BadFile};
+
+/// Records that the key in this file has never run a node.
+pub fn mark(key_file: &Path) -> Result<(), BadFile> {
+    let marker = marker_of(key_file)?;
+    files::at(&marker, || files::replace(&marker, 0o600, fingerprint(key_file)?.as_bytes()))
+}
+
+/// Removes the marker durably, and returns whether it showed that the key is unused.
+///
+/// A marker that cannot be removed is an error, since it would count at a later start.
+pub fn take(key_file: &Path) -> Result<bool, BadFile> {
+    let marker = marker_of(key_file)?;
+    files::at(&marker, || {
+        let recorded = match fs::read(&marker) {
+            Ok(recorded) => recorded,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        if let Err(error) = fs::remove_file(&marker) {
+            return Err(io::Error::new(
+                error.kind(),
+                format!("delete this file by hand, since Kestrel cannot: {error}"),
+            ));
+        }
+        files::sync_parent(&marker)?;
+        Ok(recorded == fingerprint(key_file)?.as_bytes())
+    })
+}
+
+/// Symbolic links are followed, so that every path to one key file leads to one marker.
+fn marker_of(key_file: &Path) -> Result<PathBuf, BadFile> {
+    let mut name = files::at(key_file, || key_file.canonicalize())?.into_os_string();
+    name.push(".unused");
+    Ok(name.into())
+}
+
+fn fingerprint(key_file: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(key_file)?;
+    Ok(format!("inode {}, changed at {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn marked_key(folder: &Path) -> PathBuf {
+        let key = folder.join("me.key");
+        fs::write(&key, "secret").unwrap();
+        mark(&key).unwrap();
+        key
+    }
+
+    #[test]
+    fn a_marker_counts_once_by_whichever_path_the_key_is_reached() {
+        let folder = tempfile::tempdir().unwrap();
+        let (key, link) = (marked_key(folder.path()), folder.path().join("link.key"));
+        std::os::unix::fs::symlink(&key, &link).unwrap();
+        assert!(take(&link).unwrap());
+        assert!(!take(&key).unwrap());
+    }
+
+    #[test]
+    fn a_marker_from_a_backup_does_not_count() {
+        let (folder, backup) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        marked_key(folder.path());
+        for name in ["me.key", "me.key.unused"] {
+            fs::copy(folder.path().join(name), backup.path().join(name)).unwrap();
+        }
+        assert!(!take(&backup.path().join("me.key")).unwrap());
+    }
+}
