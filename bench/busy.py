@@ -221,7 +221,8 @@ class Run:
 
 def main(args, forged):
     people, cheats = cast(args.trace)
-    addresses = rig.forge(args.kestrel, args.trace, forged, people["a"] + people["b"])
+    keys = people["a"] + people["b"]
+    addresses = rig.forge(args.kestrel, args.trace, forged, keys, certified=keys)
     plain = None
     for case in args.cases:
         run = Run(args, case, forged, people, cheats, addresses)

@@ -90,7 +90,8 @@ class Run:
         if not self.forged.exists():
             self.write_trace()
             flags = ["--settled"] if case in ("history", "peak") else []
-            rig.forge(args.kestrel, self.trace, folder / "forging", [*self.keys, *self.payers], flags)
+            keys = [*self.keys, *self.payers]
+            rig.forge(args.kestrel, self.trace, folder / "forging", keys, flags, certified=keys)
             (folder / "forging").rename(self.forged)
         self.addresses, self.whole = rig.addresses(self.forged), "relayed" if case == "relayed" else "whole"
         self.sides = [f"valley-{i}" for i in range(economy.VALLEYS)] if case == "valleys" else [self.whole]
