@@ -33,6 +33,9 @@ audit's reason.
 | `halt`, `away`, `remote`, `walk`, `knot`, `books` | The payment after the invented claim never became final, or the long branch never came. |
 | `freeze`, `freeze-mule` | The payment after the invented claim was `waiting` at the stall. |
 
+`checksum` later stopped testing its attack. Only one side had the dead blocks, so the two block counts differed, and that alone started a session.
+Now each side has a pair of its own. The test fails if the dead blocks' sum is left out of the comparison, and if it is cut to 32 bits.
+
 **A wrong guess:** that colliding rivals and a long branch would be enough. Without the invented claim, `walk`, `away` and
 `remote` passed on the old binary, because reconciliation found the blocks. It can hide a broken fetch in the same way now.
 So in `remote` the cheat aborts every session, and `crates/sync/tests/gossip/fetch.rs` tests gossip with nothing behind it.

@@ -110,29 +110,43 @@ fn halt_blocks_told_only_to_the_ledger_stop_no_other_node() {
     finality_goes_on(&cluster, &fresh, &[&ledger, &gateway, &fresh]);
 }
 
-/// The last four bytes of the dead blocks' hashes add up to zero, and nothing else tells the two sides apart.
+/// Two dead blocks, the last four bytes of whose hashes add up to zero. Each amount gives another pair.
+fn cancelling_pair(cheat: &Cheat, cents: u64) -> [Run; 2] {
+    let rival = |minute| send(cheat.head.account, cents, minute);
+    let mut seen = BTreeMap::new();
+    let cancels = |minute| {
+        let tail = u32::from_le_bytes(*cheat.id(&cheat.open(), &rival(minute)).hash.0.last_chunk()?);
+        let other = seen.get(&tail.wrapping_neg()).copied();
+        seen.insert(tail, minute);
+        Some([other?, minute])
+    };
+    (0..).find_map(cancels).unwrap().map(|minute| cheat.sign(&cheat.open(), vec![rival(minute)]).1)
+}
+
+/// Each side is given a different pair of dead blocks that cancel. The sides then have the same checkpoint, digest and
+/// number of blocks, so only the full sum of the dead blocks' hashes shows the new uplink that it needs a session.
 #[test]
 fn checksum_dead_blocks_whose_hashes_cancel_still_reach_every_node() {
     let cluster = cluster();
     let [ledger, gateway, phone] = mainland(&cluster);
     let (far_gateway, far) = (cluster.start(3, &[0]), cluster.start(4, &[3]));
     settle(&[&far_gateway, &far]);
+    agree(&[&ledger, &far_gateway, &far]);
     drop(far_gateway);
+    let cut_off = cluster.start(3, &[]);
 
-    let (cheat, mut seen) = (Cheat::new(&cluster, CHEAT), BTreeMap::new());
-    let rival = |n| send(cheat.head.account, 1, n);
-    let cancels = |n| {
-        let tail = u32::from_le_bytes(*cheat.id(&cheat.open(), &rival(n)).hash.0.last_chunk()?);
-        seen.insert(tail, n);
-        Some([*seen.get(&tail.wrapping_neg())?, n])
-    };
-    cheat.give(&gateway, (0..).find_map(cancels).unwrap().map(|n| cheat.sign(&cheat.open(), vec![rival(n)]).1));
-    agree(&[&ledger, &gateway, &phone]);
+    let (cheat, before) = (Cheat::new(&cluster, CHEAT), blocks(&ledger));
+    cheat.give(&gateway, cancelling_pair(&cheat, 1));
+    cheat.give(&cut_off, cancelling_pair(&cheat, 2));
+    let both_sides = [&ledger, &gateway, &phone, &cut_off, &far];
+    eventually("each side has its own pair", || both_sides.iter().all(|node| blocks(node) == before + 2));
+    agree(&both_sides);
+    drop(cut_off);
 
     let far_gateway = cluster.start(3, &[0]);
-    agree(&[&ledger, &far_gateway, &far]);
-    assert_eq!(far.get(&format!("accounts/{}", cheat.head.account)).1["forked"], true);
-    finality_goes_on(&cluster, &far, &[&ledger, &gateway, &phone, &far_gateway, &far]);
+    let all = [&ledger, &gateway, &phone, &far_gateway, &far];
+    eventually("every node has both pairs", || all.iter().all(|node| blocks(node) == before + 4));
+    finality_goes_on(&cluster, &far, &all);
 }
 
 #[test]
