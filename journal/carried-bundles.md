@@ -41,9 +41,40 @@ A wallet's heap was 3 MB.
 With one walker (`--light 1 --walk 40`: 40 s at each end in turn, and 40 s between), `ridge` at a tenth ended after 332 s, early in
 the fifth contact. That is the fewest possible: an advertisement, a request each way, and a bundle each way.
 
+## One key could stop a merge
+An audit of `260dc7c` stopped merges with one enrolled key in two ways. Each turned out to be one of a family. Every row is a test that
+fails on that commit, the first four on real processes (`kestrel/tests/carried_attacks.rs`) and the rest on virtual time (`device/tests/merge`).
+
+| Attack | Why it worked |
+|---|---|
+| `trickle`: a false packer sends a byte a second | The reader asked another packer only when no piece had come for a minute. |
+| `junk`: 110,000 unsigned manifests | Each cost a kilobyte of the wallet's one budget for all packers, before its signature was checked. |
+| False pieces under an honest bundle's id | They were charged to the honest packer. |
+| Asking for an honest manifest again and again | The answers came out of the budget for all packers. |
+| Asking for an honest piece again and again | The answers were charged to the honest packer. |
+| Three packers that never answer | A reader had three places for requests, and kept each for an hour. |
+| A relay that claims the nearest copy | A wallet asked only its nearest route, for ever. |
+| An advertisement delivered first, with 200 hops | The first copy's hop count stood. |
+| A request that reaches the packer by a side way | A wallet that saw the manifest before the request never asked for it again. |
+| The reader's advertisement, echoed to a walker | The walker believed that it had a path again, and fetched nothing. |
+
+There were two mistakes. We let the party that was waited for prolong the wait, and we charged what one key did to a budget that others needed.
+[The two invariants](../docs/carried-bundles.md#two-invariants) are their opposites.
+
+| Option | Why not |
+|---|---|
+| Require a least rate of a packer | A false bundle of 24 MB at 8 KB/s still takes 50 minutes, and an honest walker has no rate. |
+| Keep three requests, and rotate them sooner | Withdrawing a request deletes the bundle that a walker is bringing. |
+| Ask every packer at once | Ten full nodes of one valley would all pack the same blocks, and a walker would fetch them all. So the wait grows instead. |
+| One budget for each neighbour | An honest relay would pay for a false packer behind it, and then carry nothing for honest ones. |
+| Keep a budget for all flows together | A few keys use it up, and every merge then stops for days. |
+
+This has a price. An honest merge that takes over a minute now makes a second packer pack, if one is in reach, and with a walker that is away for an hour five may.
+A wallet's radio is bounded for each flow and no longer in all. The figures above were measured before this change.
+
 ## What is left
 - Two readers in one valley who ask at the same moment get two bundles of the same blocks. Each fetches one, but a walker fetches both.
 - A stranger who walks only from the packer to the reader carries nothing, since he has not been near her.
 - A node that lacks over 24 MB, such as an empty one at full size, gets nothing this way.
-- Two keys together can use up the budgets of the wallets between them, and sixteen can crowd out an advertisement. That costs
-  time. The budgets are on the heap, so a wallet that restarts often can be made to spend more than 10 MB a day.
+- The budgets are on the heap, so a wallet that restarts often can be made to spend more.
+- [The threat model](../docs/threat-model.md#carried-bundles) lists what keys can still do. The worst is crowding out an advertisement with sixteen others.

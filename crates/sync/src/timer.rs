@@ -161,7 +161,8 @@ timers! {
     OtherAnswer = 15_000,
     /// The other peers take this long to hear of a large bundle, and to say that they have its blocks.
     OtherHolders = 1_500,
-    /// After admitting a large bundle, a device waits this long for a peer that is still fetching one.
+    /// After admitting a large bundle, a device waits this long for a peer that is still fetching one. No wait for
+    /// such a peer lasts longer than this after the bundle last moved.
     SlowPeer = 120_000,
     /// A peer that asks for a large bundle again waits this long for each 1,000 blocks of the last.
     Repack = 30,
@@ -217,16 +218,22 @@ timers! {
     Advert = 20_000,
     /// It regains one advertisement in this long,
     OwnAdvertRefill = 600_000,
-    /// and each neighbour may bring one more in this long.
+    /// and a link regains one of that origin's in this long, so that only a faster origin is ever held back.
+    LinkAdvertRefill = 300_000,
+    /// A neighbour may bring one more that is forged, or that displaces another origin's, in this long.
     NeighbourAdvertRefill = 10_000,
     /// Its links to other full nodes get this long to bring the blocks that an advertisement lists.
     CarriedGrace = 5_000,
     /// It asks a node whose samples it holds only after their digests have stood still and apart for this long.
     CarriedStill = 60_000,
-    /// It asks one more node once those that it has asked have brought no piece for this long.
-    CarriedStall = 60_000,
-    /// After this long such a request may give way to another. An advertisement is repeated this often.
-    CarriedGiveUp = 3_600_000,
+    /// While requests are open it asks one more node after this long, whatever they bring. With over two the wait grows,
+    NextRequest = 60_000,
+    /// up to this. An advertisement is repeated this often.
+    LongestNextRequest = 3_600_000,
+    /// A request that is due waits this long for a large bundle that other full nodes are supplying. It may be a cheat's.
+    CarriedAfterMerge = 300_000,
+    /// A piece of a carried bundle that has not come this long after the first request is asked of every neighbour.
+    LatePiece = 10_000,
     /// The pause after a request that brought nothing. Each such request in a row doubles it.
     CarriedBackoff = 10_000,
     /// A node may pack a thousand more blocks for one reader in this long: four million in a little over two hours.

@@ -15,7 +15,7 @@ use crate::{SHARED, VALLEYS};
 
 /// What has been sent of advertisements and bundles.
 #[derive(Default)]
-struct Traffic {
+pub struct Traffic {
     adverts: usize,
     bundles: BTreeSet<BundleId>,
     /// The bytes of the pieces that each phone has sent.
@@ -25,7 +25,7 @@ struct Traffic {
 }
 
 /// Full nodes with these histories, and then so many light wallets.
-fn mesh(full: &[&History], light: usize) -> (Mesh, Rc<RefCell<Traffic>>) {
+pub fn mesh(full: &[&History], light: usize) -> (Mesh, Rc<RefCell<Traffic>>) {
     let histories: Vec<_> = full.iter().copied().map(Some).chain(vec![None; light]).collect();
     let (mut mesh, traffic) = (Mesh::new(&histories), Rc::new(RefCell::new(Traffic::default())));
     mesh.phones[full.len()..].iter_mut().for_each(|phone| phone.become_light([7; 32]).unwrap());
@@ -47,7 +47,7 @@ fn mesh(full: &[&History], light: usize) -> (Mesh, Rc<RefCell<Traffic>>) {
 }
 
 /// Gives a full node the next checkpoint, which anchors all of a history.
-fn settle(mesh: &mut Mesh, phone: usize, history: &History) {
+pub fn settle(mesh: &mut Mesh, phone: usize, history: &History) {
     let Mesh { phones, fixture, .. } = mesh;
     phones[phone].admit(|lattice| {
         let is_news = |id: &_| !lattice.is_anchored(lattice.find(id).unwrap());
@@ -58,16 +58,16 @@ fn settle(mesh: &mut Mesh, phone: usize, history: &History) {
     });
 }
 
-fn chain(mesh: &mut Mesh, phones: &[usize], rate: usize) {
+pub fn chain(mesh: &mut Mesh, phones: &[usize], rate: usize) {
     phones.windows(2).for_each(|pair| mesh.join(pair[0], pair[1], rate));
 }
 
-fn agree(mesh: &mut Mesh) -> bool {
+pub fn agree(mesh: &mut Mesh) -> bool {
     mesh.phones[0].lattice().fingerprint() == mesh.phones[1].lattice().fingerprint()
         && mesh.phones[0].lattice().last_checkpoint() == mesh.phones[1].lattice().last_checkpoint()
 }
 
-fn wait(mesh: &mut Mesh, seconds: u64) {
+pub fn wait(mesh: &mut Mesh, seconds: u64) {
     let end = mesh.now + Duration::from_secs(seconds);
     mesh.until(|mesh| mesh.now >= end);
 }
@@ -206,7 +206,7 @@ fn wallets_carry_nothing_for_nodes_that_are_settled_or_have_links_of_their_own()
 }
 
 #[test]
-fn a_wallet_stops_at_its_budget_for_one_packer() {
+fn a_neighbour_that_asks_for_one_piece_again_and_again_uses_up_only_its_own_budget() {
     let (mut mesh, traffic) = mesh(&[&VALLEYS[0], &SHARED], 1);
     mesh.join(2, 1, SLOW);
     mesh.join(0, 2, FAST);
@@ -221,5 +221,7 @@ fn a_wallet_stops_at_its_budget_for_one_packer() {
         wait(&mut mesh, 1);
     }
     let sent = traffic.borrow().pieces[2];
-    assert!((40 << 20..51 << 20).contains(&sent), "{sent} bytes");
+    assert!((20 << 20..26 << 20).contains(&sent), "{sent} bytes");
+    mesh.join(2, 1, SLOW);
+    mesh.until(agree);
 }

@@ -3,6 +3,7 @@
 
 mod archive;
 mod carried;
+mod carried_attacks;
 mod rig;
 mod uplinks;
 

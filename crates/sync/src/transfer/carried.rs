@@ -12,6 +12,8 @@ use crate::{Clock, Peer};
 
 /// The largest bundle that light wallets carry, in bytes, and all the room that one of them has for pieces.
 pub const LARGEST_CARRIED: usize = 24 << 20;
+/// So many of one neighbour's early manifests are remembered. That is as many bundles as a wallet knows.
+const MOST_EARLY: usize = 32;
 
 /// Says whom a carried bundle is for. It is part of the manifest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,19 +106,43 @@ impl<D: PieceStore> Transfers<D> {
     ) {
         let id = message.bundle();
         if let Message::Manifest(manifest, ..) = &message
-            && let Some(label) = manifest.label.filter(|_| manifest.size as usize <= LARGEST_CARRIED)
-            && let Some(duty) = duty_to(&label)
+            && let Some(label) = manifest.label
+            && manifest.size as usize <= LARGEST_CARRIED
             && !self.carried().any(|it| it.label.answers_the_same_as(&label))
             && !self.is_refused(clock, id)
-            && manifest.is_authentic(lattice.network())
         {
-            self.insert(clock, PieceFile::empty((**manifest).clone()), label.packer);
-            self.assign(clock, lattice, id, Some(duty));
+            match duty_to(&label) {
+                Some(duty) if manifest.is_authentic(lattice.network()) => {
+                    self.insert(clock, PieceFile::empty((**manifest).clone()), label.packer);
+                    self.assign(clock, lattice, id, Some(duty));
+                }
+                Some(_) => {}
+                None => self.note_early(peer, id, label),
+            }
         }
         match self.swarms.get(&id) {
             Some(swarm) if swarm.duty.is_some() => self.receive(clock, lattice, peer, message),
             Some(_) if matches!(message, Message::State(..)) => {}
             _ => self.hear_of_unknown(clock, peer, id, &message),
+        }
+    }
+
+    /// A neighbour offers a bundle only once, and a relay can make the offer overtake the request that it answers.
+    fn note_early(&mut self, peer: Peer, id: BundleId, label: Label) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.early.retain(|(_, older)| (older.packer, older.reader) != (label.packer, label.reader));
+        if link.early.len() == MOST_EARLY {
+            link.early.pop_front();
+        }
+        link.early.push_back((id, label));
+    }
+
+    /// Asks for the manifests that came early, and whose requests are known by now.
+    pub(crate) fn ask_again_for_manifests(&mut self, is_requested: impl Fn(&Label) -> bool) {
+        for (&peer, link) in &mut self.links {
+            let due = link.early.iter().filter(|(_, label)| is_requested(label));
+            self.out.extend(due.map(|(id, _)| (peer, Message::WantManifest(*id))));
+            link.early.retain(|(_, label)| !is_requested(label));
         }
     }
 }

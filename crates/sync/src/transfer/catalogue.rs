@@ -104,13 +104,19 @@ impl<D: PieceStore> Transfers<D> {
         }
     }
 
-    /// Drops one bundle of the packer who takes up most. Those that somebody is waiting for go last.
+    /// Drops one bundle of the packer who takes up most, and of those, one for the reader who does. Those that somebody
+    /// is waiting for go last. A carried bundle may lie still for hours, until its walker comes back.
     fn evict(&mut self, clock: &Clock, weight: impl Fn(&Swarm) -> u32) {
-        let mut shares = BTreeMap::<Address, u32>::new();
-        self.swarms.values().for_each(|swarm| *shares.entry(swarm.packer).or_default() += weight(swarm));
+        let reader = |swarm: &Swarm| swarm.file.manifest.label.map(|label| label.reader);
+        let (mut packers, mut readers) = (BTreeMap::<Address, u32>::new(), BTreeMap::<Option<Address>, u32>::new());
+        for swarm in self.swarms.values() {
+            *packers.entry(swarm.packer).or_default() += weight(swarm);
+            *readers.entry(reader(swarm)).or_default() += weight(swarm);
+        }
         let victim = self.swarms.values().filter(|swarm| weight(swarm) > 0).min_by_key(|swarm| {
             let is_moving = swarm.is_awaited() && !clock.expired(Timer::BundleMemory, swarm.moved_at);
-            (is_moving, Reverse(shares[&swarm.packer]), swarm.moved_at)
+            let shares = (packers[&swarm.packer], readers[&reader(swarm)]);
+            (is_moving || swarm.duty.is_some(), Reverse(shares), swarm.moved_at)
         });
         victim.map(|swarm| swarm.file.id).into_iter().for_each(|id| self.remove(id));
     }
@@ -164,9 +170,11 @@ impl<D: PieceStore> Transfers<D> {
             let relays = || links().filter(|peer| other.has_more_at(*peer));
             relays().next().is_some() && relays().all(|peer| better.is_coming_over(clock, peer))
         };
+        // A light wallet relays for any packer, so sharing its link says nothing of whether `better` will ever end.
+        let is_carried = other.duty.is_some();
         (ours.sketch.covers(&theirs.sketch) || self.role.shuns_overlap() && ours.sketch.overlaps(&theirs.sketch))
             && ours.size / 4 <= theirs.size
-            && (self.is_relied_on(clock, better) && !other.has_waited_enough(clock) || shares_links())
+            && (self.is_relied_on(clock, better) && !other.has_waited_enough(clock) || !is_carried && shares_links())
     }
 }
 

@@ -25,7 +25,7 @@ pub enum Message {
 }
 
 impl Message {
-    pub(super) fn bundle(&self) -> BundleId {
+    pub(crate) fn bundle(&self) -> BundleId {
         match self {
             Self::Manifest(manifest, ..) => manifest.id(),
             Self::State(id, ..) | Self::WantManifest(id) | Self::Piece(id, ..) => *id,

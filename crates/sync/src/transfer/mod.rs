@@ -76,6 +76,8 @@ struct Link {
     /// When it came up, if we were then part of the way through a bundle that the peer may be able to go on with.
     introduced_at: Option<Duration>,
     manifests: Requests<BundleId>,
+    /// The carried bundles whose manifests it has shown before their requests were known here, oldest first.
+    early: VecDeque<(BundleId, Label)>,
     /// Since when it has been waiting for bundles that others supply. See [`Transfers::is_bringing`].
     waiting_since: Option<Duration>,
 }
@@ -126,7 +128,8 @@ impl<D: PieceStore> Transfers<D> {
     fn add_link(&mut self, clock: &Clock, peer: Peer, address: Address, is_light: bool) {
         let is_fetching = self.swarms.values().any(|it| it.interest == Interest::Fetch && it.file.held.count() > 1);
         let (introduced_at, manifests) = (is_fetching.then(|| clock.now()), Requests::new(Timer::Introduction));
-        self.links.insert(peer, Link { address, is_light, introduced_at, manifests, waiting_since: None });
+        let early = VecDeque::new();
+        self.links.insert(peer, Link { address, is_light, introduced_at, manifests, early, waiting_since: None });
         self.swarms.values_mut().filter(|it| !is_light || it.duty.is_some()).for_each(|swarm| swarm.link_up(peer));
         self.advance(clock);
     }

@@ -65,7 +65,14 @@ impl Swarm {
                 pipeline.latency = pipeline.latency.max(Timer::PieceRequest.period() / 2);
             }
         }
+        self.uses_all_routes |= self.first_asked.keys().any(|piece| self.is_late(clock, *piece));
         self.choose_spare(clock);
+    }
+
+    /// Whether a piece of a carried bundle is to be asked of every neighbour. The time runs from the first request to
+    /// anybody, so links that hand a request to each other cannot keep it from an honest one.
+    fn is_late(&self, clock: &Clock, piece: u32) -> bool {
+        self.first_asked.get(&piece).is_some_and(|at| clock.expired(Timer::LatePiece, *at))
     }
 
     pub fn request_pieces(&mut self, clock: &Clock, out: &mut Outbox) {
@@ -84,7 +91,9 @@ impl Swarm {
         let overdue = self.role.second_request().period().max(4 * self.members[&peer].pipeline.latency);
         for (other, member) in &self.members {
             let requests = member.pipeline.requests.iter();
-            let pending = requests.filter(|(_, asked_at)| *other == peer || !clock.reached(*asked_at + overdue));
+            let pending = requests.filter(|(piece, asked_at)| {
+                *other == peer || !clock.reached(*asked_at + overdue) && !self.is_late(clock, **piece)
+            });
             pending.for_each(|(piece, _)| free.remove(*piece));
         }
         let member = self.members.entry(peer).or_default();
@@ -94,7 +103,7 @@ impl Swarm {
         let (room, is_source) = (member.pipeline.requests.len()..window, !member.needs());
         if is_source {
             let coming = self.coming.iter().filter(|(_, (at, via))| *via != peer && !clock.reached(*at + overdue));
-            coming.for_each(|(piece, _)| free.remove(*piece));
+            coming.filter(|(piece, _)| !self.is_late(clock, **piece)).for_each(|(piece, _)| free.remove(*piece));
         }
         for _ in room {
             // At random, so that two links which choose at the same moment seldom choose alike.
@@ -103,6 +112,9 @@ impl Swarm {
             free.remove(piece);
             self.members.entry(peer).or_default().pipeline.requests.ask(clock, piece);
             out.push((peer, Message::Want(self.file.id, piece)));
+            if self.duty.is_some() {
+                self.first_asked.entry(piece).or_insert(clock.now());
+            }
             if is_source && self.interest == Interest::Fetch {
                 self.tell_needy(peer, piece, Message::Coming, out);
             }
@@ -119,6 +131,10 @@ impl Swarm {
             Interest::Fetch if state.distance.is_none() => wanted = member.held.clone(),
             Interest::Fetch => wanted = all,
             Interest::Serve if state.spare && state.is_whole() => wanted = all,
+            Interest::Serve if self.duty.is_some() => {
+                let askers = self.members.iter().filter(|(asker, _)| self.is_route_for(**asker, peer));
+                askers.flat_map(|(_, member)| &member.owed).for_each(|piece| wanted.insert(*piece));
+            }
             Interest::Serve if self.upstream()?.1 == peer => {
                 self.members.values().flat_map(|member| &member.owed).for_each(|piece| wanted.insert(*piece));
             }
@@ -131,6 +147,14 @@ impl Swarm {
             return Some(Pieces::all(1)).filter(|_| state.distance.is_some() || wanted.contains(0));
         }
         Some(wanted.without(&self.file.held))
+    }
+
+    /// Whether the pieces of a carried bundle that `asker` wants are to be asked of `peer`.
+    fn is_route_for(&self, asker: Peer, peer: Peer) -> bool {
+        if self.uses_all_routes {
+            return asker != peer && self.routes().any(|(_, route)| route == peer);
+        }
+        self.upstream_for(asker).is_some_and(|(_, upstream)| upstream == peer)
     }
 
     /// While a slow transfer depends on our copy alone, has a neighbour keep another, so that it can take over.

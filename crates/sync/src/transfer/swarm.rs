@@ -34,6 +34,10 @@ pub(super) struct Swarm {
     pub members: BTreeMap<Peer, Member>,
     /// When we first heard that a piece was on its way to a neighbour, and from whom.
     pub coming: BTreeMap<u32, (Duration, Peer)>,
+    /// When each missing piece of a carried bundle was first asked of anybody.
+    pub first_asked: BTreeMap<u32, Duration>,
+    /// One of those has been late, so the route that claims to be shortest is no longer the only one that is used.
+    pub uses_all_routes: bool,
     pub spare: Option<Spare>,
     pub role: Role,
     pub dice: u64,
@@ -81,6 +85,8 @@ impl Swarm {
             waiting_since: None,
             members: BTreeMap::new(),
             coming: BTreeMap::new(),
+            first_asked: BTreeMap::new(),
+            uses_all_routes: false,
             spare: None,
             role,
             dice: seed,
@@ -254,6 +260,7 @@ impl Swarm {
         self.steady_until =
             (self.steady_until.max(now) + Timer::SteadyPiece.period()).min(now + Timer::SteadySlack.period());
         self.coming.remove(&piece);
+        self.first_asked.remove(&piece);
         self.tell_needy(peer, piece, Message::Have, out);
         true
     }
@@ -290,8 +297,24 @@ impl Swarm {
 
     /// The neighbour nearest to a whole copy and its distance from that, if we are to pass pieces on from there.
     pub fn upstream(&self) -> Option<(u8, Peer)> {
+        self.routes().min()
+    }
+
+    /// The same, for the pieces that one neighbour asks for. That is never the asker itself.
+    ///
+    /// If the asker is the nearest, a full node offers it nothing, and it can have another bundle packed. A carried bundle
+    /// has no such substitute, and the asker's own route may be a liar's, so it is offered the next nearest.
+    pub fn upstream_for(&self, asker: Peer) -> Option<(u8, Peer)> {
+        match self.duty {
+            Some(_) => self.routes().filter(|(_, peer)| *peer != asker).min(),
+            None => self.upstream().filter(|(_, peer)| *peer != asker),
+        }
+    }
+
+    /// The neighbours that we may pass pieces on from, each after its distance from a whole copy.
+    pub fn routes(&self) -> impl Iterator<Item = (u8, Peer)> {
         let routes = self.states().filter_map(|(peer, state)| Some((state.distance?, peer)));
-        routes.min().filter(|(distance, _)| self.interest == Interest::Serve && *distance < FARTHEST)
+        routes.filter(|(distance, _)| self.interest == Interest::Serve && *distance < FARTHEST)
     }
 
     /// Tells those who need a piece, apart from one neighbour, something about it.
@@ -301,7 +324,7 @@ impl Swarm {
     }
 
     fn state_towards(&self, peer: Peer) -> PeerState {
-        let through = self.upstream().filter(|(_, upstream)| *upstream != peer).map(|(distance, _)| distance + 1);
+        let through = self.upstream_for(peer).map(|(distance, _)| distance + 1);
         let spare = self.spare.as_ref().is_some_and(|spare| spare.peer == peer);
         PeerState { interest: self.interest, distance: if self.file.is_complete() { Some(0) } else { through }, spare }
     }

@@ -1,6 +1,7 @@
 //! Advertisements, by which full nodes find each other across light wallets. They are flooded as OSPF floods its
 //! link-state advertisements: each is signed and numbered by its origin, and the highest number replaces the others.
 
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,14 +12,19 @@ use crate::session::Message;
 use crate::transfer::{Mark, ShortId};
 use crate::{Clock, Meter, Peer, Timer};
 
-/// A node has so many requests open at most, and lists so many of its blocks.
-pub(super) const MOST_REQUESTS: usize = 3;
+/// A node may have a request open to every origin, so false packers cannot take all its places.
+pub(super) const MOST_REQUESTS: usize = MOST_ORIGINS;
+/// An advertisement lists so many of its origin's blocks at most.
 const MOST_SAMPLES: usize = 20;
 /// A device keeps the advertisements of so many origins.
 const MOST_ORIGINS: usize = 16;
 /// An advertisement crosses so many light wallets. Pieces are relayed by no more.
 const MOST_HOPS: u8 = 6;
-/// A neighbour may bring so many new ones at once, and then one in each [`Timer::NeighbourAdvertRefill`].
+/// A link is sent so many of one origin's at once, and then the newest in each [`Timer::LinkAdvertRefill`]. The sender
+/// does the limiting, since only it can try again later.
+const LINK_BURST: u32 = 32;
+/// A neighbour may bring so many forged ones at once, and so many that displace another origin's. It regains one of each
+/// in each [`Timer::NeighbourAdvertRefill`].
 const NEIGHBOUR_BURST: u32 = 64;
 
 /// What one full node holds, and what it wants of others.
@@ -106,22 +112,58 @@ pub(super) struct Held {
     pub heard_at: Duration,
 }
 
+/// A link with a light wallet at one end or both.
+struct Link {
+    address: Address,
+    /// What the other end is known to have of each origin.
+    known: BTreeMap<Address, Known>,
+    /// What it has been sent lately, by origin.
+    sent: Meter,
+}
+
+/// The copy of an advertisement that a neighbour holds.
+#[derive(Clone, Copy)]
+struct Known {
+    version: Version,
+    hops: u8,
+}
+
+impl Link {
+    /// Whether the other end gains by our copy. One that has shown an older version gets the newer however far that has
+    /// come, so that an origin which has restarted learns of it. One that has the same version by a longer way gets it
+    /// again, so that a relay cannot stop an advertisement by delivering it first with too many hops.
+    fn lacks(&self, origin: &Address, held: &Held) -> bool {
+        let Some(known) = self.known.get(origin) else { return held.path.hops <= MOST_HOPS };
+        match known.version.cmp(&held.advert.version()) {
+            Ordering::Less => true,
+            Ordering::Equal => held.path.hops < MOST_HOPS && held.path.hops + 1 < known.hops,
+            Ordering::Greater => false,
+        }
+    }
+}
+
 /// The advertisements that one device holds, and its light links.
 pub(super) struct Flood {
     pub held: BTreeMap<Address, Held>,
-    /// Each link's key, and the versions that its other end is known to have.
-    links: BTreeMap<Peer, (Address, BTreeMap<Address, Version>)>,
-    brought: Meter,
+    links: BTreeMap<Peer, Link>,
+    /// By neighbour.
+    forged: Meter,
+    displacing: Meter,
 }
 
 impl Flood {
     pub fn new() -> Self {
-        let brought = Meter::new(NEIGHBOUR_BURST, Timer::NeighbourAdvertRefill.period());
-        Self { held: BTreeMap::new(), links: BTreeMap::new(), brought }
+        let meter = || Meter::new(NEIGHBOUR_BURST, Timer::NeighbourAdvertRefill.period());
+        Self { held: BTreeMap::new(), links: BTreeMap::new(), forged: meter(), displacing: meter() }
     }
 
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        self.links.insert(peer, (address, BTreeMap::new()));
+        let sent = Meter::new(LINK_BURST, Timer::LinkAdvertRefill.period());
+        self.links.insert(peer, Link { address, known: BTreeMap::new(), sent });
+    }
+
+    pub fn address_of(&self, peer: Peer) -> Option<Address> {
+        Some(self.links.get(&peer)?.address)
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -138,27 +180,57 @@ impl Flood {
 
     /// Whether the links that it came by may all still be up.
     pub fn has_path(&self, held: &Held) -> bool {
-        held.path.is_unbroken && self.links.values().any(|(address, _)| *address == held.via)
+        held.path.is_unbroken && self.links.values().any(|link| link.address == held.via)
     }
 
     /// Takes a neighbour's advertisement, and says whether it was news.
     pub fn hear(&mut self, clock: &Clock, network: &Network, peer: Peer, advert: Advert, path: Path) -> bool {
-        let Some(&(via, _)) = self.links.get(&peer) else { return false };
-        let (origin, version) = (advert.origin(), advert.version());
+        let Some(via) = self.address_of(peer) else { return false };
+        let (origin, theirs) = (advert.origin(), Known { version: advert.version(), hops: path.hops });
         let path = Path { hops: path.hops.saturating_add(1), ..path };
-        let ours = self.held.get(&origin).map(|held| (held.advert.version(), self.has_path(held)));
-        let is_news = ours.is_none_or(|(ours, _)| ours < version)
-            && self.brought.take(clock.now(), via)
-            && advert.is_authentic(network);
-        if is_news {
-            self.keep(Held { advert, path, via, heard_at: clock.now() });
-        } else if ours == Some((version, false)) && path.is_unbroken {
-            self.held.entry(origin).and_modify(|held| (held.path, held.via) = (path, via));
-        }
+        let is_news = match self.held.get(&origin).map(|held| held.advert.version().cmp(&theirs.version)) {
+            None | Some(Ordering::Less) => {
+                self.admit(clock, network, Held { advert, path, via, heard_at: clock.now() })
+            }
+            Some(Ordering::Equal) => {
+                self.improve_path(&origin, via, path);
+                false
+            }
+            Some(Ordering::Greater) => false,
+        };
         if self.held.contains_key(&origin) {
-            self.links.entry(peer).and_modify(|(_, known)| _ = known.insert(origin, version));
+            self.links.entry(peer).and_modify(|link| _ = link.known.insert(origin, theirs));
         }
         is_news
+    }
+
+    /// Keeps an advertisement that is newer than ours, if it is authentic and its neighbour's budgets allow.
+    fn admit(&mut self, clock: &Clock, network: &Network, held: Held) -> bool {
+        let (now, displaces) = (clock.now(), self.lacks_room_for(&held.advert.origin()));
+        if self.forged.left(now, &held.via) == 0 || displaces && self.displacing.left(now, &held.via) == 0 {
+            return false;
+        }
+        if !held.advert.is_authentic(network) {
+            self.forged.spend(now, held.via, 1);
+            return false;
+        }
+        if displaces {
+            self.displacing.spend(now, held.via, 1);
+        }
+        self.keep(held);
+        true
+    }
+
+    /// The advertisement that is held has come again, by another way.
+    ///
+    /// A wallet that has walked away from its path believes only the origin itself that there is a new one. Otherwise
+    /// any neighbour could echo the advertisement, and so keep the wallet from fetching the bundle.
+    fn improve_path(&mut self, origin: &Address, via: Address, path: Path) {
+        let Some(held) = self.held.get_mut(origin) else { return };
+        held.path.hops = held.path.hops.min(path.hops);
+        if path.is_unbroken && (!held.path.is_unbroken || via == *origin) {
+            (held.path.is_unbroken, held.via) = (true, via);
+        }
     }
 
     /// Starts this node's own advertisement on its way.
@@ -167,38 +239,52 @@ impl Flood {
         self.keep(Held { advert, path, via, heard_at: clock.now() });
     }
 
-    /// Forgets the old ones, and returns what the neighbours lack of those that `passes_on` chooses. Whoever has shown
-    /// an older version gets the newer however far that has come, so that an origin which has restarted learns of it.
+    /// Forgets the old ones, and returns what the neighbours lack of those that `passes_on` chooses.
     pub fn poll(&mut self, clock: &Clock, passes_on: impl Fn(&Address) -> bool) -> Vec<(Peer, Message)> {
         let old = self.held.iter().filter(|(_, held)| clock.expired(Timer::BundleKept, held.heard_at));
         old.map(|(origin, _)| *origin).collect::<Vec<_>>().iter().for_each(|origin| self.forget(origin));
         let mut out = Vec::new();
         for (origin, held) in self.held.iter().filter(|(origin, _)| passes_on(origin)) {
             let path = Path { is_unbroken: held.path.hops == 0 || self.has_path(held), ..held.path };
-            let version = held.advert.version();
-            for (&peer, (_, known)) in &mut self.links {
-                if known.get(origin).map_or(path.hops <= MOST_HOPS, |known| *known < version) {
-                    known.insert(*origin, version);
+            for (&peer, link) in &mut self.links {
+                if !link.lacks(origin, held) {
+                    continue;
+                }
+                if link.sent.take(clock.now(), *origin) {
+                    link.known
+                        .insert(*origin, Known { version: held.advert.version(), hops: path.hops.saturating_add(1) });
                     out.push((peer, Message::Advert(Box::new(held.advert.clone()), path)));
+                } else {
+                    clock.wake_after(Timer::Advert);
                 }
             }
         }
         out
     }
 
-    /// With no room, the one that has been quiet longest goes, and one with requests only after all others.
+    fn lacks_room_for(&self, origin: &Address) -> bool {
+        self.held.len() >= MOST_ORIGINS && !self.held.contains_key(origin)
+    }
+
+    /// With no room, the neighbour that has brought most loses one: the one that has been quiet longest, and one with
+    /// requests only after all others.
     fn keep(&mut self, held: Held) {
         let origin = held.advert.origin();
-        if self.held.len() >= MOST_ORIGINS && !self.held.contains_key(&origin) {
-            let worth = |held: &Held| (held.path.hops == 0, !held.advert.body.requests.is_empty(), held.heard_at);
-            let victim = self.held.iter().min_by_key(|(_, held)| worth(held)).map(|(origin, _)| *origin);
-            victim.iter().for_each(|victim| self.forget(victim));
+        if self.lacks_room_for(&origin) {
+            let brought_by = |via: Address| self.held.values().chain([&held]).filter(|it| it.via == via).count();
+            let others = self.held.iter().filter(|(_, held)| held.path.hops > 0);
+            let victim = others.min_by_key(|(_, held)| {
+                (Reverse(brought_by(held.via)), !held.advert.body.requests.is_empty(), held.heard_at)
+            });
+            if let Some((&victim, _)) = victim {
+                self.forget(&victim);
+            }
         }
         self.held.insert(origin, held);
     }
 
     fn forget(&mut self, origin: &Address) {
         self.held.remove(origin);
-        self.links.values_mut().for_each(|(_, known)| _ = known.remove(origin));
+        self.links.values_mut().for_each(|link| _ = link.known.remove(origin));
     }
 }

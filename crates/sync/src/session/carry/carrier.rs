@@ -2,6 +2,10 @@
 //!
 //! While it has a path to a bundle's reader it only relays, so a piece comes to it only if it is asked for through it.
 //! Once it has walked away from that path it fetches the whole bundle, since it may well walk back.
+//!
+//! Its radio is budgeted by [`Flow`]. No budget is shared between flows, because whatever is shared can be used up by
+//! an attacker: what a neighbour wastes is charged to that neighbour, and what a false packer or reader has an honest
+//! neighbour relay is charged to that packer and reader.
 
 use std::time::Duration;
 
@@ -10,39 +14,60 @@ use kestrel_lattice::{Address, BlockStore};
 use super::advert::Flood;
 use crate::session::{Context, Message, Sessions};
 use crate::transfer::{self, Duty, LARGEST_CARRIED, Label, PieceStore};
-use crate::{Clock, Meter, Timer};
+use crate::{Clock, Meter, Peer};
 
-/// The kilobytes that a wallet sends and receives for one packer: at once, and then in a day. The first lets the
-/// largest bundle come and go. All packers together get twice as much, which leaves room for the other direction.
-const PACKER_KB: (u32, u32) = (2 * (LARGEST_CARRIED as u32 >> 10) + 1024, 2 << 10);
-/// What stands for all packers in a meter.
-const ALL: Address = Address([0; 32]);
-/// A bundle that has used up its budget is taken up again when there are so many kilobytes.
-const RESERVE_KB: u64 = 64;
+/// The kilobytes that one flow may use at once, which is enough for the largest bundle, and then in a day.
+const BURST_KB: u32 = (LARGEST_CARRIED as u32 >> 10) + 1024;
+const DAILY_KB: u32 = 1024;
+/// Pieces leave this much for manifests, since a neighbour asks for a manifest only once.
+const MANIFEST_RESERVE_KB: u64 = 64;
+/// Requests for pieces stop this much earlier still, so that the answers on their way can be paid for.
+const ANSWER_RESERVE_KB: u64 = 256;
+
+/// The traffic with one neighbour, in both directions, about the bundles of one packer for one reader.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Flow {
+    neighbour: Address,
+    packer: Address,
+    reader: Address,
+}
 
 pub(super) struct Carrier {
-    each: Meter,
-    all: Meter,
+    kilobytes: Meter<Flow>,
 }
 
 impl Carrier {
     fn new() -> Self {
-        let meter = |share: u32| Meter::new(share * PACKER_KB.0, Duration::from_hours(24) / (share * PACKER_KB.1));
-        Self { each: meter(1), all: meter(2) }
+        Self { kilobytes: Meter::new(BURST_KB, Duration::from_hours(24) / DAILY_KB) }
     }
 
-    /// A bundle that is begun is finished even if its reader's advertisement was lost in a restart.
-    pub fn duty_to(&self, clock: &Clock, flood: &Flood, label: &Label, is_begun: bool) -> Option<Duty> {
-        if self.each.left(clock.now(), &label.packer).min(self.all.left(clock.now(), &ALL)) < RESERVE_KB {
-            clock.wake_after(Timer::OwnAdvertRefill);
-            return None;
+    /// Charges a flow for a message, or returns false if it has too little left.
+    fn pay(&mut self, clock: &Clock, flow: Flow, message: &transfer::Message) -> bool {
+        let (cost, reserve) = match message {
+            transfer::Message::Manifest(..) => (1, 0),
+            transfer::Message::Piece(_, _, bytes) => (bytes.len().div_ceil(1024) as u64, MANIFEST_RESERVE_KB),
+            transfer::Message::Want(..) => (0, MANIFEST_RESERVE_KB + ANSWER_RESERVE_KB),
+            // An honest neighbour passes on the changes of state that an attacker causes, so those must cost it nothing.
+            _ => return true,
+        };
+        if self.kilobytes.left(clock.now(), &flow) <= reserve {
+            return false;
         }
-        match flood.held.get(&label.reader).filter(|_| flood.is_requested(label) == Some(true)) {
-            Some(held) if flood.has_path(held) => Some(Duty::Relay),
-            Some(held) if !held.path.is_unbroken && !is_begun => Some(Duty::Relay),
-            Some(_) => Some(Duty::Fetch),
-            None => is_begun.then_some(Duty::Fetch),
+        self.kilobytes.spend(clock.now(), flow, cost);
+        true
+    }
+}
+
+impl Flood {
+    /// What a light wallet does about a bundle. One that is begun is finished even if its reader's advertisement was
+    /// lost in a restart.
+    pub(super) fn carrier_duty(&self, label: &Label, is_begun: bool) -> Option<Duty> {
+        if self.is_requested(label) != Some(true) {
+            return if is_begun { Some(Duty::Fetch) } else { None };
         }
+        let held = &self.held[&label.reader];
+        let was_never_near = !held.path.is_unbroken && !is_begun;
+        Some(if self.has_path(held) || was_never_near { Duty::Relay } else { Duty::Fetch })
     }
 }
 
@@ -55,41 +80,31 @@ impl<D: PieceStore> Sessions<D> {
 
     /// Does what is due on a light wallet. One whose disk is full drops all that it carries.
     pub fn poll_carrier<S: BlockStore>(&mut self, cx: &mut Context<S>) {
-        let (flood, carrier) = (&mut self.carry.flood, self.carry.carrier.as_ref().expect("it is a light wallet"));
-        let has_budget = carrier.all.left(cx.clock.now(), &ALL) > 0;
-        let mut out = flood.poll(cx.clock, |_| has_budget);
+        let flood = &mut self.carry.flood;
+        for (peer, message) in flood.poll(cx.clock, |_| true) {
+            cx.send(peer, message);
+        }
         for it in self.transfers.carried().collect::<Vec<_>>() {
             if flood.is_requested(&it.label) == Some(false) || !cx.health.has_room {
                 self.transfers.remove(it.id);
             } else {
-                let duty = carrier.duty_to(cx.clock, flood, &it.label, it.is_begun);
-                self.transfers.assign(cx.clock, cx.lattice, it.id, duty);
+                self.transfers.assign(cx.clock, cx.lattice, it.id, flood.carrier_duty(&it.label, it.is_begun));
             }
         }
-        let transfers = self.transfers.poll(cx.clock, cx.lattice);
-        out.extend(transfers.into_iter().map(|(peer, message)| (peer, Message::Transfer(message))));
-        for (peer, message) in out {
-            self.pay_for(cx.clock, &message);
-            cx.send(peer, message);
+        self.transfers.ask_again_for_manifests(|label| flood.is_requested(label) == Some(true));
+        for (peer, message) in self.transfers.poll(cx.clock, cx.lattice) {
+            if self.pay_for(cx.clock, peer, &message) {
+                cx.send(peer, Message::Transfer(message));
+            }
         }
     }
 
-    /// Charges a light wallet's budgets for a message that comes or goes, unless they are spent.
-    pub(super) fn pay_for(&mut self, clock: &Clock, message: &Message) -> bool {
-        let Some(Carrier { each, all }) = &mut self.carry.carrier else { return true };
-        let (packer, kilobytes) = match message {
-            Message::Advert(..) | Message::Transfer(transfer::Message::Manifest(..)) => (None, 1),
-            Message::Transfer(transfer::Message::Piece(id, _, bytes)) => match self.transfers.carried_one(*id) {
-                Some(it) => (Some(it.label.packer), bytes.len().min(transfer::PIECE).div_ceil(1 << 10) as u64),
-                None => return true,
-            },
-            _ => return true,
-        };
-        let can_pay = all.left(clock.now(), &ALL) > 0 && packer.is_none_or(|it| each.left(clock.now(), &it) > 0);
-        if can_pay {
-            all.spend(clock.now(), ALL, kilobytes);
-            packer.into_iter().for_each(|packer| each.spend(clock.now(), packer, kilobytes));
-        }
-        can_pay
+    /// Charges for a message to or from a neighbour. Returns false if it is over budget, and is to be dropped.
+    /// A message about a bundle that is not known here belongs to no flow, and makes the wallet store or pass on nothing.
+    pub(super) fn pay_for(&mut self, clock: &Clock, peer: Peer, message: &transfer::Message) -> bool {
+        let Some(carrier) = &mut self.carry.carrier else { return true };
+        let Some(neighbour) = self.carry.flood.address_of(peer) else { return true };
+        let Some(bundle) = self.transfers.carried_one(message.bundle()) else { return true };
+        carrier.pay(clock, Flow { neighbour, packer: bundle.label.packer, reader: bundle.label.reader }, message)
     }
 }

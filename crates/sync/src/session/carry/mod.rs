@@ -1,8 +1,12 @@
-//! Merging through light wallets, which carry full nodes' bundles unopened. `docs/light-wallets.md` walks through it.
+//! Merging through light wallets, which carry full nodes' bundles unopened. `docs/carried-bundles.md` walks through it.
 //!
 //! There may be hours between a question and its answer, so there is no reconciliation. A full node that is cut off
 //! advertises what it holds. Another that lacks some of that requests a bundle, in its own advertisement. The bundle is
 //! based on the reader's last checkpoint, and travels as any other [`crate::transfer`].
+//!
+//! Any enrolled key can be a packer, a reader or a relay, and nobody can tell a false bundle before it has all come. So
+//! two invariants hold throughout. **No wait can be prolonged by the party that is waited for.** And **no budget is shared:**
+//! what one key wastes never comes out of what two others need.
 //!
 //! | File | Idea |
 //! |---|---|
@@ -76,7 +80,12 @@ impl<D: PieceStore> Sessions<D> {
 
     /// Handles a message from such a link.
     pub(super) fn receive_light<S: BlockStore>(&mut self, cx: &mut Context<S>, peer: Peer, message: Message) {
-        if !self.carry.flood.has_link(peer) || !self.pay_for(cx.clock, &message) {
+        if !self.carry.flood.has_link(peer) {
+            return;
+        }
+        if let Message::Transfer(message) = &message
+            && !self.pay_for(cx.clock, peer, message)
+        {
             return;
         }
         let (carry, me) = (&mut self.carry, self.address);
@@ -89,7 +98,7 @@ impl<D: PieceStore> Sessions<D> {
             }
             Message::Transfer(message) => {
                 let duty_to = |label: &Label| match &carry.carrier {
-                    Some(carrier) => carrier.duty_to(cx.clock, &carry.flood, label, false),
+                    Some(_) => carry.flood.carrier_duty(label, false),
                     None => carry.duty_to(&me, label).filter(|duty| *duty == Duty::Fetch),
                 };
                 self.transfers.receive_light(cx.clock, cx.lattice, peer, message, duty_to)
@@ -110,7 +119,15 @@ impl<D: PieceStore> Sessions<D> {
             cx.send(peer, message);
         }
         for it in self.transfers.carried().collect::<Vec<_>>() {
-            self.transfers.assign(cx.clock, cx.lattice, it.id, self.carry.duty_to(&self.address, &it.label));
+            // Otherwise one reader who asks again and again would push out the bundles that wait for others.
+            let is_withdrawn =
+                it.label.packer == self.address && self.carry.flood.is_requested(&it.label) == Some(false);
+            if is_withdrawn {
+                self.transfers.remove(it.id);
+            } else {
+                self.transfers.assign(cx.clock, cx.lattice, it.id, self.carry.duty_to(&self.address, &it.label));
+            }
         }
+        self.transfers.ask_again_for_manifests(|label| self.carry.reader.awaits(&self.address, label));
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! The reader chooses, because only she can tell that a block has not come by any other way. So full nodes that are in
 //! step over their own links ask light wallets for nothing, and of many nodes that hold the same blocks only one packs.
+//!
+//! A packer's progress proves nothing, since a false bundle looks like a true one until it is whole. So packers take
+//! turns, and the time between two turns depends only on how many requests are open.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +41,10 @@ struct Source {
     /// How many requests in a row have brought nothing. Each doubles the pause before the next.
     fruitless: u32,
     pause_until: Duration,
+    /// When it last had its turn.
+    asked_at: Option<Duration>,
+    /// Since when a request to it has been due, and has waited for a bundle that other full nodes are supplying.
+    deferred_since: Option<Duration>,
 }
 
 struct Open {
@@ -85,6 +92,31 @@ impl Reader {
         self.sources.values().filter_map(|source| source.open.as_ref())
     }
 
+    /// Whether the open requests have had their time. Another node may hold the same blocks, and with a walker every
+    /// request stays open for hours, so the wait grows fourfold with each open request after the second.
+    fn may_ask_another(&self, clock: &Clock) -> bool {
+        let Some(latest) = self.requests().map(|open| open.since).max() else { return true };
+        let growth = 4u32.saturating_pow(self.requests().count().saturating_sub(2) as u32);
+        let wait = Timer::NextRequest.period().saturating_mul(growth).min(Timer::LongestNextRequest.period());
+        clock.reached(latest + wait)
+    }
+
+    /// Opens a request. With no room for it, the oldest gives way.
+    fn ask(&mut self, clock: &Clock, packer: Address, body: &Body, checkpoint: u64, is_for_samples: bool) {
+        if self.requests().count() >= MOST_REQUESTS {
+            let asked = self.sources.values_mut().filter(|source| source.open.is_some());
+            asked.min_by_key(|source| source.asked_at).expect("some are open").close(clock, false);
+        }
+        let number = self.next_serial();
+        let source = self.sources.entry(packer).or_default();
+        // If its log has not grown past the mark, or bundles based on that keep failing, the mark is wrong.
+        let (is_ahead, failures) = (body.checkpoint > checkpoint, source.failures);
+        let since = source.mark.filter(|mark| (*mark != body.mark || is_ahead) && failures < 2);
+        let request = Request { number, packer, since, failures };
+        source.open = Some(Open { request, since: clock.now(), is_for_samples });
+        (source.asked_at, source.deferred_since) = (Some(clock.now()), None);
+    }
+
     fn next_serial(&self) -> u64 {
         self.issued.as_ref().map_or(1, |(body, _)| body.serial.saturating_add(1))
     }
@@ -122,19 +154,17 @@ impl<D: PieceStore> Sessions<D> {
             }
         }
 
-        let has_stalled = |timer, open: &Open| clock.expired(timer, moved_at(open));
-        let is_merging = || self.transfers.is_fetching_uncarried(clock) || !cx.health.has_room;
+        let mut due = Vec::new();
         for (&packer, Held { advert, heard_at, .. }) in held.iter().filter(|(origin, _)| **origin != self.address) {
             let (body, source) = (&advert.body, reader.sources.entry(packer).or_default());
             if body.digest == digest {
-                source.mark = Some(body.mark);
+                (source.mark, source.deferred_since) = (Some(body.mark), None);
                 continue;
             }
             let is_linked = self.links.values().any(|link| link.session.address == packer);
             if source.open.is_some() || is_linked || cx.health.is_fed && !body.is_cut_off {
                 continue;
             }
-            let (mark, failures, pause_until) = (source.mark, source.failures, source.pause_until);
             let is_for_samples = lacks_some(body);
             // The samples can miss a few blocks. If both nodes stand still and apart, one of them must lack some.
             let is_due = match is_for_samples {
@@ -145,25 +175,28 @@ impl<D: PieceStore> Sessions<D> {
                         && clock.expired(Timer::CarriedStill, reader.still.1.max(*heard_at))
                 }
             };
-            if !is_due || !clock.reached(pause_until) || is_merging() {
+            if !is_due && !is_for_samples {
+                source.deferred_since = None;
+            }
+            if !is_due || !clock.reached(source.pause_until) || !cx.health.has_room {
                 continue;
             }
-            // Another node may hold the same blocks, so it is asked only while those that were asked bring nothing.
-            if !reader.requests().all(|open| has_stalled(Timer::CarriedStall, open)) {
-                continue;
-            }
-            if reader.requests().count() >= MOST_REQUESTS {
-                let hopeless = reader.requests().filter(|open| has_stalled(Timer::CarriedGiveUp, open));
-                let Some(oldest) = hopeless.min_by_key(|open| moved_at(open)).map(|it| it.request.packer) else {
+            if self.transfers.is_fetching_uncarried(clock) {
+                let since = *source.deferred_since.get_or_insert(clock.now());
+                if !clock.expired(Timer::CarriedAfterMerge, since) {
                     continue;
-                };
-                reader.sources.entry(oldest).and_modify(|source| source.close(clock, false));
+                }
             }
-            // If its log has not grown past the mark, or bundles based on that keep failing, the mark is wrong.
-            let is_ahead = body.checkpoint > cx.lattice.last_checkpoint().0;
-            let since = mark.filter(|mark| (*mark != body.mark || is_ahead) && failures < 2);
-            let request = Request { number: reader.next_serial(), packer, since, failures };
-            reader.sources.entry(packer).or_default().open = Some(Open { request, since: clock.now(), is_for_samples });
+            due.push((source.asked_at, packer));
+        }
+
+        // Whoever has waited longest for a turn goes next, so a packer that answers at once cannot take every turn.
+        if let Some((_, packer)) = due.into_iter().min()
+            && reader.may_ask_another(clock)
+        {
+            let body = &held[&packer].advert.body;
+            reader.ask(clock, packer, body, cx.lattice.last_checkpoint().0, lacks_some(body));
+            clock.wake_after(Timer::NextRequest);
         }
     }
 
@@ -195,7 +228,7 @@ impl<D: PieceStore> Sessions<D> {
                 let can_pay = |reserve: u32| tokens > reserve.into() || has_waited(Timer::OwnAdvertRefill);
                 let has_changed = (last.digest, last.checkpoint, last.mark) != (digest, checkpoint, mark);
                 // An advertisement is forgotten after a day, and a wallet loses it in a restart.
-                let is_fading = || (is_of_interest || !requests.is_empty()) && has_waited(Timer::CarriedGiveUp);
+                let is_fading = || (is_of_interest || !requests.is_empty()) && has_waited(Timer::LongestNextRequest);
                 if last.requests != requests || last.is_cut_off != is_cut_off {
                     has_waited(Timer::Status) && can_pay(0)
                 } else {
