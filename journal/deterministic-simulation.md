@@ -169,6 +169,8 @@ kept as planted bugs or as small tests instead.
 | 19 | A phone that knew 32 bundles let sequels push out the answer to its round before its pieces came, at every round. | 1 of 12,000 |
 | 20 | A giver's sequels pushed out its own answer, and a getter left sequels alone whose samples showed too little. [A series is one answer](swarm.md#a-series-is-one-answer). | 2 of 4,000, and 1 of 6,000 |
 | 21 | Half way through a bundle, the ledger anchored a claim on a loser whose proof was in a later slice. Its books held that loser unproved for good. Such an entry now waits for the proof. | 1 of 6,000 |
+| 22 | A gateway with a stalled bundle reconciled as of an earlier moment, got an empty answer, and had no reason for another session. Its newer blocks waited ten minutes. One now always follows (`device/tests/merge/stale_bundles.rs`). | seed 930066922 |
+| 23 | A peer went on fetching a bundle whose last copy was gone, and a phone waited for it with no limit, so it never caught up. It now waits until two minutes after the bundle last moved (the same file). | seed 930062262 |
 
 One more was found by reading: in the middle of a sliced bundle, a witness could give a receipt for a block whose proof
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so

@@ -5,6 +5,7 @@ mod archive;
 mod carried;
 mod carried_attacks;
 mod rig;
+mod stale_bundles;
 mod uplinks;
 
 use std::cell::Cell;

@@ -110,6 +110,8 @@ impl<D: PieceStore> Sessions<D> {
         let mark = earlier.unwrap_or(cx.lattice.len());
         cx.out.extend(earlier.is_none().then_some(Output::Started(peer)));
         trigger.started(cx.clock.now());
+        // A session that speaks of an earlier moment leaves out every block since, so another must follow it.
+        trigger.is_owed = earlier.is_some();
         if trigger.is_to_ledger() {
             self.last_uplink = cx.clock.now();
         }
@@ -131,7 +133,7 @@ impl<D: PieceStore> Sessions<D> {
     fn must_wait<S: BlockStore>(&self, cx: &Context<S>, peer: Peer) -> bool {
         // Reconciling is dear between a device that has admitted a large bundle and one that has not yet.
         let is_recent = |at| !cx.clock.expired(Timer::SlowPeer, at);
-        let is_slower = self.transfers.is_behind(peer)
+        let is_slower = self.transfers.is_behind(cx.clock, peer)
             && (!self.links[&peer].trigger.pause_gossip || self.admitted_at.is_some_and(is_recent));
         // What a gateway has to settle does not wait for the ledger's hold, unless others are sending much of it.
         let is_active =

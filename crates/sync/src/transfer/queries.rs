@@ -73,9 +73,14 @@ impl<D: PieceStore> Transfers<D> {
         stalled.filter_map(|swarm| Some((swarm.progress(), swarm.file.memo.requested_at?))).max().map(|(_, mark)| mark)
     }
 
-    /// Whether this peer is fetching a bundle of blocks that we hold.
-    pub fn is_behind(&self, peer: Peer) -> bool {
-        self.swarms.values().any(|it| it.interest == Interest::Serve && it.interest_of(peer) == Some(Interest::Fetch))
+    /// Whether this peer is fetching a bundle of blocks that we hold, and that bundle has moved lately. A peer goes on
+    /// wanting a bundle whose last copy is gone, so its word alone must not make us wait.
+    pub fn is_behind(&self, clock: &Clock, peer: Peer) -> bool {
+        self.swarms.values().any(|swarm| {
+            swarm.interest == Interest::Serve
+                && swarm.interest_of(peer) == Some(Interest::Fetch)
+                && !clock.expired(Timer::SlowPeer, swarm.moved_at)
+        })
     }
 
     /// Whether this peer has whole bundles, and the blocks of them all and of their continuations seem to be held.
