@@ -67,8 +67,7 @@ impl World {
     }
 
     fn submit(&mut self, host: usize, order: Order) -> Checked {
-        let clock = self.hosts[host].clock(self.now).as_secs() / 60;
-        let order = Order { minute: (self.hosts[host].calendar + clock) as u32, ..order };
+        let order = Order { minute: self.hosts[host].minute(self.now), ..order };
         let answer = self.hosts[host].process().device.pay(&order);
         trace!(self, "{} is asked for {order:?}: {answer:?}", self.hosts[host].name);
         match answer {
@@ -94,9 +93,26 @@ impl World {
         let payee = self.wallet(1);
         let cheat = self.random.pick(&self.cheats).filter(|_| self.random.percent(20));
         let to = cheat.map_or(self.hosts[payee].address, |cheat| cheat.address);
-        let order = Order { request: Hash(self.random.bytes()), to, amount: self.amount(), minute: 0 };
+        let amount = if self.hosts[host].is_poor { self.most_of_balance(host) } else { self.amount() };
+        if self.hosts[payee].is_poor && self.random.percent(50) {
+            let delay = self.random.millis(200..=3000);
+            self.on(payee, delay, move |world| world.batch_of_orders(payee));
+        }
+        let order = Order { request: Hash(self.random.bytes()), to, amount, minute: 0 };
         self.hosts[host].orders.push(order);
         order
+    }
+
+    fn most_of_balance(&mut self, host: usize) -> Amount {
+        let address = self.hosts[host].address;
+        let device = &self.hosts[host].process().device;
+        let balance = match device.light_wallet() {
+            Some(wallet) => wallet.balances().0,
+            None => device.lattice().account(&address).map_or(0, |account| device.lattice().balance(account)),
+        };
+        let cents = self.random.within(balance / 2..=balance).max(1);
+        self.coverage.note_if(cents > 20, Event::SpentOnward);
+        Amount::try_from(cents).expect("no balance exceeds all the money")
     }
 
     /// Often enough near all that somebody has, so that a lost payment leaves later ones unfunded.

@@ -22,6 +22,8 @@ pub struct Replica {
     pub failure: Option<bool>,
     /// How many times it has been swapped for an old copy.
     pub swaps: u32,
+    /// How many entries it was made with. No backup of it has fewer.
+    pub first_entries: u64,
     /// What the database itself has refused.
     pub refusal: Option<DatabaseError>,
 }
@@ -53,16 +55,24 @@ impl Replicas {
 impl Replica {
     fn new(network: &Network) -> Self {
         let sqlite = Sqlite::create(Path::new(":memory:"), network).expect("a database can be made in memory");
-        Self { sqlite, tips: Vec::new(), appended: Vec::new(), failure: None, swaps: 0, refusal: None }
+        Self {
+            sqlite,
+            tips: Vec::new(),
+            appended: Vec::new(),
+            failure: None,
+            swaps: 0,
+            first_entries: 0,
+            refusal: None,
+        }
     }
 
     /// Becomes what it was when it had so many entries.
     pub fn roll_back(&mut self, entries: u64) {
         let mut old = Self::new(self.network());
-        for number in 1..=entries {
+        for number in 1..=entries.max(self.first_entries) {
             self.sqlite.entry(number).and_then(|entry| old.append(&entry)).expect("it took them once");
         }
-        *self = Self { swaps: self.swaps + 1, ..old };
+        *self = Self { swaps: self.swaps + 1, first_entries: self.first_entries, ..old };
     }
 
     fn fail_if_due(&mut self) -> Result<(), DatabaseError> {

@@ -41,6 +41,10 @@ pub struct Host {
     pub unanswered: Vec<Order>,
     /// How keen its owner is to pay, and others to pay it.
     pub weights: [u64; 2],
+    /// See [`crate::plan::Plan::poverty`].
+    pub is_poor: bool,
+    /// Until then, no state root that is sent by itself reaches it.
+    pub rootless_until: Duration,
     /// Its calendar when the run began, in minutes.
     pub calendar: u64,
     /// How far its clock goes in a hundred seconds.
@@ -53,6 +57,10 @@ pub struct Process {
     /// The links that it believes are up, and their edges. A cheat's visit has none.
     pub links: BTreeMap<Peer, Option<usize>>,
     pub paused_until: Duration,
+    /// The ledger's key, as its device knew it before its last flush.
+    ledger_key: PublicKey,
+    /// Its device has just learned of a new one, and so starts all its links again.
+    pub has_new_ledger_key: bool,
     leap: Duration,
     pub driver: Option<Driver>,
     pub observed: Observed,
@@ -61,7 +69,7 @@ pub struct Process {
 }
 
 impl Host {
-    pub fn new(name: String, identity: Identity, random: &mut Random) -> Self {
+    pub fn new(name: String, identity: Identity, is_poor: bool, random: &mut Random) -> Self {
         Self {
             name,
             key: identity.key.public(),
@@ -78,6 +86,8 @@ impl Host {
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
+            is_poor,
+            rootless_until: Duration::ZERO,
             calendar: 30_000_000 + random.within(0..=20 * 24 * 60),
             rate: random.within(90..=110) as u32,
         }
@@ -103,6 +113,15 @@ impl Host {
     pub fn clock(&mut self, now: Duration) -> Duration {
         (now - self.process().started_at) * self.rate / 100 + self.process().leap
     }
+
+    /// The same, in minutes since 1970.
+    pub fn minute(&mut self, now: Duration) -> u32 {
+        (self.calendar + self.clock(now).as_secs() / 60) as u32
+    }
+}
+
+fn ledger_key(device: &Device<MemoryDisk>) -> PublicKey {
+    *device.light_wallet().map_or(device.lattice().network(), |wallet| wallet.held().network()).ledger()
 }
 
 impl World {
@@ -110,12 +129,14 @@ impl World {
         if self.hosts[host].process.is_some() {
             return Ok(());
         }
-        let Host { disk, identity, .. } = &self.hosts[host];
+        // A ledger reads from its database which key is the ledger's now. All others know only the first.
+        let network = if self.is_ledger(host) { self.replicas.database().network() } else { &self.fixture.network };
+        let (network, Host { disk, identity, .. }) = (network.clone(), &self.hosts[host]);
         if !self.is_healed && self.now > Duration::from_secs(1) && self.random.percent(20) {
             disk.set_fuse(Some(self.random.within(0..=4) as u32));
         }
         let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
-        let opened = Device::open(disk.clone(), &self.fixture.network, identity.clone(), self.random.bytes());
+        let opened = Device::open(disk.clone(), &network, identity.clone(), self.random.bytes());
         let opened = opened.and_then(|mut device| {
             self.plan.is_light(host).then(|| device.become_light(self.random.bytes())).transpose().map(|_| device)
         });
@@ -137,6 +158,8 @@ impl World {
         self.coverage.note_if(device.lattice().store().repaired() > 0, Event::RepairedFile);
         self.coverage.note_if(device.lattice().evicted() > 0, Event::StartFromArchive);
         self.hosts[host].process = Some(Process {
+            ledger_key: ledger_key(&device),
+            has_new_ledger_key: false,
             device,
             number: self.serial(),
             links: BTreeMap::new(),
@@ -178,7 +201,9 @@ impl World {
                 None => Ok(()),
                 Some(process) if process.paused_until <= world.now => {
                     let now = world.hosts[host].clock(world.now);
+                    let minute = world.hosts[host].minute(world.now);
                     world.hosts[host].process().device.set_time(now);
+                    world.hosts[host].process().device.set_minute(minute);
                     event(world)
                 }
                 Some(process) => {
@@ -203,6 +228,9 @@ impl World {
         let now = self.hosts[host].clock(self.now);
         let process = self.hosts[host].process();
         process.is_flush_due = false;
+        process.has_new_ledger_key = process.ledger_key != ledger_key(&process.device);
+        process.ledger_key = ledger_key(&process.device);
+        self.coverage.note_if(process.has_new_ledger_key, Event::FollowedLedgerKey);
         let flushed = process.device.flush(now);
         self.coverage.note_if(process.device.is_storage_full(), Event::FullDisk);
         if self.hosts[host].disk.has_failed() {

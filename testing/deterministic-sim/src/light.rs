@@ -46,7 +46,7 @@ impl Host {
 }
 
 impl World {
-    /// Keeps the evidence in an honest host's message.
+    /// Keeps the evidence or the state root in an honest host's message.
     pub fn overhear(&mut self, from: usize, message: &Message) {
         if let Message::Light(kestrel_light::Message::Update(update)) = message
             && from < self.plan.honest()
@@ -54,16 +54,28 @@ impl World {
         {
             self.overheard.push(update.evidence.clone());
         }
+        if let Message::Light(kestrel_light::Message::Root(root)) = message
+            && from < self.plan.honest()
+            && !self.overheard_roots.contains(root)
+        {
+            self.overheard_roots.push(*root);
+        }
     }
 
-    /// An eavesdropper shows a light wallet evidence that is true, but old, out of order and meant for others. An old
+    /// An eavesdropper shows a wallet evidence and state roots that are true, but old, out of order and meant for others. An old
     /// payment that she has claimed already must not look new, even if she has lost her disk since.
     pub fn replay_evidence(&mut self) -> Checked {
-        let victim = self.plan.wallets - 1 - self.random.below(self.plan.light_wallets);
+        let victim = self.random.below(self.plan.wallets);
         let mut messages = vec![greeting()];
         for _ in 0..self.random.skewed(1..=40) {
             let evidence = self.random.pick(&self.overheard).cloned().unwrap_or_default();
             messages.push(update(Purpose::Owners, evidence));
+            if self.random.percent(30)
+                && let Some(root) = self.random.pick(&self.overheard_roots)
+            {
+                self.coverage.note(Event::RootReplayed);
+                messages.push(Message::Light(kestrel_light::Message::Root(*root)));
+            }
         }
         self.on(victim, Duration::ZERO, move |world| {
             trace!(world, "an eavesdropper replays to {}", world.hosts[victim].name);

@@ -14,12 +14,14 @@ use crate::random::Random;
 use crate::world::World;
 use crate::{Checked, Event};
 
-/// Fifty times as many messages as most runs take.
+/// Fifty times as many messages as most runs take. A run may send so many for each eight wallets.
 const CHATTER: u64 = 100_000;
 
-/// Two hosts that are in range of each other. What comes in pairs is for what each end sends.
+/// Two hosts that are, or once were, in range of each other. What comes in pairs is for what each end sends.
 pub struct Edge {
     pub ends: [usize; 2],
+    /// See [`crate::topology`].
+    pub is_in_range: bool,
     /// How many partitions are in the way.
     pub cuts: [u32; 2],
     /// When the last of those ends.
@@ -43,6 +45,7 @@ impl Edge {
         let (cuts, cut_until, congested_until, busy_until, lanes, is_damaged) = Default::default();
         Self {
             ends,
+            is_in_range: true,
             cuts,
             cut_until,
             congested_until,
@@ -59,10 +62,10 @@ impl Edge {
 impl World {
     /// Links the two ends when it can, and now and then gives up on a link that has gone silent.
     pub fn keep_dialling(&mut self, edge: usize) {
-        let Edge { ends, cuts, link, latency, .. } = self.edges[edge];
+        let Edge { ends, is_in_range, cuts, link, latency, .. } = self.edges[edge];
         let is_awake =
             |end: &usize| self.hosts[*end].process.as_ref().is_some_and(|process| process.paused_until <= self.now);
-        let is_clear = (self.is_healed || cuts == [0; 2]) && ends.iter().all(is_awake);
+        let is_clear = is_in_range && (self.is_healed || cuts == [0; 2]) && ends.iter().all(is_awake);
         if !is_clear && self.random.percent(15) {
             self.hang_up(edge);
         } else if is_clear && link.is_none() {
@@ -114,8 +117,10 @@ impl World {
     pub fn close(&mut self, host: usize, peer: Peer) -> Checked {
         let Some(Some(edge)) = self.hosts[host].process().links.remove(&peer) else { return Ok(()) };
         let [a, b] = self.edges[edge].ends;
-        ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
-        self.coverage.note(Event::HungUp);
+        if !self.hosts[host].process().has_new_ledger_key {
+            ensure!(a.max(b) >= self.plan.honest(), "{} hung up on an honest peer", self.hosts[host].name);
+            self.coverage.note(Event::HungUp);
+        }
         if self.edges[edge].link == Some(peer) {
             self.hang_up(edge);
         }
@@ -127,7 +132,8 @@ impl World {
         self.fingerprint.update(&self.now.as_nanos().to_le_bytes()).update(&bytes);
         self.coverage.note(Event::Message);
         path_of(message).into_iter().for_each(|path| self.coverage.note(path));
-        ensure!(self.coverage.count(Event::Message) < CHATTER, "the devices will not stop talking");
+        let most = CHATTER * self.plan.wallets.max(8) as u64 / 8;
+        ensure!(self.coverage.count(Event::Message) < most, "the devices will not stop talking");
         self.check_message(from, message)?;
         self.overhear(from, message);
         let Some(&Some(index)) = self.hosts[from].process().links.get(&peer) else { return Ok(()) };
@@ -138,7 +144,10 @@ impl World {
         let is_faulty = !self.is_healed;
         let is_cut = is_faulty && edge.cuts[side] > 0;
         let is_lost = !is_cut && is_faulty && self.random.percent(self.plan.loss);
-        let is_dropped = edge.link != Some(peer) || (is_cut || is_lost) && !self.plan.has_reliable_links;
+        let is_root = matches!(message, Message::Light(kestrel_light::Message::Root(_)));
+        let is_withheld = is_faulty && is_root && self.now < self.hosts[to].rootless_until;
+        self.coverage.note_if(is_withheld, Event::RootWithheld);
+        let is_dropped = edge.link != Some(peer) || is_withheld || (is_cut || is_lost) && !self.plan.has_reliable_links;
         let described = || crate::light::describe(&self.fixture.network, message);
         let fate = if is_dropped { " (lost)" } else { "" };
         trace!(self, "  {} > {}{fate}: {}", self.hosts[from].name, self.hosts[to].name, described());

@@ -13,8 +13,14 @@ use crate::random::Random;
 pub struct Plan {
     pub wallets: usize,
     pub gateways: usize,
-    /// The other wallets are full nodes, and have paths to each other that pass through none of these.
+    /// The other wallets are full nodes.
     pub light_wallets: usize,
+    /// Full nodes lie anywhere in the mesh, so that some may be joined only through light wallets.
+    pub scatters_full_nodes: bool,
+    /// The wallets start in one line, with no shortcuts.
+    pub is_long_line: bool,
+    /// How many in a hundred wallets start with a few cents, and spend most of what they get as soon as they get it.
+    pub poverty: u64,
     pub ledgers: usize,
     pub has_forger: bool,
     pub cheats: usize,
@@ -29,6 +35,9 @@ pub struct Plan {
     pub cheatings: u64,
     pub attacks: u64,
     pub replays: u64,
+    /// See [`crate::topology`].
+    pub movements: u64,
+    pub key_rotations: u64,
     pub has_long_branch: bool,
     pub cheats_guess_salts: bool,
     pub faults: u64,
@@ -45,12 +54,17 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(random: &mut Random) -> Self {
-        let wallets = 2 + random.skewed(0..=6) as usize;
+        // A large mesh costs as much as a dozen small ones.
+        let is_large = random.percent(3);
+        let wallets = if is_large { random.within(9..=30) } else { 2 + random.skewed(0..=6) } as usize;
         let cheats = random.within(0..=2) as usize;
         let mut plan = Self {
             wallets,
             gateways: 1 + random.below(wallets.min(3)),
             light_wallets: 0,
+            scatters_full_nodes: false,
+            is_long_line: is_large && random.percent(35),
+            poverty: if random.percent(30) { random.within(40..=90) } else { 0 },
             ledgers: 1 + usize::from(random.percent(25)),
             has_forger: random.percent(25),
             cheats,
@@ -87,11 +101,13 @@ impl Plan {
                 ..Config::DEFAULT
             },
             fault_phase: random.millis(6_000..=30_000),
-            bursts: random.within(4..=20),
+            bursts: random.within(4..=20) + wallets as u64 / 9 * 4,
             cheatings: cheats as u64 * random.skewed(0..=5),
             attacks: cheats as u64 * random.within(0..=3),
-            replays: 0,
-            has_long_branch: cheats > 0 && random.below(70) == 0,
+            replays: random.sometimes(1..=12),
+            movements: random.sometimes(1..=2 * wallets as u64),
+            key_rotations: if random.percent(10) { random.within(1..=2) } else { 0 },
+            has_long_branch: cheats > 0 && !is_large && random.below(70) == 0,
             cheats_guess_salts: random.percent(50),
             faults: random.within(2..=24),
             fault_weights: FAULTS.iter().map(|_| random.sometimes(1..=4)).collect(),
@@ -113,27 +129,30 @@ impl Plan {
             plan.config = Config::DEFAULT;
             plan.settings.most = Settings::REDUNDANT.most;
         }
-        plan.link(random);
+        if plan.wallets > plan.gateways && !plan.has_long_branch && random.percent(if is_large { 90 } else { 50 }) {
+            plan.draw_light_wallets(random);
+        }
+        plan.edges = crate::topology::draw_edges(&plan, random);
         plan
     }
 
-    /// In some seeds, turns the last wallets into light ones. `random` is a stream of its own, so that the other seeds
-    /// tell the same stories as they would with no light wallets in the simulation.
-    pub fn with_light_wallets(mut self, random: &mut Random) -> Self {
-        if self.wallets > self.gateways && !self.has_long_branch && random.percent(50) {
-            let most = self.wallets - self.gateways;
-            self.light_wallets = most - random.skewed(0..=most as u64 - 1) as usize;
-            self.replays = random.sometimes(1..=12);
-            if random.percent(60) {
-                self.config.light_slack_bytes = random.skewed(2000..=40_000) as usize;
-                self.config.light_carried_bytes = random.sometimes(1000..=20_000) as usize;
-            }
+    /// Turns the last wallets into light ones.
+    fn draw_light_wallets(&mut self, random: &mut Random) {
+        let most = self.wallets - self.gateways;
+        self.light_wallets = most - random.skewed(0..=most as u64 - 1) as usize;
+        self.scatters_full_nodes = random.percent(40);
+        if random.percent(60) {
+            self.config.light_slack_bytes = random.skewed(2000..=40_000) as usize;
+            self.config.light_carried_bytes = random.sometimes(1000..=20_000) as usize;
         }
-        self
     }
 
     pub fn is_light(&self, host: usize) -> bool {
         (self.wallets - self.light_wallets..self.wallets).contains(&host)
+    }
+
+    pub fn is_full_node(&self, host: usize) -> bool {
+        host < self.honest() && !self.is_light(host)
     }
 
     /// The honest hosts that hold every block.
@@ -146,21 +165,8 @@ impl Plan {
         self.wallets + self.ledgers
     }
 
-    /// A line, a star or a tree, with a few more links. A pair may get two, as when each dials the other.
-    fn link(&mut self, random: &mut Random) {
-        let shape = random.below(3);
-        for host in 1..self.wallets {
-            self.edges.push([[host - 1, 0, random.below(host)][shape], host]);
-        }
-        for _ in 0..random.sometimes(1..=self.wallets as u64) {
-            let from = random.below(self.wallets);
-            self.edges.push([from, (from + 1 + random.below(self.wallets - 1)) % self.wallets]);
-        }
-        for ledger in self.wallets..self.honest() {
-            self.edges.extend((0..self.gateways).map(|gateway| [gateway, ledger]));
-        }
-        for _ in 0..if self.has_forger { random.within(1..=2) } else { 0 } {
-            self.edges.push([random.below(self.honest()), self.honest()]);
-        }
+    /// How many hosts there are, hostile ones included.
+    pub fn hosts(&self) -> usize {
+        self.honest() + usize::from(self.has_forger)
     }
 }

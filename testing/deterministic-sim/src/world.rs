@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
-use kestrel_proof::Evidence;
+use kestrel_proof::{Evidence, StateRoot};
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
@@ -19,7 +19,7 @@ use crate::{Checked, Coverage};
 
 type Task = Box<dyn FnOnce(&mut World) -> Checked>;
 
-/// What each account starts with.
+/// What each account starts with, unless its owner is poor.
 const GRANT: u64 = 1000;
 
 pub struct World {
@@ -37,6 +37,8 @@ pub struct World {
     pub last_copy: Option<usize>,
     /// All the evidence that has been sent on light links.
     pub overheard: Vec<Evidence>,
+    /// All the state roots that have been sent on any link.
+    pub overheard_roots: Vec<StateRoot>,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -48,7 +50,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let (mut random, fixture) = (Random::new(seed), Fixture::new(seed));
-        let plan = Plan::draw(&mut random).with_light_wallets(&mut Random::new(!seed));
+        let plan = Plan::draw(&mut random);
         let resident = |number| Identity { key: fixture.key(number), enrolment: Some(fixture.enrolment(number)) };
         let host = |index: usize| {
             let (role, identity) = match index {
@@ -58,11 +60,12 @@ impl World {
                 _ if index < plan.honest() => ("ledger", Identity { key: fixture.ledger.clone(), enrolment: None }),
                 _ => ("forger", resident(1 + index as u64)),
             };
-            Host::new(format!("{role}{index}"), identity, &mut random)
+            let is_poor = index < plan.wallets && random.percent(plan.poverty);
+            Host::new(format!("{role}{index}"), identity, is_poor, &mut random)
         };
         let cheat = |index| Cheat::new(resident(if index == 0 && plan.agency_cheats { 0 } else { 100 + index }));
         Self {
-            hosts: (0..plan.honest() + usize::from(plan.has_forger)).map(host).collect(),
+            hosts: (0..plan.hosts()).map(host).collect(),
             edges: plan.edges.iter().map(|ends| Edge::new(*ends, &mut random)).collect(),
             cheats: (0..(plan.cheats + plan.accomplices) as u64).map(cheat).collect(),
             replicas: Replicas::new(&fixture.network, plan.is_mirrored),
@@ -70,6 +73,7 @@ impl World {
             is_healed: false,
             last_copy: None,
             overheard: Vec::new(),
+            overheard_roots: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
@@ -86,7 +90,6 @@ impl World {
         trace!(self, "{:?}", self.plan);
         self.hosts.iter().for_each(|host| trace!(self, "{} is {:?}", host.name, host.address));
         self.cheats.iter().for_each(|cheat| trace!(self, "a cheat is {:?}", cheat.address));
-        self.oracle.has_light_wallets = self.plan.light_wallets > 0;
         self.hand_out_money();
         for host in 0..self.hosts.len() {
             let delay = self.random.millis(0..=500);
@@ -100,6 +103,8 @@ impl World {
         self.scatter(self.plan.faults, Self::fault);
         self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
         self.scatter(self.plan.replays, Self::replay_evidence);
+        self.scatter(self.plan.movements, Self::movement);
+        self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.after(self.plan.fault_phase, Self::heal);
         while let Some(((at, _), event)) = self.events.pop_first() {
             self.now = at;
@@ -146,9 +151,11 @@ impl World {
         let open = |owner: &Identity| Block::open(owner.enrolment.clone().expect("a resident is enrolled"));
         let mut head = sign(self, &agency, open(&agency));
         head = sign(self, &agency, Block::after(&head, mint(GRANT * (1 + residents.len() as u64))));
-        for resident in &residents {
+        for (index, resident) in residents.iter().enumerate() {
+            let is_poor = index < self.plan.wallets && self.hosts[index].is_poor;
+            let grant = if is_poor { self.random.within(1..=20) } else { GRANT };
             let opened = sign(self, resident, open(resident));
-            head = sign(self, &agency, Block::after(&head, send(opened.account, GRANT)));
+            head = sign(self, &agency, Block::after(&head, send(opened.account, grant)));
             sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
         }
         let witness = 1 + self.random.below(self.plan.honest() - 1);

@@ -35,10 +35,10 @@ pub struct Oracle {
     /// The idempotency key that each payment was signed for.
     requests: BTreeMap<BlockId, Hash>,
     saved: BTreeSet<BlockId>,
-    /// Each block's first outcome on any device, other than waiting.
-    first_decided: BTreeMap<BlockId, Outcome>,
-    /// Blocks that are known to have a fork or a forced send in their past.
-    may_flip: BTreeSet<BlockId>,
+    /// Each block's first outcome on any device of each kind, other than waiting.
+    first_decided: BTreeMap<(BlockId, Kind), Outcome>,
+    /// Blocks that are known to have something in their past that can change their verdict on that kind of device.
+    may_flip: BTreeSet<(BlockId, Kind)>,
     finals: BTreeMap<BlockId, Outcome>,
     checkpoints: BTreeMap<u64, Hash>,
     /// What each checkpoint in the database decided, by its hash. The next three fields are of those released.
@@ -59,10 +59,15 @@ pub struct Oracle {
     stored: BTreeSet<Hash>,
     /// Each light wallet's settled balance at each checkpoint, by the full nodes.
     settled: BTreeMap<(u64, Address), u64>,
-    /// Whether a second receive may have misled somebody. A full node always sees through one.
-    pub has_light_wallets: bool,
     /// How many times a disk has lost what was durable.
     losses: u32,
+}
+
+/// The two kinds of device.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Full,
+    Light,
 }
 
 /// What the checks remember of one device since it started.
@@ -188,13 +193,27 @@ impl Oracle {
     /// A disk that `has_rotted` may have lost the checkpoints for which archived blocks gave up their signatures.
     pub fn unproved(&self, lattice: &Lattice<impl BlockStore>, has_rotted: bool) -> Option<BlockId> {
         let heads = signed_or_covered(lattice).into_iter().flat_map(|checkpoint| checkpoint.heads);
-        let named: Vec<BlockId> = heads.filter(|head| lattice.find(head).is_some()).collect();
-        let is_settled =
-            |at: &kestrel_lattice::Ref| at.0 < lattice.store().archived() && self.is_anchored(&lattice.id(*at));
-        let unprovable = lattice.refs(0..lattice.len()).filter(|at| !lattice.is_provable(*at));
-        let ids = unprovable.filter(|at| !(has_rotted && is_settled(at))).map(|at| lattice.id(at));
-        let is_named = |id: &BlockId| named.iter().any(|head| self.chain(head).any(|(covered, _)| covered == id));
-        ids.filter(|id| !is_named(id)).last()
+        let named = heads.filter_map(|head| lattice.find(&head));
+        let has_proof =
+            |at: &Ref| lattice.record(*at).seq == 0 || lattice.is_anchored(*at) || lattice.stored_proof(*at).is_some();
+        // A proof of a block is one of all before it.
+        let mut is_proved = vec![false; lattice.len() as usize];
+        for head in lattice.refs(0..lattice.len()).filter(has_proof).chain(named) {
+            for at in lattice.lineage(head) {
+                if is_proved[at.0 as usize] {
+                    break;
+                }
+                is_proved[at.0 as usize] = true;
+            }
+        }
+        let is_settled = |at: &Ref| at.0 < lattice.store().archived() && self.is_anchored(&lattice.id(*at));
+        let mut unproved = lattice.refs(0..lattice.len()).filter(|at| !is_proved[at.0 as usize]);
+        unproved.find(|at| !(has_rotted && is_settled(at))).map(|at| lattice.id(at))
+    }
+
+    /// The first checkpoint of a new ledger key decides nothing, and is signed by no running ledger.
+    pub fn expect_empty_checkpoint(&mut self, hash: Hash) {
+        self.decisions.insert(hash, policy::Decision::default());
     }
 
     pub fn is_anchored(&self, id: &BlockId) -> bool {

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use kestrel_lattice::{BlockId, BlockStore, Checkpoint, Hash, Verdict, plain};
 use kestrel_ledger::Tip;
 
-use super::{Oracle, Outcome, bounces};
+use super::{Kind, Oracle, Outcome, bounces};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
 
 impl World {
-    pub(super) fn check_checkpoints(&mut self, host: usize) -> Checked {
+    pub fn check_checkpoints(&mut self, host: usize) -> Checked {
         let name = self.hosts[host].name.clone();
         let process = self.hosts[host].process();
         let store = process.device.lattice().store();
@@ -61,7 +61,7 @@ impl World {
             }
             ensure!(!old.is_final, "on {name}, {id:?} was {old} and is now {new}");
             self.coverage.note_if(is_anchored && !new.is_final, Event::AnchoredProvisional);
-            self.oracle.check_change(id, old, new, &mut self.coverage).map_err(on_host)?;
+            self.oracle.check_change(id, old, new, Kind::Full, &mut self.coverage).map_err(on_host)?;
             has_flipped |= !old.is_waiting() && (old.verdict, old.moved) != (new.verdict, new.moved);
             if new.is_final {
                 let known = *self.oracle.finals.entry(*id).or_insert(new);

@@ -1,0 +1,68 @@
+//! The agency replaces the ledger's key, by the steps of `kestrel replace-ledger`. No other node knows at first.
+//!
+//! The old key has not equivocated here, so the new one goes on from the last checkpoint and no final verdict changes.
+
+use kestrel_lattice::{Lattice, SecretKey};
+use kestrel_ledger::{HandoverPlan, Settings, catch_up, record_checkpoints};
+use kestrel_store::{Disk, Log, MemoryDisk};
+use kestrel_wallet::Identity;
+
+use crate::database::Replicas;
+use crate::world::World;
+use crate::{Checked, Event, Violation};
+
+type Stored = Lattice<Log<<MemoryDisk as Disk>::File>>;
+
+impl World {
+    pub fn rotate_ledger_key(&mut self) -> Checked {
+        if !self.database_is_whole() {
+            return Ok(());
+        }
+        let ledgers = self.plan.wallets..self.plan.honest();
+        ledgers.clone().try_for_each(|host| self.crash(host))?;
+        let failed = |error| Violation(format!("the ledger's key cannot be replaced: {error}"));
+
+        let mut old = self.empty_lattice(MemoryDisk::default());
+        while catch_up(self.replicas.database(), &mut old, Settings::ALONE.most).map_err(failed)? {}
+        let disk = MemoryDisk::default();
+        let mut new = self.empty_lattice(disk.clone());
+        for at in old.refs(0..old.len()) {
+            let proof = if old.is_anchored(at) { None } else { old.proof(at) };
+            new.insert_with_proof(&old.id(at), &old.block(at), proof.as_ref());
+        }
+        new.update();
+
+        let (agency, key) = (self.fixture.key(0), SecretKey::from_seed(self.random.bytes()));
+        let sides = [old];
+        let plan = HandoverPlan::new(&sides, &new);
+        plan.sign(&mut new, &agency, &key, self.now.as_secs());
+        let changes = plan.changes(&new);
+        ensure!(changes.is_empty(), "a new ledger key changes final payments: {changes:?}");
+        new.store_mut().commit().and_then(|()| new.store_mut().sync()).expect("a sound disk takes it");
+
+        let (number, hash) = new.last_checkpoint();
+        trace!(self, "THE LEDGER'S KEY IS REPLACED, from checkpoint {number}");
+        self.coverage.note(Event::NewLedgerKey);
+        self.oracle.expect_empty_checkpoint(hash);
+        let swaps = self.replicas.all()[0].swaps + 1;
+        self.replicas = Replicas::new(new.network(), self.plan.is_mirrored);
+        record_checkpoints(&new, &key, self.replicas.database()).map_err(failed)?;
+        for replica in self.replicas.all() {
+            (replica.swaps, replica.first_entries) = (swaps, number);
+        }
+
+        let identity = Identity { enrolment: Some(self.fixture.vouch(&key)), key };
+        for host in ledgers {
+            self.forgets(host, |world| world.hosts[host].disk = disk.copy());
+            let host = &mut self.hosts[host];
+            (host.key, host.address, host.identity) = (identity.key.public(), identity.address(), identity.clone());
+            host.backups.clear();
+        }
+        Ok(())
+    }
+
+    fn empty_lattice(&mut self, mut disk: MemoryDisk) -> Stored {
+        let log = Log::open(&mut disk, &self.fixture.network).expect("an empty disk opens");
+        Lattice::new(self.replicas.database().network().clone(), log)
+    }
+}
