@@ -257,6 +257,7 @@ impl World {
     /// Runs after each flush, before anything leaves.
     pub fn check_device(&mut self, host: usize) -> Checked {
         if host >= self.plan.honest() {
+            self.note_hostile_blocks(host);
             return Ok(());
         }
         if self.plan.is_light(host) {

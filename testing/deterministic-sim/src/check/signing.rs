@@ -9,7 +9,7 @@ use kestrel_wallet::Order;
 
 use super::{Held, Observed, Outcome};
 use crate::world::World;
-use crate::{Checked, Event};
+use crate::{Checked, Event, Violation};
 
 impl Observed {
     pub fn hear(&mut self, knows: Option<u32>) {
@@ -97,6 +97,16 @@ impl World {
         self.oracle.unreleased.extend(ids.filter(|id| id.account == owner && !self.oracle.blocks.contains_key(id)));
     }
 
+    /// A hostile host may sign what it likes in its own account.
+    pub(super) fn note_hostile_blocks(&mut self, host: usize) {
+        let owner = self.hosts[host].address;
+        let lattice = self.hosts[host].process().device.lattice();
+        let Some(account) = lattice.account(&owner) else { return };
+        for at in lattice.winners(account).iter().chain(lattice.others(account)) {
+            self.oracle.blocks.entry(lattice.id(at)).or_insert_with(|| lattice.block(at));
+        }
+    }
+
     pub(super) fn check_new_blocks(&mut self, host: usize) -> Checked {
         let process = self.hosts[host].process();
         for at in process.device.lattice().refs(process.observed.held.len() as u32..u32::MAX) {
@@ -126,11 +136,7 @@ impl World {
         match self.oracle.blocks.get(&id) {
             Some(signed) => ensure!(signed == block, "{name} holds {block:?} in place of {signed:?}"),
             None if id.account == self.hosts[host].address => self.check_signed(host, at, id, block)?,
-            None => {
-                let is_forgers = self.hosts[self.plan.honest()..].iter().any(|host| host.address == id.account);
-                ensure!(is_forgers, "{name} holds {id:?}, which its owner never let out");
-                self.oracle.register(&self.fixture.network, block);
-            }
+            None => return Err(Violation(format!("{name} holds {id:?}, which its owner never let out"))),
         }
         Ok(())
     }
