@@ -7,7 +7,7 @@ power cut between two particular writes. Every crate's own tests passed when thi
 
 ## What it is
 `testing/deterministic-sim` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
-virtual time. A seed draws 2 to 8 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
+virtual time. A seed draws 2 to 30 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
 and the faults. A fault phase of 6 to 30 s is checked after every flush. Then all is healed, and the liveness phase has
 300 s to agree and settle. A device is woken only when it has asked to be, and half of the seeds archive in tiny segments.
 
@@ -16,6 +16,18 @@ and the faults. A fault phase of 6 to 30 s is checked after every flush. Then al
     testing/deterministic-sim/planted/run                              # shows that the checks can fail
 
 The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a kind of event never happens.
+
+## What a seed can draw
+| | How often | Where |
+|---|---|---|
+| 9 to 30 wallets, most of them light. A third of these meshes are one line. | 3% of seeds, since each costs as much as a dozen small ones | `plan.rs` |
+| A moving mesh: pairs come into range and leave it, and walkers change all their neighbours. When the faults end, only as many of the first links come back as it takes to connect everybody. | half | `topology.rs` |
+| Full nodes anywhere in the mesh, so that some are joined only through light wallets. | 40% of those with light wallets | `topology.rs` |
+| Poor people, who start with a few cents and soon spend most of what they are paid. Their proofs of funds are deep. | 30% | `clients.rs` |
+| Stale state roots: withheld from one host for a while, or replayed by an eavesdropper. Every host has a calendar, and no two agree. | half, each | `faults.rs`, `light.rs` |
+| A new ledger key, once or twice, by the steps of `kestrel replace-ledger`. The old key has not equivocated. | 10% | `rotation.rs` |
+
+A run may send 100,000 messages, and a mesh of more than eight wallets that many for each eight.
 
 ## Choices
 - **Durable means recoverable.** At each receipt, each "saved" and each new block, the check copies the disk, drops what
@@ -34,7 +46,7 @@ never pay again. That excuse is gone. A run now ends only when every block is fi
 
 | Check | What it requires | File in `check/` |
 |---|---|---|
-| Promise 6 | A decided verdict or amount changes, or differs between two devices, only if that block's own past has a fork that honest hosts have seen, or a forced send. | `cheating.rs` |
+| Promise 6 | A decided verdict or amount changes, or differs between two devices, only if that block's own past has a fork that honest hosts have seen, or a forced send. A second receive is an excuse only if one of the two devices is a light wallet. | `cheating.rs` |
 | Promise 7 | In every state with a rejected block: no balance exceeds a counterfactual in which the cheats' sends move their whole amounts, and the others' losses sum to at most what those sends failed to move. | `bounces.rs` |
 | The ledger's policy | Anchoring changes no verdict, but for one forced send a checkpoint, whose owner is a proven cheat or whose deadline has passed. A loser for whose sake a send was rejected is never anchored. | `policy.rs` |
 | Postings | Each has the right change and late credit. No late credit follows a rejected send, unless that was forced. | `postings.rs` |
@@ -70,9 +82,9 @@ on six threads of a very busy machine. So did 3,000 (from 300,000) on d6ad5e9.
 
 ## Light wallets
 In about a third of the seeds, the last wallets of the mesh are light. They lie up to seven links from a full node, and meet the
-same faults, partitions and cheats. The full nodes always have paths of their own to each other. In most of those seeds the light
-log is compacted after every few kilobytes, often keeping nothing that is only carried. When the faults end, each wallet gets room
-to carry 40 KB, since one with none cannot be a relay. An eavesdropper also replays evidence that was sent earlier on any link.
+same faults, partitions and cheats. In most of those seeds the light
+log is compacted after every few kilobytes, often keeping nothing that is only carried. The limits stay as they are
+when the faults end. An eavesdropper also replays evidence that was sent earlier on any link.
 
 | After every flush (`check/light.rs`) | Promise |
 |---|---|
@@ -84,6 +96,7 @@ to carry 40 KB, since one with none cannot be a relay. An eavesdropper also repl
 
 In the end each wallet's chain, both balances and history must be the ledger's, with everything saved and claimed. There are two excuses.
 The history need not have what a lost disk took, and may lack the amount of a payment that was claimed before the disk was damaged.
+Its verdict must still be right.
 
 The first 2,000 seeds had 43 failures. None of the seeds that were run has shown a wrong final verdict, or money from nothing.
 
@@ -183,7 +196,7 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   dropped its proof (seed 11202). That seed passes now, but nothing was done to fix it.
 - A lying full node can hide incoming payments from the light wallets that have it for their nearest.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
-- Not simulated: a ledger's equivocation and its new key, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
+- Not simulated: a ledger's equivocation, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods, and the length of a wallet's wait after its start, which
   four starts in five skip.
 
