@@ -105,6 +105,11 @@ impl<'a, P: Prover> Builder<'a, P> {
         &self.proved
     }
 
+    /// How many of those the reader did not hold already.
+    pub fn proved_anew(&self) -> usize {
+        self.proved.iter().filter(|send| !self.known_funds.is_some_and(|known| known.contains(send))).count()
+    }
+
     /// Adds all that `add` does, or nothing if that fails or takes over `most_bytes` more.
     pub fn whole<T>(
         &mut self,
@@ -217,6 +222,12 @@ impl<'a, P: Prover> Builder<'a, P> {
             next = self.add_block(&next)?;
         }
         Ok(())
+    }
+
+    /// All that it has, or nothing if that is more than one message may have.
+    pub fn finish_message(self) -> Evidence {
+        let evidence = self.finish();
+        if evidence.fits_message() { evidence } else { Evidence::default() }
     }
 
     /// All that it has.

@@ -150,7 +150,7 @@ fn the_description_of_the_console_is_true() {
     let mut town = Town::new();
     std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
     town.write("trace.csv", "time,side,payer,payee,amount,received\n0,all,0,1,9,1\n0,a,1,2,9,1\n0,b,1,3,9,1\n");
-    town.run("forge trace.csv net --keys 0,1,2");
+    town.run("forge trace.csv net --keys 0,1,2 --certify 0,1,2");
     let agency = town.start("agency", "key = 'net/keys/0.key'\ndata = 'net/a'");
     let phone = town.start("phone", &format!("key = 'net/keys/2.key'\ndata = 'net/b'\npeer = ['{agency}']"));
     let mut api = Examiner::new(agency, town.read("net/a/api-token"));
@@ -165,6 +165,7 @@ fn the_description_of_the_console_is_true() {
     api.get(&format!("double-spends/{cheat}/2"), 200);
     api.get(&format!("double-spends/{cheat}/1"), 404);
     api.get("console", 200);
+    api.get("forfeits", 200);
     // The forged history has this payment, and no wallet log knows it.
     assert_eq!(api.post("payments", json!({ "to": cheat, "amount": 9 }), 409)["code"], "maybe-paid");
     api.post("enrolments", json!({ "key": town.run("key public --key net/keys/1.key") }), 200);
@@ -177,7 +178,7 @@ fn the_description_of_the_console_is_true() {
     api.check(grants(&api, "?programme=May"), 422);
     let (progress, schema) = api.send(grants(&api, "?programme=May&skip_faults=true"), 200);
     progress.text().unwrap().lines().for_each(|line| api.validate(&schema, &serde_json::from_str(line).unwrap()));
-    for name in ["postings.csv", "losses.csv", "evidence.bin"] {
+    for name in ["postings.csv", "losses.csv", "forfeits.csv", "evidence.bin"] {
         api.send(api.request(&format!("get /v1/export/{name}")), 200);
     }
     assert_eq!(api.untried, BTreeSet::new());

@@ -27,6 +27,11 @@ impl PartialLattice {
         judged
     }
 
+    /// Whether a send's sequence number is anchored, and a leaf of its payee's from then or later does not list it.
+    pub fn is_unlisted(&self, payee: &Address, send: &BlockId) -> bool {
+        self.unlisted_at(payee, send, u32::MAX).is_some()
+    }
+
     /// The number of the oldest leaf that shows this sequence number to be anchored, to whatever block.
     pub fn covered_since(&self, id: &BlockId) -> Option<u64> {
         self.leaves(&id.account).rfind(|proof| proof.leaf.head.seq >= id.seq).map(|proof| proof.number)
