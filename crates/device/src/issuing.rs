@@ -4,7 +4,7 @@ use kestrel_lattice::{Block, BlockId, Enrolment, PublicKey};
 use kestrel_store::Disk;
 use kestrel_wallet::{Order, Refusal};
 
-use super::Device;
+use crate::Device;
 
 impl<D: Disk> Device<D> {
     /// [`Device::pay`] for new money. This device must be the agency's, and the order's payee too.
@@ -12,7 +12,7 @@ impl<D: Disk> Device<D> {
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
-        self.sign(self.ready_wallet()?.mint(&self.lattice, order)?)
+        self.sign(self.propose(|owner, view| owner.mint(view, order))?)
     }
 
     /// [`Device::pay`] for many, up to the first that is refused. One sync and one piece of news cover them all.
@@ -20,21 +20,22 @@ impl<D: Disk> Device<D> {
         let mut last = None;
         let outcome = orders.iter().try_for_each(|order| {
             if self.already_paid(order)?.is_none() {
-                last = Some(self.sign_quietly(self.ready_wallet()?.grant(&self.lattice, order)?)?);
+                last = Some(self.log_signed(self.propose(|owner, view| owner.grant(view, order))?)?);
+                self.place(None);
             }
             Ok(())
         });
-        last.into_iter().for_each(|at| self.gossip.announce(at, None));
+        self.place(last);
         outcome
     }
 
-    /// Vouches for a key, if this device may, and opens its account, so that it can be paid before it is ever seen.
+    /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.
     pub fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> {
-        let enrolment = self.identity.enrol(self.lattice.network(), key)?;
+        let enrolment = self.cx.identity.enrol(self.full()?.lattice.network(), key)?;
         let open = Block::open(enrolment.clone());
-        let id = self.lattice.network().id(&open);
+        let id = self.network().id(&open);
         let at = self.admit(|lattice| lattice.insert(&id, &open, None));
-        self.gossip.announce(at, None);
+        self.full_mut()?.gossip.announce(at, None);
         // If the disk is full, the phone still brings its own `open` when it starts.
         self.keep_all();
         Some(enrolment)

@@ -1,210 +1,284 @@
-//! A device that runs as a light wallet. It leaves its lattice alone, and speaks only light wallets' messages.
+//! The role of a light wallet: a [`LightWallet`], its log, and the bundles that it carries unopened for full nodes.
 
-use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
-use kestrel_lattice::BlockId;
-use kestrel_light::{LightWallet, Record};
-use kestrel_store::{Disk, Error, RecordLog, WalletLog};
-use kestrel_sync::{Peer, gossip, session};
-use kestrel_wallet::{LogEntry, Order, Receipt, Refusal};
+use kestrel_lattice::{BlockId, Checkpoint, Keyring, Lattice, MemoryStore, Network, Run};
+use kestrel_light::{Ability, Hello, Item, LightWallet, Record};
+use kestrel_proof::{Builder, Evidence, Prover, StateRoot, Verified};
+use kestrel_store::{Disk, Error, RecordLog};
+use kestrel_sync::session::{self, Health, Output, Sessions};
+use kestrel_sync::{Budgets, Peer, gossip};
+use kestrel_wallet::{Identity, KeepRequest, Keeping, Listing, Placement, Recalled, View};
 
-use super::{Action, Device, Message, Offence};
+use crate::role::{AnyRole, Role};
+use crate::{Context, Device, Message, Offence, witness};
 
-pub(super) struct Light<F> {
+pub(crate) struct Light<D: Disk> {
     pub wallet: LightWallet,
-    log: RecordLog<F>,
-    wallet_log: WalletLog<F>,
+    log: RecordLog<D::File>,
     /// Records for which the disk has had no room yet. Compaction bounds them, as it does the wallet's heap.
     unwritten: Vec<Record>,
-    /// The latest block that each link has yet to get a receipt for, since its records are not durable.
-    kept: BTreeMap<Peer, BlockId>,
-    /// Whether a block has been signed since the wallet log was last synced.
-    has_signed: bool,
-    /// The owner's revision when her history was last made durable for her page.
-    kept_revision: Option<u64>,
-    seed: [u8; 32],
+    /// Whether any record since the last sync says more than the wallet log does.
+    needs_sync: bool,
+    ledger_keys: u32,
+    carrier: Carrier<D>,
+}
+
+/// A light wallet's part in sessions. It has no lattice of its own, so they are given an empty one.
+struct Carrier<D: Disk> {
+    sessions: Sessions<D::Pieces>,
+    lattice: Lattice<MemoryStore>,
 }
 
 impl<D: Disk> Device<D> {
-    /// Goes on as a light wallet, and ends its links. It must have an owner. `seed` is secret, and fresh at each start.
-    pub fn become_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
-        self.hang_up_all();
-        self.owner.take().expect("only a wallet can be a light one").wallet_log.sync()?;
-        self.open_light(seed)?;
-        self.sessions.become_carrier();
-        Ok(())
-    }
-
-    /// Records durably that this key has never signed, so a light wallet need not treat its empty disk as a lost one.
-    /// Call it before any link comes up, and at most once in the key's life.
-    pub fn declare_new_key(&mut self) -> io::Result<()> {
-        let Some(light) = &mut self.light else { return Ok(()) };
-        light.unwritten.extend(light.wallet.take_records());
-        light.unwritten.push(Record::Restored);
-        light.log.append(&light.unwritten)?;
-        light.log.sync()?;
-        // The wallet reads that record only when it opens its log.
-        let seed = light.seed;
-        self.open_light(seed).map_err(io::Error::other)
-    }
-
-    fn open_light(&mut self, seed: [u8; 32]) -> Result<(), Error> {
-        let (address, enrolment) = (self.identity.address(), self.identity.enrolment.clone().expect("it has an owner"));
-        let (wallet_log, entries) = WalletLog::open(&mut self.disk, &address)?;
-        let (log, records) = RecordLog::open(&mut self.disk, format!("light-{address}.log"))?;
-        let wallet =
-            LightWallet::open(self.lattice.network(), self.identity.key.clone(), enrolment, records, &entries, seed);
-        let (unwritten, kept) = Default::default();
-        self.light =
-            Some(Light { wallet, log, wallet_log, unwritten, kept, has_signed: false, kept_revision: None, seed });
-        Ok(())
-    }
-
     /// The light wallet, if it is one.
     pub fn light_wallet(&self) -> Option<&LightWallet> {
-        self.light.as_ref().map(|light| &light.wallet)
+        match &self.role {
+            AnyRole::Light(light) => Some(&light.wallet),
+            AnyRole::Full(_) => None,
+        }
+    }
+}
+
+impl<D: Disk> Light<D> {
+    pub fn open(disk: &mut D, network: &Network, identity: &Identity, seed: [u8; 32]) -> Result<Self, Error> {
+        let enrolment = identity.enrolment.clone().expect("a light wallet's owner is enrolled");
+        let names = disk.names()?;
+        kestrel_store::check_format(disk, &names)?;
+        let (log, records) = RecordLog::open::<Record>(disk, format!("light-{}.log", identity.address()))?;
+        if records.first().is_some_and(|first| !first.is_of(network)) {
+            return Err(Error::OtherNetwork);
+        }
+        let wallet = LightWallet::open(network, identity.key.clone(), enrolment.clone(), records, seed);
+        let lattice = Lattice::new(network.clone(), MemoryStore::default());
+        let mut sessions = Sessions::open(&lattice, disk.pieces(), identity.key.clone(), Some(enrolment), &seed);
+        sessions.become_carrier();
+        let carrier = Carrier { sessions, lattice };
+        Ok(Self { wallet, log, unwritten: Vec::new(), needs_sync: true, ledger_keys: 0, carrier })
     }
 
-    /// Brings a light wallet's history up to date, and makes it durable with its evidence. Says whether that worked.
-    pub fn keep_history(&mut self) -> bool {
-        let Some(light) = &mut self.light else { return self.keep_all() };
-        light.wallet.review();
-        let revision = Some(light.wallet.owner().revision());
-        if light.kept_revision != revision && self.failure.is_none() {
-            self.sleep.has_news = true;
-            self.failure = self.sync_light().err();
-            if self.failure.is_none() && self.light().unwritten.is_empty() {
-                self.light().kept_revision = revision;
+    /// Moves the wallet's new records to those that are to be written.
+    fn gather(&mut self) {
+        self.needs_sync |= self.wallet.has_records();
+        self.unwritten.extend(self.wallet.take_records());
+    }
+
+    fn compact(&mut self, cx: &mut Context<D>) {
+        let Some(records) = self.wallet.compact(&cx.clock, self.log.grown()) else { return };
+        self.unwritten.clear();
+        self.needs_sync = false;
+        if let Err(error) = self.log.replace(&mut cx.disk, &records) {
+            tracing::warn!("cannot rewrite the light wallet's log, so it goes on growing: {error}");
+            (self.unwritten, self.needs_sync) = (records, true);
+        }
+    }
+}
+
+impl<D: Disk> Carrier<D> {
+    fn work(
+        &mut self,
+        cx: &mut Context<D>,
+        work: impl FnOnce(&mut Sessions<D::Pieces>, &mut session::Context<MemoryStore>),
+    ) {
+        let health =
+            Health { caught_up: false, vouches: false, has_room: !cx.storage_full, is_fed: false, is_behind: false };
+        let (lattice, budgets, mut out) = (&mut self.lattice, &mut Budgets::default(), Vec::new());
+        let (clock, config) = (&cx.clock, &cx.config);
+        work(&mut self.sessions, &mut session::Context { clock, config, lattice, budgets, health, out: &mut out });
+        for output in out {
+            if let Output::Send(peer, message) = output {
+                cx.send(peer, message);
             }
         }
-        self.light().kept_revision == revision
+    }
+}
+
+impl<D: Disk> Role<D> for Light<D> {
+    fn network(&self) -> &Network {
+        self.wallet.held().network()
     }
 
-    pub(super) fn pay_light(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
-        let light = self.light.as_mut().expect("it is a light wallet");
-        self.sleep.has_news = true;
-        if let Some(id) = light.wallet.owner().already_paid(order)? {
-            return Ok(id);
-        }
-        let proposed = light.wallet.pay(&self.clock, order);
-        match light.wallet.owner().maybe_paid(order).filter(|id| Some(*id) != earlier && light.wallet.may_sign()) {
-            Some(id) => Err(Refusal::MaybePaid(id)),
-            None => self.sign_light(&proposed?),
-        }
+    fn newest_root(&self) -> Option<StateRoot> {
+        self.wallet.root()
     }
 
-    pub(super) fn receive_light(&mut self, peer: Peer, message: Message, bytes: usize) -> Result<(), Offence> {
-        // A full node takes nothing of a light wallet's until it has answered its greeting, which these may overtake.
-        if let Message::Light(kestrel_light::Message::Hello(_)) | Message::Session(session::Message::Advert(..)) =
-            message
-        {
-            self.sessions.light_link_up(&self.clock, peer, self.neighbours[&peer].key.address());
+    fn is_caught_up(&self) -> bool {
+        self.wallet.view().is_caught_up()
+    }
+
+    fn ledger_keys(&self) -> u32 {
+        self.ledger_keys
+    }
+
+    fn equivocation(&self) -> Option<u64> {
+        self.wallet.equivocation().map(|(number, _)| *number)
+    }
+
+    fn proof_of_equivocation(&self) -> Vec<Checkpoint> {
+        self.wallet.equivocation().map_or(Vec::new(), |(_, proof)| proof.clone())
+    }
+
+    fn write(&mut self, cx: &mut Context<D>) {
+        self.gather();
+        let written = self.log.append(&self.unwritten);
+        if written.is_ok() {
+            self.unwritten.clear();
         }
-        let (light, witness) = (self.light.as_mut().expect("it is a light wallet"), self.neighbours[&peer].key);
+        cx.note_write(written);
+    }
+
+    fn sync(&mut self, cx: &mut Context<D>) {
+        cx.note_sync(self.log.sync());
+        self.needs_sync &= !cx.is_sound();
+    }
+
+    fn is_durable(&self) -> bool {
+        !self.needs_sync && !self.wallet.has_records()
+    }
+
+    fn link_up(&mut self, cx: &mut Context<D>, peer: Peer) {
+        cx.send(peer, kestrel_light::Message::Hello(self.wallet.hello()));
+    }
+
+    fn link_down(&mut self, cx: &mut Context<D>, peer: Peer) {
+        self.carrier.sessions.link_down(&cx.clock, peer);
+    }
+
+    fn receive(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence> {
         match message {
-            Message::Session(message) => self.with_sessions(|sessions, cx| sessions.receive(cx, peer, message)),
-            Message::Light(message) => light.wallet.receive(&self.clock, peer, message, bytes)?,
-            Message::Gossip(gossip::Message::Checkpoints(checkpoints))
-                if checkpoints.first().is_some_and(|carrier| light.wallet.follow_handover(carrier)) =>
-            {
-                tracing::warn!("the agency has named a new ledger key");
-                // All that was said of leaves on each link is out of date.
-                self.hang_up_all();
+            Message::Session(message) => {
+                // An advertisement shows that the neighbour has had our hello, and may overtake its own.
+                if let session::Message::Advert(..) = message {
+                    self.carrier.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
+                }
+                self.carrier.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
             }
-            Message::Gossip(gossip::Message::Checkpoints(rivals)) if light.wallet.note_equivocation(&rivals) => {}
-            // The signature covers only the hash, so the rest of the id must be that of a payment of ours.
-            Message::Receipt(receipt) if light.wallet.owner().is_saved(&receipt.id) == Some(false) => {
-                let entry = receipt
-                    .is_from(&witness)
-                    .then_some(LogEntry::Saved { witness, receipt })
-                    .ok_or(Offence::Receipt)?;
-                // If this entry is lost, the wallet just asks again after its next start.
-                _ = light.wallet_log.write(&entry);
-                self.actions.extend(light.wallet.record(&entry).into_iter().map(Action::Saved));
+            Message::Gossip(gossip::Message::Checkpoints(checkpoints)) => {
+                if checkpoints.first().is_some_and(|carrier| self.wallet.follow_handover(&cx.clock, carrier)) {
+                    self.ledger_keys += 1;
+                } else {
+                    self.wallet.note_equivocation(&checkpoints);
+                }
             }
+            // A full node sends these until it has had our hello.
             _ => {}
         }
         Ok(())
     }
 
-    pub(super) fn flush_light(&mut self) -> io::Result<()> {
-        let claimable = self.light().wallet.claimable();
-        // Evidence may have come since the last payment was signed, and must be durable before a claim of it is.
-        if !claimable.is_empty() {
-            self.light().sync_signed()?;
-        }
-        for send in claimable {
-            let entry = self.light().wallet.claim(send);
-            if self.sign_light(&entry).is_err() {
-                break;
-            }
-        }
-        let light = self.light.as_mut().expect("it is a light wallet");
-        light.sync_signed()?;
-        light.kept.extend(light.wallet.witness());
-        light.kept.retain(|peer, _| self.neighbours.contains_key(peer));
-        let messages = light.wallet.poll(&self.clock);
-        self.storage_full = !light.write();
-        if !self.storage_full && !light.kept.is_empty() {
-            light.log.sync()?;
-            let receipt = |(peer, id)| Action::Send(peer, Message::Receipt(Receipt::sign(&self.identity.key, id)));
-            self.actions.extend(std::mem::take(&mut light.kept).into_iter().map(receipt));
-        }
-        if let Some(records) = light.wallet.compact(light.log.grown(), &self.config) {
-            light.unwritten.clear();
-            if let Err(error) = light.log.replace(&mut self.disk, &records) {
-                tracing::warn!("cannot rewrite the light wallet's log, so it goes on growing: {error}");
-                light.unwritten = records;
-            }
-        }
-        self.actions.extend(messages.into_iter().map(|(peer, message)| Action::Send(peer, Message::Light(message))));
-        self.with_sessions(|sessions, cx| sessions.poll_carrier(cx));
-        self.take_outputs();
-        self.failure.take().map_or(Ok(()), Err)
+    fn catch_up(&mut self, cx: &mut Context<D>) {
+        self.wallet.follow_route(&cx.clock, &cx.router);
     }
 
-    pub(super) fn sync_light(&mut self) -> io::Result<()> {
-        let light = self.light();
-        light.wallet_log.sync()?;
-        light.write();
-        light.log.sync()
-    }
-
-    /// The evidence that a block rests on is durable before the block is, so no power cut leaves a receive without it.
-    fn sign_light(&mut self, entry: &LogEntry) -> Result<BlockId, Refusal> {
-        let LogEntry::Signed { block, .. } = entry else { unreachable!("the wallet proposes only blocks") };
-        let light = self.light.as_mut().expect("it is a light wallet");
-        if !light.has_signed {
-            self.storage_full = !light.write();
-            self.failure = self.failure.take().or(light.log.sync().err());
+    fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
+        let mut messages = self.wallet.ask(&cx.clock, &mut cx.router);
+        messages.extend(self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange));
+        cx.send_all(messages);
+        self.carrier.work(cx, |sessions, cx| sessions.poll_carrier(cx));
+        if cx.failure.is_none() {
+            self.compact(cx);
         }
-        if self.storage_full || self.failure.is_some() || light.wallet_log.write(entry).is_err() {
-            return Err(Refusal::StorageFull);
+        Ok(())
+    }
+
+    fn has_owner(&self) -> bool {
+        true
+    }
+
+    fn view(&self) -> Box<dyn View + '_> {
+        Box::new(self.wallet.view())
+    }
+
+    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool {
+        self.gather();
+        let is_placed = self.wallet.place(&cx.clock, run, placement);
+        if placement == Placement::Logged {
+            // A restart would make these records again from the wallet log.
+            self.unwritten.extend(self.wallet.take_records());
         }
-        light.has_signed = true;
-        light.wallet.record(entry);
-        Ok(self.lattice.network().id(block))
+        is_placed
     }
 
-    fn light(&mut self) -> &mut Light<D::File> {
-        self.light.as_mut().expect("it is a light wallet")
-    }
-}
+    fn finish_placing(&mut self, _: Option<BlockId>) {}
 
-impl<F: kestrel_store::File> Light<F> {
-    /// No block reaches the log, or any peer, before the wallet log is sure of it.
-    fn sync_signed(&mut self) -> io::Result<()> {
-        if std::mem::take(&mut self.has_signed) { self.wallet_log.sync() } else { Ok(()) }
+    fn take_claimable(&mut self) -> Vec<BlockId> {
+        self.wallet.take_claimable()
     }
 
-    /// Appends the wallet's records, and says whether there was room.
-    fn write(&mut self) -> bool {
-        self.unwritten.extend(self.wallet.take_records());
-        let is_written = self.log.append(&self.unwritten).is_ok();
-        if is_written {
-            self.unwritten.clear();
+    fn list(&mut self) -> (Listing, bool) {
+        (self.wallet.list(), !self.is_durable())
+    }
+
+    fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
+        cx.exchange.fetch(peer, Item::Leaf(id));
+        cx.exchange.fetch(peer, Item::Chain(id));
+    }
+
+    fn evidence_for_witness(&self, cx: &Context<D>, request: &KeepRequest) -> Option<Evidence> {
+        Some(witness::evidence(cx, self.wallet.held(), request))
+    }
+
+    fn admit(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<Verified, Offence> {
+        Ok(self.wallet.admit(&cx.clock, cx.address_of(peer), evidence)?)
+    }
+
+    fn holds_for_witness(&self, id: &BlockId) -> bool {
+        self.wallet.held().holds(id)
+    }
+
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
+        cx.exchange.fetch(peer, Item::Chain(id));
+    }
+
+    fn keep(&mut self, cx: &mut Context<D>, _: Peer, id: BlockId, _: Duration) -> Keeping {
+        let keeping = self.wallet.keep(&cx.clock, id);
+        // Even an anchored block, for which it writes nothing new, may not have been synced.
+        self.needs_sync |= keeping == Keeping::Kept;
+        keeping
+    }
+
+    fn can_answer_recall(&self) -> bool {
+        true
+    }
+
+    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+        let (held, account) = (self.wallet.held(), cx.address_of(peer));
+        let (base, tip) = (held.newest(&account), held.tips(account).next());
+        let head = tip.max(base.as_ref().map(|base| base.head));
+        let mut builder = Builder::new(held, Evidence::MOST_BYTES);
+        if let Some(base) = base.filter(|base| base.head.seq >= height) {
+            _ = builder.add_base(base.id(), &[], 0);
         }
-        is_written
+        // All that she lacks goes at once, since a carried block may not be kept for long.
+        if let Some(tip) = tip.filter(|tip| tip.seq >= height && Some(*tip) == head) {
+            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&tip, tip.seq + 1 - height));
+        }
+        Recalled { is_caught_up: true, head, evidence: builder.finish_message(), checkpoints: Vec::new() }
+    }
+
+    fn ability(&mut self, _: &Context<D>) -> Ability {
+        Ability::default()
+    }
+
+    fn greet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello) {
+        let address = cx.address_of(peer);
+        self.carrier.sessions.light_link_up(&cx.clock, peer, address);
+        self.wallet.greet(&mut cx.exchange, peer, address, theirs);
+    }
+
+    fn hear_root(&mut self, _: Peer, root: StateRoot) {
+        self.wallet.hear_root(root);
+    }
+
+    fn hear_supply(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        item: &Item,
+        is_needed: bool,
+        evidence: Evidence,
+    ) -> Result<Verified, Offence> {
+        Ok(self.wallet.hear_supply(&cx.clock, cx.address_of(peer), item, is_needed, evidence)?)
     }
 }

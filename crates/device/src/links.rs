@@ -1,24 +1,101 @@
-//! Limits on one key's links, and bans. Every link starts with a reconciliation, and takes memory while it lasts.
+//! The neighbours, limits on one key's links, and bans. Every link takes memory while it lasts, and between full nodes
+//! it starts with a reconciliation.
 
-use kestrel_lattice::PublicKey;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, PublicKey};
 use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
+use kestrel_wallet::Witnessing;
 
-use super::{Action, Device};
+use crate::{Action, Context, Device, recall};
 
 /// A key may link up this many times at once, and then once in each [`Timer::LinkUpRefill`].
 const LINK_UPS: u32 = 32;
 /// Two devices may dial each other, each at two addresses, and dead links linger for some seconds.
 const LINKS_A_KEY: usize = 12;
 
-pub(super) fn meter() -> Meter {
+/// The device at the other end of one link.
+pub(crate) struct Neighbour {
+    pub key: PublicKey,
+    pub address: Address,
+    /// Whether it has said that it is a light wallet.
+    pub is_light: bool,
+    pub heard_at: Option<Duration>,
+    pub recall: recall::Exchange,
+    pub witnessing: Witnessing,
+}
+
+pub(crate) fn meter() -> Meter {
     Meter::new(LINK_UPS, Timer::LinkUpRefill.period())
 }
 
+impl<D> Context<D> {
+    pub(crate) fn address_of(&self, peer: Peer) -> Address {
+        self.neighbours[&peer].address
+    }
+
+    pub(crate) fn is_light(&self, peer: Peer) -> bool {
+        self.neighbours[&peer].is_light
+    }
+
+    pub(crate) fn neighbour(&mut self, peer: Peer) -> &mut Neighbour {
+        self.neighbours.get_mut(&peer).expect("only a neighbour is heard")
+    }
+}
+
 impl<D: Disk> Device<D> {
+    /// A link has come up to a device that proved it holds `key`.
+    pub fn link_up(&mut self, peer: Peer, key: PublicKey) {
+        let address = key.address();
+        self.sleep.has_news = true;
+        self.refused.remove(&address);
+        if !self.accepts_link(&key) {
+            return self.cx.actions.push(Action::Close(peer));
+        }
+        let (recall, witnessing) = Default::default();
+        self.cx
+            .neighbours
+            .insert(peer, Neighbour { key, address, is_light: false, heard_at: None, recall, witnessing });
+        self.cx.router.link_up(peer, address);
+        self.cx.relay.link_up(peer, address);
+        self.tell_ledger_key(peer);
+        self.role.link_up(&mut self.cx, peer);
+        self.begin_recall(peer);
+    }
+
+    /// A link has gone down.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.sleep.has_news = true;
+        self.cx.neighbours.remove(&peer);
+        self.cx.router.link_down(peer);
+        self.cx.relay.link_down(peer);
+        self.cx.exchange.link_down(peer);
+        self.cx.promises.retain(|promise| !matches!(promise, Action::Send(to, _) if *to == peer));
+        self.role.link_down(&mut self.cx, peer);
+        if let Some(account) = &mut self.account {
+            account.owner.link_down(peer);
+        }
+    }
+
+    /// The keys at the other ends of its links.
+    pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
+        self.cx.neighbours.values().map(|neighbour| &neighbour.key)
+    }
+
+    /// Ends all the links of a key that has offended, and takes no more for half a minute or longer.
+    pub(crate) fn ban(&mut self, key: &PublicKey) {
+        self.link_ups.spend(self.cx.clock.now(), key.address(), (2 * LINK_UPS).into());
+        self.links_of(key).into_iter().for_each(|peer| self.hang_up(peer));
+    }
+
+    pub(crate) fn hang_up_all(&mut self) {
+        Vec::from_iter(self.cx.neighbours.keys().copied()).into_iter().for_each(|peer| self.hang_up(peer));
+    }
+
     /// Whether a new link of this key may stay. Its oldest makes room.
-    pub(super) fn accepts_link(&mut self, key: &PublicKey) -> bool {
-        let is_welcome = self.link_ups.take(self.clock.now(), key.address());
+    fn accepts_link(&mut self, key: &PublicKey) -> bool {
+        let is_welcome = self.link_ups.take(self.cx.clock.now(), key.address());
         let links = self.links_of(key);
         if is_welcome && links.len() >= LINKS_A_KEY {
             self.hang_up(links[0]);
@@ -26,22 +103,12 @@ impl<D: Disk> Device<D> {
         is_welcome
     }
 
-    /// Ends all the links of a key that has offended, and takes no more for half a minute or longer.
-    pub(super) fn ban(&mut self, key: &PublicKey) {
-        self.link_ups.spend(self.clock.now(), key.address(), (2 * LINK_UPS).into());
-        self.links_of(key).into_iter().for_each(|peer| self.hang_up(peer));
-    }
-
-    pub(super) fn hang_up(&mut self, peer: Peer) {
+    fn hang_up(&mut self, peer: Peer) {
         self.link_down(peer);
-        self.actions.push(Action::Close(peer));
-    }
-
-    pub(super) fn hang_up_all(&mut self) {
-        self.neighbours.keys().copied().collect::<Vec<_>>().into_iter().for_each(|peer| self.hang_up(peer));
+        self.cx.actions.push(Action::Close(peer));
     }
 
     fn links_of(&self, key: &PublicKey) -> Vec<Peer> {
-        self.neighbours.iter().filter(|(_, neighbour)| neighbour.key == *key).map(|(peer, _)| *peer).collect()
+        self.cx.neighbours.iter().filter(|(_, neighbour)| neighbour.key == *key).map(|(peer, _)| *peer).collect()
     }
 }

@@ -1,10 +1,7 @@
 //! All that one device can say to another. `docs/protocol.md` has the table.
 
-use kestrel_lattice::{BlockId, Checkpoint, PublicKey};
-use kestrel_light::Purpose;
 use kestrel_sync::gossip::{self, Answer, Name};
-use kestrel_sync::{Run, feed, session, transfer};
-use kestrel_wallet::Receipt;
+use kestrel_sync::{feed, session, transfer};
 use serde::{Deserialize, Serialize};
 
 /// One message on a link, in postcard.
@@ -18,41 +15,46 @@ pub enum Message {
         /// What it says.
         body: Vec<u8>,
     },
-    /// Be the witness of these blocks of mine.
-    Keep(Run),
-    /// They are on my disk.
-    Receipt(Receipt),
-    /// What do you hold of my account? I hold a chain this long.
-    Recall(u32),
-    /// The answer. If the sender has not caught up, it answers again when it has.
-    Recalled {
-        /// Whether I have caught up since I was last empty. If not, my not knowing of a block means nothing.
-        caught_up: bool,
-        /// Your highest head, if I hold any block of yours.
-        head: Option<BlockId>,
-        /// Why you should believe me, if it is beyond your chain.
-        evidence: Option<Box<Evidence>>,
-    },
+    /// Receipts, and what a neighbour holds of an owner's chain.
+    Owner(kestrel_wallet::Message),
     /// Announcing and fetching blocks and checkpoints.
     Gossip(gossip::Message),
     /// Checkpoints, as they start to count.
     Feed(feed::Message),
     /// Catching up in bulk.
     Session(session::Message),
-    /// Between a light wallet and any device.
+    /// Routes, queries and evidence, to and for light wallets.
     Light(kestrel_light::Message),
 }
 
-/// Shows a wallet that it signed a block which it has forgotten.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Evidence {
-    /// The block, under the wallet's own signature. Any blocks before it that the sender cannot make durable come too.
-    Signed(Run),
-    /// A checkpoint that names it, since settled blocks travel without their signatures; and those after that as far as
-    /// one that is signed.
-    Anchored(Vec<Checkpoint>),
-    /// The same under an aggregate, and the keys in that aggregate, which a wallet with an empty disk does not know.
-    Aggregated(Run, Vec<PublicKey>),
+impl From<kestrel_wallet::Message> for Message {
+    fn from(message: kestrel_wallet::Message) -> Self {
+        Self::Owner(message)
+    }
+}
+
+impl From<gossip::Message> for Message {
+    fn from(message: gossip::Message) -> Self {
+        Self::Gossip(message)
+    }
+}
+
+impl From<feed::Message> for Message {
+    fn from(message: feed::Message) -> Self {
+        Self::Feed(message)
+    }
+}
+
+impl From<session::Message> for Message {
+    fn from(message: session::Message) -> Self {
+        Self::Session(message)
+    }
+}
+
+impl From<kestrel_light::Message> for Message {
+    fn from(message: kestrel_light::Message) -> Self {
+        Self::Light(message)
+    }
 }
 
 /// A link's three streams, most urgent first. Each is reliable and ordered for as long as the link is up.
@@ -87,20 +89,16 @@ impl Message {
             Self::Session(session::Message::Transfer(_)) => "transfer",
             Self::Session(_) => "session",
             Self::Light(kestrel_light::Message::Root(_)) => "feed",
+            Self::Light(kestrel_light::Message::Route(_)) => "routes",
+            Self::Light(kestrel_light::Message::Query { .. } | kestrel_light::Message::Report(..)) => "queries",
             Self::Light(_) => "light",
-            _ => "wallet",
+            Self::Owner(_) => "wallet",
         }
     }
 
     /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
-    pub(super) fn has_runs(&self) -> bool {
-        matches!(
-            self,
-            Self::Light(kestrel_light::Message::Update(_))
-                | Self::Keep(_)
-                | Self::Gossip(gossip::Message::Runs(_))
-                | Self::Session(session::Message::Forks(_))
-        )
+    pub(crate) fn has_runs(&self) -> bool {
+        matches!(self, Self::Gossip(gossip::Message::Runs(_)) | Self::Session(session::Message::Forks(_)))
     }
 
     /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.
@@ -115,16 +113,9 @@ impl Message {
     /// The payment at hand goes first, then news, then the rest. Questions are small, and go ahead of answers.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Keep(_) | Self::Receipt(_) | Self::Recall(_) | Self::Recalled { .. } => Lane::Urgent,
+            Self::Owner(_) => Lane::Urgent,
             Self::Optional { .. } => Lane::Bulk,
-            Self::Light(kestrel_light::Message::Update(update)) => match update.purpose {
-                Purpose::Owners | Purpose::Keep(_) | Purpose::Enrolment(_) => Lane::Urgent,
-                Purpose::Payments(_) | Purpose::Cheats => Lane::News,
-                Purpose::Carried => Lane::Bulk,
-            },
-            // It follows the push of its checkpoint.
-            Self::Light(kestrel_light::Message::Root(_)) => Lane::News,
-            Self::Light(_) => Lane::Urgent,
+            Self::Light(message) => lane_for_light_wallets(message),
             Self::Feed(feed::Message::Push(..)) => Lane::News,
             Self::Gossip(gossip::Message::Want(_) | gossip::Message::Tip { .. }) | Self::Feed(_) => Lane::Urgent,
             Self::Session(session::Message::Transfer(transfer::Message::Want(..))) => Lane::Urgent,
@@ -139,6 +130,17 @@ impl Message {
             Self::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoints(_)) => Lane::Bulk,
             Self::Gossip(_) | Self::Session(_) => Lane::News,
         }
+    }
+}
+
+fn lane_for_light_wallets(message: &kestrel_light::Message) -> Lane {
+    use kestrel_light::{Item, Message};
+    match message {
+        Message::Hello(_) | Message::Route(_) | Message::Want(_) => Lane::Urgent,
+        // A root follows the push of its checkpoint. A query must not overtake the one that it replaces.
+        Message::Root(_) | Message::Query { .. } | Message::Report(..) | Message::Offer(_) => Lane::News,
+        Message::Supply(Item::Cheat(_) | Item::Payment(_), _) => Lane::News,
+        Message::Supply(..) => Lane::Bulk,
     }
 }
 

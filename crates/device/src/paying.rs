@@ -1,22 +1,44 @@
 //! Signing: payments when a client asks, and receives by itself.
 
-use kestrel_lattice::{BlockId, Body, LocalBody, Ref};
-use kestrel_proof::{FullProver, Judgement, Prover};
-use kestrel_store::Disk;
-use kestrel_sync::{Meter, Timer};
-use kestrel_wallet::{LogEntry, Order, Refusal, Wallet};
+use std::io;
 
-use super::Device;
+use kestrel_lattice::{BlockId, Body};
+use kestrel_proof::Judgement;
+use kestrel_store::{Disk, File, WalletLog};
+use kestrel_sync::Timer;
+use kestrel_wallet::page::{Limit, Page};
+use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
+
+use crate::role::AnyRole;
+use crate::{Action, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
 const CLAIMS_A_FLUSH: usize = 64;
 
-/// Every receive must reach a witness before the next payment can be saved. So one payer's payments are claimed no
-/// faster than a radio link can carry the claims.
-pub(super) fn claims() -> Meter {
-    Meter::new(2048, Timer::ClaimRefill.period())
+/// The owner, and her wallet log.
+pub(crate) struct Account<F> {
+    pub owner: Owner,
+    log: WalletLog<F>,
+    last_signed: Option<BlockId>,
+    /// Whether a block has been signed since the log was last synced.
+    has_signed: bool,
+    /// Her requests for receipts whose evidence could not be made yet.
+    pub unsent: Vec<KeepRequest>,
 }
 
+impl<F: File> Account<F> {
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.has_signed = false;
+        self.log.sync()
+    }
+
+    /// No block reaches the role's log, or any peer, before the wallet log is sure of it.
+    pub fn sync_signed(&mut self) -> io::Result<()> {
+        if self.has_signed { self.sync() } else { Ok(()) }
+    }
+}
+
+/// What a client can ask for.
 impl<D: Disk> Device<D> {
     /// Signs a payment, or finds the one that this request signed before. Tell nobody its id before the next flush.
     pub fn pay(&mut self, order: &Order) -> Result<BlockId, Refusal> {
@@ -26,125 +48,174 @@ impl<D: Disk> Device<D> {
     /// [`Device::pay`] for a client who was told [`Refusal::MaybePaid`] of `earlier`, and knows that this is another
     /// payment. If this one is forgotten in its turn, it is the latest match, so even a retry of this call is refused.
     pub fn pay_distinct(&mut self, order: &Order, earlier: Option<BlockId>) -> Result<BlockId, Refusal> {
-        if self.light.is_some() {
-            return self.pay_light(order, earlier);
-        }
         if let Some(id) = self.already_paid(order)? {
             return Ok(id);
         }
-        if let Some(id) = self.maybe_paid(order)?.filter(|id| Some(*id) != earlier) {
-            return Err(Refusal::MaybePaid(id));
+        match self.maybe_paid(order)? {
+            Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
+            _ => {}
         }
-        self.sign(self.ready_wallet()?.pay(&self.lattice, order)?)
+        let is_neighbour = self.cx.neighbours.values().any(|neighbour| neighbour.address == order.to);
+        if let AnyRole::Light(light) = &mut self.role
+            && !is_neighbour
+        {
+            light.wallet.look_up_payee(&self.cx.clock, &self.cx.router, order.to);
+            self.sleep.has_news = true;
+        }
+        self.sign(self.propose(|owner, view| owner.pay(view, order))?)
     }
 
-    /// See [`Wallet::maybe_paid`]. That means nothing until the wallet has its whole chain back.
+    /// Claims a payment that the owner would not claim by herself until it is final. Returns the receive.
+    pub fn claim_anyway(&mut self, send: BlockId) -> Result<BlockId, Refusal> {
+        self.sign(self.propose(|owner, view| owner.claim_anyway(view, send))?)
+    }
+
+    /// See [`Owner::maybe_paid`].
     pub fn maybe_paid(&mut self, order: &Order) -> Result<Option<BlockId>, Refusal> {
-        self.ready_wallet()?;
-        Ok(self.owner.as_mut().and_then(|owner| owner.wallet.maybe_paid(&self.lattice, order)))
-    }
-
-    /// Its wallet. The ledger has none.
-    pub fn wallet(&self) -> Option<&Wallet> {
-        self.owner.as_ref().map(|owner| &owner.wallet)
+        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.maybe_paid(&*self.role.view(), order)
     }
 
     /// The block that was signed for this order before, if one was.
     pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
-        self.owner.as_ref().ok_or(Refusal::NotReady)?.wallet.already_paid(order)
+        self.owner().ok_or(Refusal::NotReady)?.already_paid(order)
     }
 
-    pub(super) fn ready_wallet(&self) -> Result<&Wallet, Refusal> {
-        self.owner.as_ref().filter(|_| self.may_sign()).map(|owner| &owner.wallet).ok_or(Refusal::NotReady)
+    /// Its owner. The ledger has none.
+    pub fn owner(&self) -> Option<&Owner> {
+        Some(&self.account.as_ref()?.owner)
     }
 
-    /// Whether a witness has this payment, if this wallet remembers making it.
+    /// Its owner's account as of now.
+    pub fn view(&self) -> Option<Box<dyn View + '_>> {
+        self.owner()?;
+        Some(self.role.view())
+    }
+
+    /// Whether its owner can sign now without a risk of forking that she could have known of.
+    pub fn may_sign(&self) -> bool {
+        self.owner().is_some_and(|owner| owner.readiness(&*self.role.view()) == Readiness::Ready)
+    }
+
+    /// Whether another device has this payment, if the owner remembers making it.
     pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
-        match self.light_wallet() {
-            Some(light) => light.owner().is_saved(id),
-            None => self.owner.as_ref()?.wallet.is_saved(id),
-        }
+        self.owner()?.is_saved(id)
     }
 
-    /// How a send stands, if it is held. A light wallet also remembers its owner's settled payments.
-    pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
-        if let Some(light) = self.light_wallet() {
-            let is_send = || light.held().payment(&self.identity.address(), id).is_some();
-            return match light.owner().entry(id) {
-                // After a lost disk, her old receives name sends that have long settled, and whose fate she is never told.
-                Some(entry) if entry.payment.is_none() && entry.judgement == Judgement::WAITING => None,
-                Some(entry) => Some(entry.judgement),
-                None => is_send().then(|| light.held().judge(id)),
-            };
-        }
-        let is_send = |at| matches!(self.lattice.fields(at).body, LocalBody::Send { .. });
-        self.lattice.find(id).is_some_and(is_send).then(|| FullProver::new(&self.lattice, None).judge(id))
-    }
-
-    /// How many of this wallet's payments have no witness yet.
+    /// How many of the owner's payments no other device is known to have.
     pub fn unsaved(&self) -> usize {
-        let light = self.light_wallet().map(|light| light.owner().unsaved());
-        light.or(self.wallet().map(Wallet::unsaved)).map_or(0, |unsaved| unsaved.len())
+        self.owner().map_or(0, |owner| owner.unsaved().len())
     }
 
-    /// Makes durable all the blocks held, and says whether that worked.
-    pub fn keep_all(&mut self) -> bool {
-        self.commit();
-        self.sync_log();
-        !self.storage_full && self.failure.is_none()
-    }
-
-    pub(super) fn claim(&mut self) {
-        if let Some(owner) = &mut self.owner {
-            owner.wallet.place(&mut self.lattice);
-            self.lattice.update();
+    /// How a send stands, if a full node holds it, or it is from or to a light wallet's owner.
+    pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
+        match &self.role {
+            AnyRole::Full(full) => full.payment(id),
+            AnyRole::Light(light) => Some(light.wallet.view().payment(id)?.judgement),
         }
+    }
+
+    /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Once no
+    /// work is left, returns her page. The device must have an owner.
+    pub fn page(&mut self, limit: Limit) -> Option<Page<'_>> {
+        let (listing, needs_sync) = self.role.list();
+        let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
+        self.sleep.has_news |= self.cx.failure.is_some();
+        let owner = &mut self.account.as_mut().expect("only an owner has a page").owner;
+        owner.review_history(&*self.role.view(), listing, is_durable);
+        if is_complete { Some(Page::new(owner, self.role.view(), limit)) } else { None }
+    }
+}
+
+/// What the owner does by herself.
+impl<D: Disk> Device<D> {
+    /// Reads the wallet log, and starts the owner afresh from it. The device must have no links.
+    pub(crate) fn open_account(&mut self) -> io::Result<()> {
+        if let Some(mut account) = self.account.take() {
+            account.sync()?;
+        }
+        let (mut log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
+        // The last run may have stopped between writing a block and syncing it.
+        log.sync()?;
+        let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
+        let owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
+        self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
+        self.place(None);
+        Ok(())
+    }
+
+    pub(crate) fn poll_owner(&mut self) {
+        self.poll_recall();
+        if self.account.is_none() {
+            return;
+        }
+        self.place(None);
+        self.claim();
+        while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
+            self.record_saved(entry);
+        }
+        self.seek_witnesses();
+    }
+
+    fn claim(&mut self) {
+        let (claimable, clock) = (self.role.take_claimable(), &self.cx.clock);
+        let Some(account) = &mut self.account else { return };
+        account.owner.poll(clock, &*self.role.view(), claimable);
         for _ in 0..CLAIMS_A_FLUSH {
-            let may_sign = self.may_sign();
-            let receive = self.owner.as_mut().filter(|_| may_sign).and_then(|owner| {
-                owner.wallet.claim(&self.lattice, |payer| {
-                    let may_claim = owner.claimed.take(self.clock.now(), payer);
-                    if !may_claim {
-                        self.clock.wake_after(Timer::FollowUp);
-                    }
-                    may_claim
-                })
-            });
-            match receive.map(|entry| self.sign(entry)) {
-                Some(Ok(_)) => {}
-                Some(Err(_)) => return self.clock.wake_after(Timer::Retry),
-                None => return,
+            let Some(account) = &mut self.account else { return };
+            let Some(receive) = account.owner.claim_next(&self.cx.clock, &*self.role.view()) else { return };
+            if self.sign(receive).is_err() {
+                return self.cx.clock.wake_after(Timer::Retry);
             }
         }
     }
 
-    pub(super) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
-        let at = self.sign_quietly(entry)?;
-        self.gossip.announce(at, None);
-        Ok(self.lattice.id(at))
+    /// Lets the owner propose an entry.
+    pub(crate) fn propose(
+        &self,
+        propose: impl FnOnce(&Owner, &dyn View) -> Result<LogEntry, Refusal>,
+    ) -> Result<LogEntry, Refusal> {
+        propose(self.owner().ok_or(Refusal::NotReady)?, &*self.role.view())
+    }
+
+    pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+        let id = self.log_signed(entry)?;
+        self.place(Some(id));
+        Ok(id)
     }
 
     /// A power cut may keep any write and drop any other, so each of these is durable before the next is written:
-    /// the block's past, its entry in the wallet log, and the block in the log. Otherwise recovery could find a receive
-    /// without its send, or a payment without the key that stops a retry from paying again.
-    pub(super) fn sign_quietly(&mut self, entry: LogEntry) -> Result<Ref, Refusal> {
-        let LogEntry::Signed { block, .. } = &entry else { unreachable!("the wallet proposes only blocks") };
-        let id = self.lattice.network().id(block);
-        let last = self.owner.as_ref().and_then(|owner| owner.last_signed);
+    /// the block's past, its entry in the wallet log, and the block in the role's log. Otherwise recovery could find a
+    /// receive without its send, or a payment without the key that stops a retry from paying again.
+    pub(crate) fn log_signed(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
+        let LogEntry::Signed { block, .. } = &entry else { unreachable!("the owner proposes only blocks") };
+        let last = self.account.as_ref().and_then(|account| account.last_signed);
         let extends_last = matches!(block.body, Body::Send { .. }) && block.prev_id() == last;
-        if !extends_last && self.durable_len < self.lattice.len() {
-            self.commit();
-            self.sync_log();
+        if !extends_last && !self.role.is_durable() {
+            self.keep_all();
         }
-        let owner = self.owner.as_mut().expect("only a wallet signs");
-        if self.storage_full || self.failure.is_some() || owner.wallet_log.write(&entry).is_err() {
-            return Err(Refusal::StorageFull);
+        let (network, id) = (self.role.network(), self.role.network().id(block));
+        let account = self.account.as_mut().expect("only an owner signs");
+        for entry in account.owner.neighbours_entry().into_iter().chain([entry]) {
+            if !self.cx.is_sound() || account.log.write(&entry).is_err() {
+                return Err(Refusal::StorageFull);
+            }
+            account.owner.record(network, entry);
         }
-        (owner.last_signed, owner.has_signed) = (Some(id), true);
-        self.must_sync = true;
-        self.durable_len += u32::from(self.durable_len == self.lattice.len());
-        owner.wallet.record(&mut self.lattice, entry);
-        self.lattice.update();
-        Ok(self.lattice.find(&id).expect("a new block follows a held one"))
+        (account.last_signed, account.has_signed, self.sleep.has_news) = (Some(id), true, true);
+        Ok(id)
+    }
+
+    /// Gives the role the owner's blocks that it lacks. `signed` is a new one that the neighbours should hear of.
+    pub(crate) fn place(&mut self, signed: Option<BlockId>) {
+        let Some(account) = &mut self.account else { return };
+        account.owner.place(|run, placement| self.role.place(&self.cx, run, placement));
+        self.role.finish_placing(signed);
+    }
+
+    pub(crate) fn record_saved(&mut self, entry: LogEntry) {
+        let Some(account) = &mut self.account else { return };
+        // If this entry is lost, the owner just asks again after her next start.
+        _ = account.log.write(&entry);
+        self.cx.actions.extend(account.owner.record(self.role.network(), entry).into_iter().map(Action::Saved));
     }
 }

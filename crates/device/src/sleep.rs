@@ -8,12 +8,12 @@ use std::time::Duration;
 use kestrel_store::Disk;
 use kestrel_sync::{Clock, Timer};
 
-use super::Device;
+use crate::Device;
 
-pub(super) struct Sleep {
+pub(crate) struct Sleep {
     /// Something has happened since the last flush.
     pub has_news: bool,
-    /// How many blocks were held after it.
+    /// How many blocks a full node held after it.
     blocks: u32,
     follow_up_at: Option<Duration>,
 }
@@ -27,31 +27,36 @@ impl Sleep {
 impl<D: Disk> Device<D> {
     /// Tells it the time. After a sleep, call this before anything else.
     pub fn set_time(&mut self, now: Duration) {
-        self.clock.advance(now);
+        self.cx.clock.advance(now);
     }
 
     /// When to call [`Device::flush`] if nothing else happens first. `None` means that nothing will ever be due.
     pub fn wake_at(&self) -> Option<Duration> {
-        if self.sleep.has_news || self.sleep.blocks != self.lattice.len() || !self.jobs.is_empty() {
-            return Some(self.clock.now());
+        if self.sleep.has_news || self.has_new_work() {
+            return Some(self.cx.clock.now());
         }
-        self.clock.wake_at().into_iter().chain(self.sleep.follow_up_at).min()
+        self.cx.clock.wake_at().into_iter().chain(self.sleep.follow_up_at).min()
     }
 
     /// A flush begins, and will book its wake-ups afresh.
-    pub(super) fn wake(&mut self, now: Duration) {
-        let now = now.max(self.clock.now());
-        self.sleep.has_news |= self.clock.wake_at().is_some_and(|at| at <= now);
-        self.clock = Clock::at(now);
+    pub(crate) fn wake(&mut self, now: Duration) {
+        let now = now.max(self.cx.clock.now());
+        self.sleep.has_news |= self.cx.clock.wake_at().is_some_and(|at| at <= now);
+        self.cx.clock = Clock::at(now);
     }
 
     /// A flush ends.
-    pub(super) fn fall_asleep(&mut self) {
-        let has_output = !self.actions.is_empty() || !self.jobs.is_empty() || self.sleep.blocks != self.lattice.len();
-        let follow_up_at = (self.sleep.has_news || has_output).then(|| self.clock.now() + Timer::FollowUp.period());
-        self.sleep = Sleep { has_news: false, blocks: self.lattice.len(), follow_up_at };
-        if self.storage_full {
-            self.clock.wake_after(Timer::Retry);
+    pub(crate) fn fall_asleep(&mut self) {
+        let was_active = self.sleep.has_news || !self.cx.actions.is_empty() || self.has_new_work();
+        let follow_up_at = if was_active { Some(self.cx.clock.now() + Timer::FollowUp.period()) } else { None };
+        let blocks = self.full().map_or(0, |full| full.lattice.len());
+        self.sleep = Sleep { has_news: false, blocks, follow_up_at };
+        if self.cx.storage_full {
+            self.cx.clock.wake_after(Timer::Retry);
         }
+    }
+
+    fn has_new_work(&self) -> bool {
+        self.full().is_some_and(|full| full.has_jobs() || full.lattice.len() != self.sleep.blocks)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
 
-use super::Device;
+use crate::Device;
 
 /// A link between a gateway and the ledger, seen from either end.
 #[derive(Debug, Clone, Copy)]
@@ -21,19 +21,16 @@ pub struct Uplink {
 impl<D: Disk> Device<D> {
     /// The uplinks that are up.
     pub fn uplinks(&self) -> impl Iterator<Item = Uplink> {
-        let ledger = self.lattice.network().ledger();
-        self.neighbours.iter().filter_map(move |(peer, neighbour)| {
-            let silent_for = self.clock.now().saturating_sub(neighbour.heard_at?);
+        let (ledger, me) = (self.network().ledger(), &self.cx.identity);
+        self.cx.neighbours.iter().filter_map(move |(peer, neighbour)| {
+            let (full, silent_for) = (self.full()?, self.cx.clock.now().saturating_sub(neighbour.heard_at?));
             if neighbour.key == *ledger {
-                return Some(Uplink {
-                    gateway: self.identity.address(),
-                    silent_for,
-                    backlog: Some(self.lattice.provisional()),
-                });
+                Some(Uplink { gateway: me.address(), silent_for, backlog: Some(full.lattice.provisional()) })
+            } else if me.key.public() == *ledger {
+                Some(Uplink { gateway: neighbour.address, silent_for, backlog: full.sessions.backlog_of(*peer) })
+            } else {
+                None
             }
-            let uplink =
-                Uplink { gateway: neighbour.key.address(), silent_for, backlog: self.sessions.backlog_of(*peer) };
-            (self.identity.key.public() == *ledger).then_some(uplink)
         })
     }
 }

@@ -1,189 +1,136 @@
-//! "Saved": the payer asks every neighbour to keep her block, and the first receipt is enough.
-//!
-//! She asks each link once. From then on it is the witness that fetches whatever it lacks, by whole id: the blocks
-//! before hers, and the sends that her money comes from. So a witness can pass on all that the payment rests on.
+//! "Saved": the payer asks her neighbours to keep her block, and the first receipt is enough. Whom she asks, and when a
+//! witness answers, is decided in [`kestrel_wallet`].
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Proof, Ref};
+use kestrel_lattice::{Address, BlockId};
+use kestrel_proof::{Builder, Evidence, Prover, Sources, TooLarge};
 use kestrel_store::Disk;
-use kestrel_sync::gossip::{self, missing_funds};
-use kestrel_sync::{Peer, Run, Timer};
-use kestrel_wallet::{LogEntry, Receipt};
+use kestrel_sync::Peer;
+use kestrel_wallet::{Keep, KeepRequest, Keeping, Message, Receipt, Store};
 
-use super::{Action, Device, Message, Offence};
-
-/// Gossip has usually given a neighbour our earlier blocks. Sending a few anyway often saves a round trip.
-const SPARE_BLOCKS: u32 = 8;
-/// A witness remembers so many of one link's requests, and asks for so many sources on their behalf.
-const MOST_REQUESTS: usize = 64;
-const MOST_SOURCES: usize = 4096;
-
-/// How far one neighbour has got as our witness.
-#[derive(Default)]
-pub(super) struct Witness {
-    /// It is known to hold our chain below this.
-    height: u32,
-    /// It has shown that it lacks little of our chain, and so can be a witness at little cost.
-    is_current: bool,
-    /// Since when a payment has waited that it was not asked to keep.
-    spared_since: Option<Duration>,
-    /// The last block that it was asked to keep, and when.
-    asked: Option<(Ref, Duration)>,
-}
-
-/// What one neighbour has asked us to keep, and has no receipt for yet.
-#[derive(Default)]
-pub(super) struct Payer {
-    /// Oldest first, each with the time at which it came.
-    requests: VecDeque<(BlockId, Duration)>,
-    /// When the last came, or was asked for again.
-    heard_at: Duration,
-    /// The sources that it has been asked for.
-    sources: BTreeSet<BlockId>,
-}
-
-impl Witness {
-    /// It holds our chain, which is `ours` long, below `height`.
-    pub fn holds(&mut self, height: u32, ours: u32) {
-        (self.height, self.is_current) = (height, height + SPARE_BLOCKS >= ours);
-    }
-}
+use crate::role::Role;
+use crate::{Action, Context, Device, Offence};
 
 /// The payer's side.
 impl<D: Disk> Device<D> {
-    /// Asks for the newest payment only, since its receipt covers those before it.
-    pub(super) fn seek_witnesses(&mut self) {
-        let Some(owner) = &self.owner else { return };
-        let Some(newest) = owner.wallet.unsaved().iter().rev().find_map(|id| self.lattice.find(id)) else { return };
-        let has_choice = self.neighbours.values().any(|neighbour| neighbour.witness.is_current);
-        let id = self.lattice.id(newest);
-        let is_full = |peer: &Peer| self.serving.exchange.hello(*peer).is_none();
-        for (&peer, neighbour) in
-            self.neighbours.iter_mut().filter(|(peer, it)| is_full(peer) && it.key.address() != id.account)
-        {
-            let witness = &mut neighbour.witness;
-            if witness.asked.is_some_and(|(asked, _)| asked == newest) {
-                continue;
+    pub(crate) fn seek_witnesses(&mut self) {
+        let Some(account) = &mut self.account else { return };
+        let mut requests = std::mem::take(&mut account.unsent);
+        requests.retain(|request| self.cx.neighbours.contains_key(&request.peer));
+        requests.extend(account.owner.seek_witnesses(&self.cx.clock, &*self.role.view(), self.cx.router.next_hop()));
+        for request in requests {
+            match self.role.evidence_for_witness(&self.cx, &request) {
+                Some(evidence) => self.cx.send(request.peer, Message::Keep(Keep { id: request.id, evidence })),
+                None => account.unsent.push(request),
             }
-            // One that would have to fetch much of our chain is asked only if the others do not answer.
-            if has_choice && !witness.is_current {
-                let since = *witness.spared_since.get_or_insert(self.clock.now());
-                if !self.clock.expired(Timer::LastResortWitness, since) {
-                    continue;
-                }
-            }
-            let unanswered = witness.asked.map(|(asked, at)| (self.lattice.record(asked).seq, at));
-            let from = match unanswered.filter(|(seq, _)| (witness.height..id.seq).contains(seq)) {
-                // A busy stall's payments share one request.
-                Some((_, at)) if !self.clock.expired(Timer::WitnessBatch, at) => continue,
-                Some((seq, _)) => seq + 1,
-                None => witness.height.max(id.seq.saturating_sub(SPARE_BLOCKS)),
-            };
-            witness.asked = Some((newest, self.clock.now()));
-            // The block may have come back from a peer without its signature.
-            let signed = self.lattice.signed(newest).unwrap_or_else(|| self.identity.key.sign_block(&id));
-            let run = Run { proof: Some(Proof::Signed(signed)), ..Run::ending_at(&self.lattice, newest, from) };
-            self.actions.push(Action::Send(peer, Message::Keep(run)));
         }
     }
 
-    pub(super) fn take_receipt(&mut self, peer: Peer, receipt: Receipt) -> Result<(), Offence> {
-        let (Some(owner), Some(neighbour)) = (&mut self.owner, self.neighbours.get_mut(&peer)) else { return Ok(()) };
-        // The signature covers only the hash, so the rest of the id is checked against the block that we hold.
-        if receipt.id.account != self.identity.address() || self.lattice.find(&receipt.id).is_none() {
+    pub(crate) fn hear_receipt(&mut self, peer: Peer, receipt: &Receipt) -> Result<(), Offence> {
+        let Some(account) = &mut self.account else { return Ok(()) };
+        // The signature covers only the hash, so the rest of the id must be that of a payment of hers.
+        if account.owner.is_saved(&receipt.id).is_none() {
             return Ok(());
         }
-        neighbour.witness.holds(receipt.id.seq + 1, receipt.id.seq + 1);
-        if owner.wallet.unsaved().first().is_none_or(|oldest| oldest.seq > receipt.id.seq) {
+        account.owner.note_witnessed(peer, &receipt.id);
+        let witness = &self.cx.neighbours[&peer];
+        let Some(entry) = account.owner.saved_entry(&*self.role.view(), receipt.id, witness.address) else {
             return Ok(());
-        }
-        if !receipt.is_from(&neighbour.key) {
+        };
+        if !receipt.is_from(&witness.key) {
             return Err(Offence::Receipt);
         }
-        let entry = LogEntry::Saved { witness: neighbour.key, receipt };
-        // If this entry is lost, the wallet just asks again after its next start.
-        _ = owner.wallet_log.write(&entry);
-        self.actions.extend(owner.wallet.record(&mut self.lattice, entry).into_iter().map(Action::Saved));
-        self.neighbours.values_mut().for_each(|neighbour| neighbour.witness.spared_since = None);
+        self.record_saved(entry);
         Ok(())
     }
+
+    /// A certified node has said that it holds this block of the owner's durably.
+    pub(crate) fn note_confirmed(&mut self, id: BlockId, node: Address) {
+        if let Some(entry) = self.owner().and_then(|owner| owner.saved_entry(&*self.role.view(), id, node)) {
+            self.record_saved(entry);
+        }
+    }
+}
+
+/// What goes with a request for a receipt. The witness fetches whatever else it lacks.
+///
+/// A full node gets the last few blocks. A light wallet gets a base too, since it may have dropped the one that it had,
+/// and if it is the payee, the proof of funds.
+pub(crate) fn evidence<D>(cx: &Context<D>, prover: &impl Prover, request: &KeepRequest) -> Evidence {
+    let (id, witness) = (request.id, &cx.neighbours[&request.peer]);
+    let first = if witness.is_light { request.lacks_from } else { request.first_for_full_node() };
+    let mut builder = Builder::new(prover, Evidence::MOST_BYTES * 3 / 4);
+    builder.skip(move |block| block.account == id.account && block.seq < first.min(id.seq));
+    let add_chain = |builder: &mut Builder<_>| builder.whole(usize::MAX, |builder| builder.add_chain_page(&id));
+    if !witness.is_light {
+        _ = add_chain(&mut builder);
+        if request.lacks_from == 0 {
+            _ = builder.add_base((id.account, 0), &[], 0);
+        }
+        return builder.finish_message().for_full_node();
+    }
+
+    let add_funds = |builder: &mut Builder<_>| builder.add_payment(&witness.address, &id, Sources::Fewest);
+    let funds = if request.is_payee { builder.whole(cx.config.proof_bytes, add_funds) } else { Err(TooLarge) };
+    if funds.is_err()
+        && add_chain(&mut builder).is_ok()
+        && let Some(base) = prover.start_before(&id)
+    {
+        _ = builder.add_base(base.id(), &[], 0);
+    }
+    builder.finish_message()
 }
 
 /// The witness's side.
 impl<D: Disk> Device<D> {
-    pub(super) fn keep(&mut self, peer: Peer, run: Run) -> Result<(), Offence> {
-        if run.account != self.neighbours[&peer].key.address() {
+    pub(crate) fn hear_keep(&mut self, peer: Peer, keep: Keep) -> Result<(), Offence> {
+        if keep.id.account != self.cx.address_of(peer) {
             return Err(Offence::NotItsOwn);
         }
-        let sender = self.sender(peer);
-        let id = if self.storage_full || sender.allowance == 0 {
-            run.last_id(self.lattice.network())
-        } else {
-            self.gossip.receive_run(&self.clock, &mut self.lattice, sender, run)
-        };
-        self.note_request(peer, id.map_err(gossip::Offence::Run)?);
+        let neighbour = self.cx.neighbours.get_mut(&peer).expect("only a neighbour is heard");
+        neighbour.witnessing.add(&self.cx.clock, keep.id);
+        let verified = self.role.admit_keep(&mut self.cx, peer, keep)?;
+        self.weigh(&verified);
         Ok(())
     }
 
-    /// A neighbour wants a receipt for this block of hers.
-    pub(super) fn note_request(&mut self, peer: Peer, id: BlockId) {
-        let payer = &mut self.neighbours.get_mut(&peer).expect("only a neighbour is heard").payer;
-        payer.requests.truncate(MOST_REQUESTS - 1);
-        payer.requests.push_back((id, self.clock.now()));
-        payer.heard_at = self.clock.now();
-    }
-
-    /// The receipts that are due. They may leave only once the log, which has just been written, is synced.
-    pub(super) fn take_due_receipts(&mut self) -> Vec<Action> {
-        let asking = self.neighbours.iter().filter(|(_, it)| !it.payer.requests.is_empty()).map(|(peer, _)| *peer);
-        let asking: Vec<Peer> = asking.collect();
-        let receipt = |peer| {
-            let id = self.take_kept(peer)?;
-            Some(Action::Send(peer, Message::Receipt(Receipt::sign(&self.identity.key, id))))
-        };
-        asking.into_iter().filter_map(receipt).collect()
-    }
-
-    /// The latest request of a peer that has been met, if any has. Otherwise it asks for what is lacking.
-    fn take_kept(&mut self, peer: Peer) -> Option<BlockId> {
-        let (has_budget, lattice) = (self.sender(peer).allowance > 0, &self.lattice);
-        let payer = &mut self.neighbours.get_mut(&peer)?.payer;
-        // A block that came in a slice of a large bundle has no proof until a later slice.
-        let held = |(index, (id, _)): (usize, &(BlockId, Duration))| {
-            Some((index, lattice.find(id).filter(|at| lattice.is_provable(*at))?))
-        };
-        let Some((index, at)) = payer.requests.iter().enumerate().rev().find_map(held) else {
-            // The run may have come when there was no room or budget for it.
-            if self.clock.expired(Timer::WitnessRefetch, payer.heard_at) {
-                payer.heard_at = self.clock.now();
-                self.clock.expired(Timer::WitnessRefetch, payer.heard_at);
-                let missing =
-                    payer.requests.back().map(|(id, _)| id).filter(|id| has_budget && lattice.find(id).is_none());
-                self.gossip.fetch(peer, *missing?);
+    /// Signs the receipts that are due. They leave once the role's log is synced.
+    pub(crate) fn give_receipts(&mut self) {
+        let asking = self.cx.neighbours.iter().filter(|(_, it)| !it.witnessing.is_idle()).map(|(peer, _)| *peer);
+        for peer in Vec::from_iter(asking) {
+            let mut witnessing = std::mem::take(&mut self.cx.neighbour(peer).witnessing);
+            let kept = witnessing.take_kept(&mut Witness { role: &mut *self.role, cx: &mut self.cx, peer });
+            self.cx.neighbour(peer).witnessing = witnessing;
+            if let Some(id) = kept {
+                let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
+                self.cx.promises.push(Action::Send(peer, receipt.into()));
             }
-            return None;
-        };
-        let funds = missing_funds(lattice, at);
-        let is_coming = if self.gossip.is_paused(peer) {
-            // A session with the payer brings her whole past. That is worth a short wait, unless it is a large bundle.
-            !funds.is_empty()
-                && !self.sessions.is_bringing(&self.clock, peer)
-                && !self.clock.expired(Timer::WitnessSession, payer.requests[0].1)
-        } else {
-            let unasked =
-                funds.iter().filter(|source| payer.sources.len() < MOST_SOURCES && payer.sources.insert(**source));
-            unasked.for_each(|source| self.gossip.fetch(peer, *source));
-            funds.iter().any(|source| self.gossip.is_fetching(peer, *source))
-        };
-        if is_coming {
-            return None;
         }
-        let id = payer.requests.drain(..=index).next_back().map(|(id, _)| id);
-        if payer.requests.is_empty() {
-            payer.sources.clear();
-        }
-        id
+    }
+}
+
+/// A role as the witness of one neighbour.
+struct Witness<'a, D: Disk> {
+    role: &'a mut dyn Role<D>,
+    cx: &'a mut Context<D>,
+    peer: Peer,
+}
+
+impl<D: Disk> Store for Witness<'_, D> {
+    fn clock(&self) -> &kestrel_sync::Clock {
+        &self.cx.clock
+    }
+
+    fn holds(&self, id: &BlockId) -> bool {
+        self.role.holds_for_witness(id)
+    }
+
+    fn fetch(&mut self, id: BlockId) {
+        self.role.fetch_for_witness(self.cx, self.peer, id);
+    }
+
+    fn keep(&mut self, id: BlockId, since: Duration) -> Keeping {
+        self.role.keep(self.cx, self.peer, id, since)
     }
 }

@@ -23,8 +23,8 @@ const SUPPLIED_KB: (u32, u32) = (8 << 10, 16);
 
 /// A device, as its exchange sees it.
 pub trait Host {
-    /// Whether it still lacks an item, and would take it. One that `is_needed` was not merely offered.
-    fn wants(&self, item: &Item, is_needed: bool) -> bool;
+    /// Whether it still lacks an item, and would take it from this neighbour. One that `is_needed` was not merely offered.
+    fn wants(&self, from: &Address, item: &Item, is_needed: bool) -> bool;
 
     /// See [`Want::known`].
     fn known(&self, item: &Item) -> Option<BlockId>;
@@ -41,6 +41,7 @@ pub struct Exchange {
 
 struct Link {
     address: Address,
+    is_light: bool,
     offers: BTreeSet<Item>,
     offered_at: Option<Duration>,
     /// What it may be asked for.
@@ -67,10 +68,10 @@ impl Default for Exchange {
 }
 
 impl Exchange {
-    /// A link has a light wallet at one end or both.
-    pub fn link_up(&mut self, peer: Peer, address: Address) {
+    /// A link has a light wallet at one end or both. `is_light` says whether the neighbour is one.
+    pub fn link_up(&mut self, peer: Peer, address: Address, is_light: bool) {
         let (offers, offered_at, available, asked, wants, root) = Default::default();
-        self.links.insert(peer, Link { address, offers, offered_at, available, asked, wants, root });
+        self.links.insert(peer, Link { address, is_light, offers, offered_at, available, asked, wants, root });
     }
 
     /// A link has gone down.
@@ -83,9 +84,9 @@ impl Exchange {
         self.links.contains_key(&peer)
     }
 
-    /// The links, with the addresses at their other ends.
-    pub fn links(&self) -> impl Iterator<Item = (Peer, Address)> {
-        self.links.iter().map(|(peer, link)| (*peer, link.address))
+    /// The neighbours that are light wallets, with their addresses.
+    pub fn light_links(&self) -> impl Iterator<Item = (Peer, Address)> {
+        self.links.iter().filter(|(_, link)| link.is_light).map(|(peer, link)| (*peer, link.address))
     }
 
     /// Offers items to one neighbour.
@@ -98,6 +99,11 @@ impl Exchange {
     /// Offers an item to every neighbour.
     pub fn offer_to_all(&mut self, item: Item) {
         self.links.values_mut().for_each(|link| _ = link.offers.insert(item));
+    }
+
+    /// Offers an item to every neighbour but one.
+    pub fn offer_to_others(&mut self, except: Peer, item: Item) {
+        self.links.iter_mut().filter(|(peer, _)| **peer != except).for_each(|(_, link)| _ = link.offers.insert(item));
     }
 
     /// Asks a neighbour for an item that it has not offered.
@@ -210,7 +216,7 @@ impl Link {
             }
             // Somebody waits for these, so a neighbour that offers one and stalls must not hold it up.
             let is_urgent = fetch.is_needed || matches!(item, Item::Cheat(_) | Item::Payment(_));
-            if !host.wants(item, fetch.is_needed) {
+            if !host.wants(&self.address, item, fetch.is_needed) {
                 done.push(*item);
             } else if is_urgent || !awaited.contains(item) {
                 done.push(*item);

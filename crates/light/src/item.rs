@@ -60,7 +60,12 @@ impl Want {
     }
 }
 
-fn add_payment<P: Prover>(builder: &mut Builder<'_, P>, prover: &P, send: &BlockId, most: usize) -> Result<(), TooLarge> {
+fn add_payment<P: Prover>(
+    builder: &mut Builder<'_, P>,
+    prover: &P,
+    send: &BlockId,
+    most: usize,
+) -> Result<(), TooLarge> {
     // Of an id that nobody ever signed, all that can be shown is what has its sequence number.
     let payee = match prover.block(send).map(|block| block.body) {
         Some(Body::Send { to, .. }) => to,

@@ -26,4 +26,4 @@ pub use query::{AccountStanding, Confirmation, Query, Question, Report, SignedCo
 pub use relay::Relay;
 pub use route::{Ability, Destination, Route, Router};
 pub use server::{Answerer, Server};
-pub use wallet::{Entry, LightView, LightWallet, Received, Record, Usage};
+pub use wallet::{Entry, LightView, LightWallet, Received, Record, Usage, cheat_evidence};

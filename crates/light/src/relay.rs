@@ -131,8 +131,11 @@ impl Relay {
         }
 
         let mut out = Vec::new();
-        let mut turns: VecDeque<Peer> = self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer).collect();
-        turns.make_contiguous().sort_by_key(|peer| std::cmp::Reverse(self.relayed.left(clock.now(), &self.links[peer].address)));
+        let mut turns: VecDeque<Peer> =
+            self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer).collect();
+        turns
+            .make_contiguous()
+            .sort_by_key(|peer| std::cmp::Reverse(self.relayed.left(clock.now(), &self.links[peer].address)));
         while self.unanswered.len() < WINDOW
             && let Some(peer) = turns.pop_front()
         {
@@ -172,7 +175,10 @@ impl Relay {
         }
         let expected = query.question.expected_on(route);
         let (digest, sent_at) = (query.digest(network), clock.now());
-        self.flows.insert(ours, Flow { from: (from, label), to, digest, expected, sent_at, due_at: Some(due_at), reports: 0 });
+        self.flows.insert(
+            ours,
+            Flow { from: (from, label), to, digest, expected, sent_at, due_at: Some(due_at), reports: 0 },
+        );
         self.unanswered.insert((due_at, ours));
         clock.reached(due_at);
         Some((to, Message::Query { label: ours, hops_left: hops_left - 1, query }))

@@ -166,7 +166,8 @@ impl Router {
     /// The link on which to pass on a neighbour's query. It does not lead back to that neighbour.
     pub fn next_hop_for(&self, now: Duration, from: Peer) -> Option<Peer> {
         let from = self.links.get(&from)?.address;
-        let leads_on = |peer: &Peer| self.heard(*peer).is_some_and(|it| !it.passes(&from)) && self.links[peer].address != from;
+        let leads_on =
+            |peer: &Peer| self.heard(*peer).is_some_and(|it| !it.passes(&from)) && self.links[peer].address != from;
         let others = self.routed_neighbours().filter(|(peer, _)| leads_on(peer));
         let best_other = || others.min_by_key(|(peer, route)| (self.is_penalised(now, *peer), route.metric()));
         self.next_hop().filter(leads_on).or_else(|| Some(best_other()?.0))
@@ -227,7 +228,8 @@ impl Router {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
         let rank = |it: &Selected| (it.is_penalised, it.route.metric(), it.next_hop != current);
-        let mut candidates: Vec<Selected> = self.routed_neighbours().map(|(peer, it)| self.via(now, peer, it)).collect();
+        let mut candidates: Vec<Selected> =
+            self.routed_neighbours().map(|(peer, it)| self.via(now, peer, it)).collect();
         candidates.extend(self.ability.destination.map(|destination| {
             let route = Route { destination, path: vec![self.me], is_all_full: true, epoch: 0 };
             Selected { next_hop: None, route, is_penalised: false }

@@ -141,7 +141,8 @@ impl Subscription {
     fn report<S: BlockStore>(&mut self, node: &Answerer<S>, unclaimed: &mut Unclaimed) -> Option<Report> {
         let (lattice, asker) = (node.lattice, self.question.asker);
         let blocks = self.standings(node);
-        let mut incoming = lattice.enrolled(&asker).map_or(Vec::new(), |account| unclaimed.payments_to(lattice, account));
+        let mut incoming =
+            lattice.enrolled(&asker).map_or(Vec::new(), |account| unclaimed.payments_to(lattice, account));
         incoming.retain(|send| !self.question.blocks.contains(send));
         let account = head(lattice, &asker).zip(lattice.enrolled(&asker));
         let account = account.map(|(head, account)| AccountStanding { head, balance: lattice.balance(account) });
@@ -149,7 +150,8 @@ impl Subscription {
         let has_new_leaf = leaf.is_some() && leaf != self.question.leaf;
 
         let says_the_same = |last: &Confirmation| {
-            last.blocks == blocks && last.account.map(|it| it.head) == account.map(|it| it.head)
+            last.blocks == blocks
+                && last.account.map(|it| it.head) == account.map(|it| it.head)
                 && incoming.iter().all(|send| last.incoming.contains(send))
         };
         if !has_new_leaf && self.last.as_ref().is_some_and(says_the_same) {
@@ -260,7 +262,8 @@ impl Unclaimed {
         if lattice.losers() > 0 {
             let is_rejected = |at: &Ref| !matches!(lattice.status(*at).verdict, Verdict::Applied | Verdict::Waiting);
             let claims = lattice.unanchored(payee).iter().rev().copied().filter(is_rejected);
-            sends.extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
+            sends
+                .extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
         }
         sends.into_iter().map(|send| lattice.id(send)).collect()
     }

@@ -7,7 +7,7 @@ use std::io;
 use kestrel_sync::transfer::PieceStore;
 
 /// A flat folder of append-only files.
-pub trait Disk {
+pub trait Disk: 'static {
     /// An open file.
     type File: File;
     /// Where large bundles are kept.

@@ -30,7 +30,7 @@ pub use format::FORMAT;
 pub use log::Log;
 pub use memory::{MemoryDisk, MemoryFile};
 pub use record_log::RecordLog;
-pub use wallet_log::WalletLog;
+pub use wallet_log::{WalletLog, check_format};
 
 /// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]

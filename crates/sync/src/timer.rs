@@ -59,6 +59,8 @@ timers! {
     RecallLinksAfterLoss = 12_000,
     /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
     RecallProof = 8_000,
+    /// A neighbour that claims to have a later block of the wallet's is asked for it this often.
+    RecallRefetch = 10_000,
     /// The payments that a wallet has not claimed, because they are risky, are traced again at most this often.
     Retrace = 500,
 
@@ -115,6 +117,10 @@ timers! {
     SettlementStall = 20_000,
     /// A full node has this long to say whether a payee is enrolled.
     PayeeRequest = 1_000,
+    /// Its answer that one is not, or its silence, stands for this long.
+    PayeeAnswer = 10_000,
+    /// The least time between two queries of one wallet.
+    QueryGap = 50,
     /// A full node looks at all the queries that it has answered at most this often, for changes to report.
     QueryReview = 200,
 

@@ -147,6 +147,9 @@ impl Witness {
 
 /// A witness's store, as far as one neighbour's requests concern it.
 pub trait Store {
+    /// The time.
+    fn clock(&self) -> &Clock;
+
     /// Whether it holds this block, and could show another device that it is authentic.
     fn holds(&self, id: &BlockId) -> bool;
 
@@ -194,8 +197,9 @@ impl Witnessing {
     }
 
     /// The latest request that has been met, if any has. Otherwise it asks for what is lacking.
-    pub fn take_kept(&mut self, clock: &Clock, store: &mut impl Store) -> Option<BlockId> {
+    pub fn take_kept(&mut self, store: &mut impl Store) -> Option<BlockId> {
         let (&(_, since), &(newest, _)) = self.requests.front().zip(self.requests.back())?;
+        let clock = store.clock();
         let has_paused = |since: Option<Duration>| since.is_none_or(|at| clock.expired(Timer::WitnessRefetch, at));
         let Some(index) = self.requests.iter().rposition(|(id, _)| store.holds(id)) else {
             if has_paused(self.fetched_at) {
@@ -217,8 +221,8 @@ impl Witnessing {
             }
             Keeping::Fetching => None,
             Keeping::Full => {
-                self.full_at = Some(clock.now());
-                clock.wake_after(Timer::WitnessRefetch);
+                self.full_at = Some(store.clock().now());
+                store.clock().wake_after(Timer::WitnessRefetch);
                 None
             }
         }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, BlockId, Hash, Network};
-use kestrel_proof::{Evidence, Forged, PartialLattice};
+use kestrel_proof::{Evidence, Forged, PartialLattice, Verified};
 
 use super::Record;
 use crate::cheats_digest;
@@ -29,8 +29,8 @@ impl Cheats {
         self.proofs.contains_key(account)
     }
 
-    pub fn len(&self) -> usize {
-        self.proofs.len()
+    pub fn accounts(&self) -> impl ExactSizeIterator<Item = &Address> {
+        self.proofs.keys()
     }
 
     pub fn proof(&self, account: &Address) -> Evidence {
@@ -48,12 +48,15 @@ impl Cheats {
 
     /// Returns the record to keep, if the cheat is news.
     pub fn add(&mut self, account: Address, mut proof: Evidence) -> Option<Record> {
-        if self.contains(&account) || self.len() == MOST_CHEATS {
+        if self.contains(&account) || self.proofs.len() == MOST_CHEATS {
             return None;
         }
         let bytes = proof.bytes();
-        let (used, most) =
-            if bytes <= LONGEST_SHORT { (&mut self.short_bytes, SHORT_BYTES) } else { (&mut self.long_bytes, LONG_BYTES) };
+        let (used, most) = if bytes <= LONGEST_SHORT {
+            (&mut self.short_bytes, SHORT_BYTES)
+        } else {
+            (&mut self.long_bytes, LONG_BYTES)
+        };
         if *used + bytes <= most {
             *used += bytes;
         } else {
@@ -68,18 +71,22 @@ impl Cheats {
     }
 }
 
-/// Whether evidence shows, all by itself, two blocks of an account with one sequence number or two receives of one send.
-pub(super) fn proves_cheating(network: &Network, account: &Address, evidence: Evidence) -> Result<bool, Forged> {
+/// Returns evidence if it shows, all by itself, two blocks of an account with one sequence number or two receives of one
+/// send.
+pub(super) fn proves_cheating(
+    network: &Network,
+    account: &Address,
+    evidence: Evidence,
+) -> Result<Option<Verified>, Forged> {
     let verified = PartialLattice::new(network.clone()).verify(evidence)?;
     let (mut by_seq, mut by_source) = (BTreeMap::<u32, BlockId>::new(), BTreeMap::<BlockId, BlockId>::new());
+    let mut is_proved = false;
     for run in verified.runs().iter().filter(|run| run.last().account == *account) {
         for (id, block) in run.run().blocks(network) {
             let rival = *by_seq.entry(id.seq).or_insert(id);
             let first_receive = block.source_id().map_or(id, |source| *by_source.entry(source).or_insert(id));
-            if rival != id || first_receive != id {
-                return Ok(true);
-            }
+            is_proved |= rival != id || first_receive != id;
         }
     }
-    Ok(false)
+    Ok(if is_proved { Some(verified) } else { None })
 }

@@ -23,15 +23,21 @@ pub(super) struct Checks {
 }
 
 impl Checks {
-    /// A payment has begun to count while a certified node may be in reach.
+    /// A payment counts while a certified node may be in reach. Nothing changes if one has been asked about it before.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
+        if self.pending.contains_key(&send) || self.answers.contains_key(&send) {
+            return;
+        }
         self.pending.insert(send, clock.now());
         self.unrepeated.insert(send);
         clock.wake_after(Timer::AskAround);
     }
 
     /// What is known of a provisional payment that has this verdict here. None if no certified node has answered.
-    pub fn of(&self, send: &BlockId, ours: Judgement) -> Option<Check> {
+    ///
+    /// `base` is the sequence number from which its payer's chain is held here. A node that lacks the payment and is not
+    /// that far has no opinion. Any other could take it, so the check has not passed until it does.
+    pub fn of(&self, send: &BlockId, ours: Judgement, base: u32) -> Option<Check> {
         let standing = self.answers.get(send).map(|(standing, _)| standing);
         let theirs = standing.and_then(|standing| standing.judgement).map(|judgement| judgement.verdict);
         // A node that has the payment may still be taking in its sources.
@@ -39,10 +45,11 @@ impl Checks {
         if is_undecided && self.pending.contains_key(send) {
             return Some(Check::Pending);
         }
-        if standing?.is_risky {
-            return Some(Check::Failed);
+        let standing = standing?;
+        if theirs.is_none() && !standing.is_risky && standing.head.map_or(0, |head| head.seq) < base {
+            return None;
         }
-        Some(if theirs? == ours.verdict { Check::Passed } else { Check::Failed })
+        Some(if theirs == Some(ours.verdict) && !standing.is_risky { Check::Passed } else { Check::Failed })
     }
 
     /// Takes a certified node's word on the payments that `is_open`. Returns those of which it is news.
@@ -52,7 +59,7 @@ impl Checks {
         let (shared, mut news) = (Arc::new(signed.clone()), Vec::new());
         for standing in signed.confirmation.blocks.iter().filter(|standing| is_open(&standing.id)) {
             let counts = match self.answers.get(&standing.id) {
-                None => standing.judgement.is_some() || standing.is_risky,
+                None => true,
                 Some((old, _)) if old == standing => false,
                 Some((_, by)) if by.key == signed.key => true,
                 Some((old, _)) => !warns(old) && (standing.judgement.is_some() || standing.is_risky),

@@ -98,10 +98,13 @@ impl Holdings {
         builder.skip_funds(&self.proved);
         let mut refused = BTreeSet::new();
         for Pledge { payee, send, is_unlimited } in pledges {
-            let room = if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
+            let room =
+                if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
             let (bytes, count) = (builder.bytes(), builder.proved_anew());
             match builder.whole(room, |builder| builder.add_payment(&payee, &send, Sources::Fewest)) {
-                Ok(()) if !is_unlimited && builder.proved_anew() > count => self.proof_bytes.add(send, builder.bytes() - bytes),
+                Ok(()) if !is_unlimited && builder.proved_anew() > count => {
+                    self.proof_bytes.add(send, builder.bytes() - bytes)
+                }
                 Ok(()) => {}
                 Err(TooLarge) => _ = refused.insert(send),
             }
@@ -126,6 +129,10 @@ impl Holdings {
         self.duties.charges.contains_key(id)
     }
 
+    pub fn has_duty_for(&self, account: &Address) -> bool {
+        self.duties.by_account.contains_key(account)
+    }
+
     /// The bytes that witnessing a held block would be charged, if there is room. They replace those of its ancestors.
     pub fn price_of_duty(&self, id: &BlockId, config: &Config) -> Option<usize> {
         let inherited: usize = self.duties_before(id).iter().map(|duty| self.duties.charges[duty]).sum();
@@ -137,7 +144,8 @@ impl Holdings {
             Some(inherited + builder.bytes())
         };
         // What it inherits may have been anchored since, so if that does not fit, the chain is counted afresh.
-        price(inherited, &|id| self.is_duty(id) || self.proved.contains(id)).or_else(|| price(0, &|id| self.proved.contains(id)))
+        price(inherited, &|id| self.is_duty(id) || self.proved.contains(id))
+            .or_else(|| price(0, &|id| self.proved.contains(id)))
     }
 
     pub fn add_duty(&mut self, id: BlockId, bytes: usize) {
@@ -145,11 +153,8 @@ impl Holdings {
         self.duties.add(id, bytes);
     }
 
-    /// Ends the duties that `is_over`, and returns the records of that.
-    pub fn release_duties(&mut self, is_over: impl Fn(&PartialLattice, &BlockId) -> bool) -> Vec<Record> {
-        let over: Vec<BlockId> = self.duties().copied().filter(|id| is_over(&self.held, id)).collect();
-        over.iter().for_each(|id| self.duties.remove(id));
-        over.into_iter().map(Record::Released).collect()
+    pub fn release_duty(&mut self, id: &BlockId) {
+        self.duties.remove(id);
     }
 
     /// Whether it is time to compact.
@@ -253,7 +258,8 @@ impl Charges {
         self.total -= bytes;
         let of_account = self.by_account.entry(id.account).or_default();
         *of_account -= bytes;
-        if *of_account == 0 {
+        let next = self.charges.range(BlockId { account: id.account, ..BlockId::FIRST }..).next();
+        if next.is_none_or(|(other, _)| other.account != id.account) {
             self.by_account.remove(&id.account);
         }
     }

@@ -46,7 +46,8 @@ impl Memory {
 
     /// Whether she would remember having claimed this send.
     pub fn would_remember(&self, held: &PartialLattice, send: &BlockId) -> bool {
-        let ends_before = |proof: &kestrel_proof::AccountProof| proof.number >= self.since && proof.leaf.head.seq < send.seq;
+        let ends_before =
+            |proof: &kestrel_proof::AccountProof| proof.number >= self.since && proof.leaf.head.seq < send.seq;
         self.missing.is_none() && (self.since == 0 || held.leaves(&send.account).any(ends_before))
     }
 
@@ -62,8 +63,10 @@ impl Memory {
         let mut reading = Reading::default();
         self.missing = None;
         if head != self.read_to {
-            let is_extension = held.lineage(head).take_while(|id| id.seq >= self.read_to.seq).any(|id| id == self.read_to);
-            let read: BTreeSet<BlockId> = held.lineage(self.read_to).take(if is_extension { 1 } else { usize::MAX }).collect();
+            let is_extension =
+                held.lineage(head).take_while(|id| id.seq >= self.read_to.seq).any(|id| id == self.read_to);
+            let read: BTreeSet<BlockId> =
+                held.lineage(self.read_to).take(if is_extension { 1 } else { usize::MAX }).collect();
             reading.blocks = held.lineage(head).take_while(|id| id.seq > 0 && !read.contains(id)).collect();
             if let Some(lacking) = reading.blocks.pop_if(|id| !held.holds(id)) {
                 if lacking.seq + u32::from(RETURNED_BLOCKS) > held.newest(&me).map_or(0, |base| base.head.seq) {

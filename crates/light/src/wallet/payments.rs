@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_lattice::{Address, BlockId, Body, Hash, Verdict};
 use kestrel_proof::{Changes, Judgement, Leaf, Lookup, PartialLattice, Prover, Terms};
 use kestrel_sync::Config;
+use kestrel_wallet::Listing;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
@@ -48,15 +49,36 @@ pub(super) struct Payments {
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
-    /// Grows when an entry gets its terms, is forgotten or is reopened.
-    pub listings: u64,
+    /// The numbers of the entries that the owner's history has not been told of.
+    unlisted: BTreeSet<u32>,
+    /// Whether an entry has been forgotten or reopened since it was last told.
+    is_reset: bool,
+}
+
+impl Entry {
+    /// Whether a certified node's word on it may still matter: it is provisional, or it has cost the owner money.
+    pub(super) fn is_disputable(&self) -> bool {
+        !self.judgement.is_final || self.claim.is_some() && self.judgement.verdict != Verdict::Applied
+    }
 }
 
 impl Payments {
     pub fn new(open: BlockId) -> Self {
-        let (entries, by_number, opened, forgettable, waiting, stale) = Default::default();
+        let (entries, by_number, opened, forgettable, waiting, stale, unlisted) = Default::default();
         let (owner, memory) = (open.account, Memory::new(open));
-        Self { owner, memory, entries, by_number, open: opened, forgettable, waiting, next_number: 0, stale, listings: 0 }
+        Self {
+            owner,
+            memory,
+            entries,
+            by_number,
+            open: opened,
+            forgettable,
+            waiting,
+            next_number: 0,
+            stale,
+            unlisted,
+            is_reset: false,
+        }
     }
 
     pub fn get(&self, send: &BlockId) -> Option<&Entry> {
@@ -83,6 +105,13 @@ impl Payments {
 
     pub fn next_number(&self) -> u32 {
         self.next_number
+    }
+
+    /// What has changed since the last call, for the owner's history.
+    pub fn list(&mut self) -> Listing {
+        let numbers = std::mem::take(&mut self.unlisted).into_iter();
+        let payments = numbers.filter_map(|number| Some((number, self.by_number(number)?.1.turn))).collect();
+        Listing { payments, is_reset: std::mem::take(&mut self.is_reset), is_complete: true }
     }
 
     /// Whether she can be sure that a receive of this send would be her first.
@@ -126,7 +155,6 @@ impl Payments {
             self.store(send, Entry { judgement: Judgement::WAITING, is_first_claim: false, closed_at: None, ..entry });
         }
         self.memory.start_again(open);
-        self.listings += 1;
     }
 
     /// Brings the entries up to date with the evidence. Returns the records of what has changed.
@@ -139,8 +167,10 @@ impl Payments {
 
         let stale = std::mem::take(&mut self.stale);
         let held = &holdings.held;
-        let reviewed: Vec<(BlockId, Entry)> = stale.iter().filter_map(|send| Some((*send, self.judge(held, send)?))).collect();
-        let decided = reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
+        let reviewed: Vec<(BlockId, Entry)> =
+            stale.iter().filter_map(|send| Some((*send, self.judge(held, send)?))).collect();
+        let decided =
+            reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
         let pledges = decided.map(|(send, entry)| {
             let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
             let is_unlimited = was_kept || send.account == self.owner || entry.judgement.is_final;
@@ -165,7 +195,8 @@ impl Payments {
             changed.insert(send);
         }
 
-        let mut records: Vec<Record> = changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
+        let mut records: Vec<Record> =
+            changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
         self.forget_oldest(config.light_history);
         if remembered != (self.memory.read_to, self.memory.since) {
             records.push(Record::Memory(self.memory.read_to, self.memory.since));
@@ -177,8 +208,9 @@ impl Payments {
     pub fn store(&mut self, send: BlockId, entry: Entry) {
         let old = self.entries.insert(send, entry);
         let is_reopened = old.is_some_and(|old| old.closed_at.is_some()) && entry.closed_at.is_none();
-        if is_reopened || old.and_then(|old| old.terms) != entry.terms {
-            self.listings += 1;
+        self.is_reset |= is_reopened;
+        if old.and_then(|old| old.terms) != entry.terms || old.is_some_and(|old| old.number != entry.number) {
+            self.unlisted.insert(entry.number);
         }
         if let Some(old) = old.filter(|old| old.number != entry.number) {
             self.by_number.remove(&old.number);
@@ -188,7 +220,10 @@ impl Payments {
         self.next_number = self.next_number.max(entry.number + 1);
 
         let is_incoming = send.account != self.owner;
-        let is_loss = is_incoming && entry.claim.is_some() && entry.terms.is_some() && entry.judgement.verdict != Verdict::Applied;
+        let is_loss = is_incoming
+            && entry.claim.is_some()
+            && entry.terms.is_some()
+            && entry.judgement.verdict != Verdict::Applied;
         let is_waiting = is_incoming && entry.claim.is_none() && entry.judgement == Judgement::WAITING;
         put(&mut self.open, send, entry.closed_at.is_none());
         put(&mut self.waiting, send, entry.closed_at.is_none() && is_waiting);
@@ -253,7 +288,8 @@ impl Payments {
         let terms = old.terms.or(terms);
         let payee = terms.map_or(me, |terms| terms.to);
         let claim = self.claim(held, &payee, send, old.claim);
-        let is_first_claim = old.is_first_claim || claim.is_none() && (would_remember || is_listed && self.memory.missing.is_none());
+        let is_first_claim =
+            old.is_first_claim || claim.is_none() && (would_remember || is_listed && self.memory.missing.is_none());
         let judgement = if old.judgement.is_final {
             old.judgement
         } else if payee == me && is_first_claim && self.memory.missing.is_none() {
@@ -283,7 +319,8 @@ impl Payments {
             return is_final && (verdict == Verdict::Lost || covers(send));
         }
         let key = Leaf::key_of_send(send);
-        let is_absent = |leaf: &Leaf| leaf.waiting.get(&key) == Lookup::Absent && leaf.unclaimed.get(&key) == Lookup::Absent;
+        let is_absent =
+            |leaf: &Leaf| leaf.waiting.get(&key) == Lookup::Absent && leaf.unclaimed.get(&key) == Lookup::Absent;
         match entry.claim {
             // One that she claimed on a lost disk, and has never been shown since, is not in her history.
             Some(claim) => covers(&claim) && leaf.is_some_and(is_absent) && (is_final || entry.terms.is_none()),
@@ -304,13 +341,18 @@ impl Payments {
         of_payer < MOST_WAITING_A_PAYER && self.waiting.len() < MOST_WAITING
     }
 
+    /// It forgets many at once, since the owner's whole history is then looked at again.
     fn forget_oldest(&mut self, most: usize) {
-        while self.forgettable.len() > most
+        if self.forgettable.len() <= most {
+            return;
+        }
+        while self.forgettable.len() > most - most / 8
             && let Some(send) = self.forgettable.pop_first().and_then(|number| self.by_number.remove(&number))
         {
             let entry = self.entries.remove(&send).expect("a numbered entry is held");
             self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten"));
-            self.listings += 1;
+            self.unlisted.remove(&entry.number);
+            self.is_reset = true;
         }
     }
 }

@@ -1,40 +1,41 @@
 //! Where a payment's money comes from, as far as a light wallet's evidence shows, and how old that evidence is.
 
-use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_lattice::{Address, BlockId, Body, Keyring, Verdict};
 use kestrel_proof::{BaseId, PartialLattice, Prover};
 use kestrel_wallet::provenance::{Chains, Funds, Opening, Origin, Step};
 
-use crate::LightWallet;
+use super::LightWallet;
 
 /// A light wallet's evidence, as a [`kestrel_wallet::provenance::Search`] reads it.
 ///
 /// Leaves of one account may be of different ages, so each base has a replay of its own. Only accounts that are not
-/// known to have forked are replayed, so each place has one block.
-pub struct LightChains<'a>(pub &'a LightWallet);
+/// known to have forked are replayed, so each sequence number has one block.
+pub(super) struct LightChains<'a>(pub &'a LightWallet);
 
 impl LightChains<'_> {
     fn held(&self) -> &PartialLattice {
         self.0.held()
     }
 
-    /// What a receive of `source` does.
-    fn receive(&self, account: &Address, source: BlockId) -> Step<BlockId> {
+    /// What a receive of `source` does, if the lien may take so many of its cents.
+    ///
+    /// A proof of funds leaves out the sources that it does not need, so a receive that waits here means nothing.
+    fn receive(&self, account: &Address, source: BlockId, lien: u128) -> Step<BlockId> {
         let judged = self.held().judge_payment(account, &source);
-        let is_hers = self.held().payment(account, &source).is_some_and(|payment| payment.to == *account);
-        match if is_hers { judged.moved } else { 0 } {
-            cents if cents == 0 || judged.is_final => Step::Settled(cents),
-            cents => Step::Receive(source, cents),
-        }
+        let is_hers = self.held().terms(account, &source).is_some_and(|terms| terms.to == *account);
+        let cents = if is_hers { u128::from(judged.moved).saturating_sub(lien) as u64 } else { 0 };
+        if cents == 0 || judged.is_final { Step::Settled(cents) } else { Step::Receive(source, cents) }
     }
 
     /// An `open` has no date. Provisional money after it has the date of its sources, but final money may be of any age.
-    fn date_of_open(&self, account: Address) -> u32 {
-        let is_final = |body: &Body| matches!(body, Body::Receive { source } if self.held().judge_payment(&account, source).is_final);
-        if self.held().blocks_of(account).any(|(_, body)| is_final(body)) { 0 } else { u32::MAX }
-    }
-
-    fn needs_check(&self, send: &BlockId) -> bool {
-        send.account != self.0.owner().address() && !self.0.is_checked(send)
+    fn date_of_open(&self, account: Address) -> Option<u32> {
+        let is_final = |source| self.held().judge_payment(&account, source).is_final;
+        let mut blocks = self.held().blocks_of(account);
+        if blocks.any(|(_, body)| matches!(body, Body::Receive { source } if is_final(source))) {
+            Some(0)
+        } else {
+            None
+        }
     }
 }
 
@@ -43,48 +44,52 @@ impl Chains for LightChains<'_> {
     type Start = BaseId;
 
     fn look_up(&self, send: BlockId) -> Result<Funds, BaseId> {
-        let (held, judged) = (self.held(), self.held().judge(&send));
-        if judged.moved == 0 || judged.is_final {
-            Ok(Funds::settled(judged.moved))
-        } else if held.is_cheat(&send.account) {
-            Ok(Funds::none(Origin::Cheat))
-        } else if send.account == held.network().agency().address() {
-            // The agency's clock is trusted too, so a grant has its own date.
-            let unchecked = held.payment(&send.account, &send).filter(|_| self.needs_check(&send)).map(|it| it.minute);
-            Ok(Funds { unchecked, ..Funds::granted(judged.moved) })
-        } else {
-            held.start_before(&send)
-                .map_or(Ok(Funds::none(Origin::Untraced)), |start| Err((send.account, start.number)))
+        let (held, judged) = (self.held(), self.held().judge_block(&send));
+        if judged.verdict == Verdict::Waiting {
+            return Ok(Funds::none(Origin::Untraced));
         }
+        if judged.moved == 0 || judged.is_final {
+            return Ok(Funds::settled(judged.moved));
+        }
+        if self.0.cheats.contains(&send.account) || held.cheating(&send.account).is_some() {
+            return Ok(Funds::none(Origin::Cheat));
+        }
+        if send.account == held.network().agency().address() {
+            // The agency's clock is trusted too, so a grant has its own date.
+            let proof_date = held.terms(&send.account, &send).map(|terms| terms.minute);
+            return Ok(Funds { proof_date, ..Funds::granted(judged.moved) });
+        }
+        held.start_before(&send).map_or(Ok(Funds::none(Origin::Untraced)), |start| Err(start.id()))
     }
 
     fn opening(&self, (account, number): BaseId, most: usize) -> Opening<BlockId> {
         let Some(leaf) = self.held().leaves(&account).find(|proof| proof.number == number).map(|it| &it.leaf) else {
             return Opening { next_seq: 1, settled: 0, late: Vec::new() };
         };
-        let late = leaf.waiting.items().take(most).map(|it| (leaf.head.seq, self.receive(&account, it.source)));
+        let waiting = leaf.waiting.items().take(most);
+        let late = waiting.map(|it| (leaf.head.seq, self.receive(&account, it.source, leaf.lien_on(it))));
         Opening { next_seq: leaf.head.seq + 1, settled: leaf.balance, late: late.collect() }
     }
 
     fn step(&self, (account, _): BaseId, seq: u32) -> Step<BlockId> {
         let held = self.held();
-        let Some((id, block)) = held.ids_at(&account, seq).into_iter().find_map(|id| Some((id, held.block(&id)?)))
-        else {
-            return Step::Settled(0);
-        };
-        match block.body {
-            Body::Send { .. } => Step::Pay(id, held.judge(&id).moved),
-            Body::Receive { source } if !held.is_void_receive(&id) => self.receive(&account, source),
+        let Some(id) = held.ids_at(&account, seq).next() else { return Step::Settled(0) };
+        match held.block(&id).map(|block| block.body) {
+            Some(Body::Send { .. }) => Step::Pay(id, held.judge_block(&id).moved),
+            Some(Body::Receive { source }) if !held.is_void_receive(&id) => self.receive(&account, source, 0),
             _ => Step::Settled(0),
         }
     }
 
-    fn unchecked(&self, send: BlockId, (account, number): BaseId) -> Option<u32> {
-        let date = || self.held().root(number).map_or_else(|| self.date_of_open(account), |root| root.minute);
-        self.needs_check(&send).then(date)
+    /// The owner knows her own chain, so it cannot be replayed to her.
+    fn proof_date(&self, _: BlockId, (account, number): BaseId) -> Option<u32> {
+        if account == self.0.me {
+            return None;
+        }
+        self.held().root(number).map_or_else(|| self.date_of_open(account), |root| Some(root.minute))
     }
 
     fn terms(&self, send: BlockId) -> (u32, u64) {
-        (send.seq, self.held().judge(&send).moved)
+        (send.seq, self.held().judge_block(&send).moved)
     }
 }

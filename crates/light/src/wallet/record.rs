@@ -1,6 +1,6 @@
 //! A light wallet's log.
 
-use kestrel_lattice::{BlockId, Checkpoint, PublicKey};
+use kestrel_lattice::{Address, BlockId, Checkpoint, Network, PublicKey};
 use kestrel_proof::{Evidence, StateRoot};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ pub enum Record {
     /// That duty is over.
     Released(BlockId),
     /// The proof of a cheat, whose two blocks need not be rooted. It is empty if there was no room for it.
-    Cheat(kestrel_lattice::Address, Evidence),
+    Cheat(Address, Evidence),
     /// A certified node's word on payments to the owner.
     Confirmation(Box<SignedConfirmation>),
     /// The newest state root that it has seen.
@@ -39,6 +39,15 @@ pub enum Record {
 }
 
 impl Record {
+    /// Whether a log that starts with this record is of this network.
+    pub fn is_of(&self, network: &Network) -> bool {
+        matches!(self, Self::Network(keys) if **keys == [*network.agency(), *network.ledger_for(0)])
+    }
+
+    pub(super) fn of_network(network: &Network) -> Self {
+        Self::Network(Box::new([*network.agency(), *network.ledger_for(0)]))
+    }
+
     /// The records for evidence of any size.
     pub(super) fn of_evidence(evidence: Evidence) -> Vec<Self> {
         let mut parts = evidence.into_parts();

@@ -22,6 +22,8 @@ pub(super) struct Watch {
     pub is_confirmed: bool,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_news: bool,
+    /// The last block of the page of its chain that was delivered last, if more pages are to follow.
+    pub page_end: Option<BlockId>,
     /// How many answers in a row have changed nothing.
     pub repeats: u32,
     due_at: Duration,
@@ -35,8 +37,9 @@ impl Watches {
     /// Watches a block, and asks about it by `due_at` at the latest.
     pub fn add(&mut self, id: BlockId, due_at: Duration, is_news: bool) {
         let watch = self.get(&id).copied();
-        let watch = watch.unwrap_or(Watch { standing: None, is_confirmed: false, is_news, repeats: 0, due_at });
-        self.set(id, watch, due_at.min(watch.due_at));
+        let watch =
+            watch.unwrap_or(Watch { standing: None, is_confirmed: false, is_news, page_end: None, repeats: 0, due_at });
+        self.set(id, Watch { is_news: watch.is_news || is_news, ..watch }, due_at.min(watch.due_at));
     }
 
     pub fn set(&mut self, id: BlockId, watch: Watch, due_at: Duration) {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_store::Disk;
 
-use super::Device;
+use super::Full;
+use crate::Device;
 
 /// Whether the ledger is signing, and if not, why.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -75,26 +76,29 @@ impl Ledger {
 impl<D: Disk> Device<D> {
     /// On a ledger, what its settlement is doing.
     pub fn settlement(&self) -> Option<&SettlementReport> {
-        self.ledger.as_ref().map(|ledger| &ledger.report)
+        Some(&self.full()?.ledger.as_ref()?.report)
     }
 
     /// Changes that. A ledger that signs has all that was ever settled, and so is caught up.
     pub fn set_settlement(&mut self, report: impl Into<SettlementReport>) {
         self.sleep.has_news = true;
-        let ledger = self.ledger.as_mut().expect("only the ledger settles");
+        let full = self.full_mut().expect("only the ledger settles");
+        let ledger = full.ledger.as_mut().expect("only the ledger settles");
         ledger.report = report.into();
         let state = ledger.report.state;
         ledger.has_read_database |= matches!(state, SettlementState::Signing | SettlementState::Equivocation(_));
         if state == SettlementState::Signing {
-            self.lattice.store_mut().set_caught_up(true);
+            full.lattice.store_mut().set_caught_up(true);
         }
     }
 
     /// Each neighbour that has said how many checkpoints it has, and that number. A restarted ledger waits for these.
     pub fn peer_checkpoints(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.neighbours.iter().filter_map(|(peer, it)| Some((it.key.address(), self.gossip.tip(*peer)?)))
+        self.cx.neighbours.iter().filter_map(|(peer, it)| Some((it.address, self.full()?.gossip.tip(*peer)?)))
     }
+}
 
+impl<D: Disk> Full<D> {
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
     pub(super) fn vouches(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)

@@ -1,0 +1,441 @@
+//! The role of a full node: a lattice of every block, and the gossip, feed and sessions that replicate it. The ledger is
+//! a full node with no owner.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `sessions`, `compaction` | its bulk transfers, and its background work on the log |
+//! | `roots` | its state roots and its state tree |
+//! | `serving` | what it does for light wallets |
+//! | `neighbours` | what it does for its neighbours' owners |
+//! | `settlement` | what a ledger knows of its database |
+
+mod compaction;
+mod neighbours;
+pub mod roots;
+mod serving;
+mod sessions;
+pub mod settlement;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use kestrel_lattice::{Block, BlockId, Checkpoint, Lattice, LocalBody, Network, Run};
+use kestrel_light::{Ability, Hello, Item, Query};
+use kestrel_proof::{Evidence, FullProver, Judgement, Prover, StateRoot, Verified};
+use kestrel_store::{Disk, Error, Log};
+use kestrel_sync::feed::{self, Feed};
+use kestrel_sync::gossip::{self, Gossip};
+use kestrel_sync::session::{self, Job, Output, Sessions};
+use kestrel_sync::{Budgets, Peer};
+use kestrel_wallet::full::FullAccount;
+use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+
+use self::roots::{FullNeighbour, Roots};
+use self::settlement::SettlementState;
+use crate::role::{AnyRole, Role};
+use crate::{Context, Device, Message, Offence, witness};
+
+/// The blocks that one look at the owner's page may read through, so that payments and links get their turns too.
+const HISTORY_SLICE: u32 = 20_000;
+
+pub(crate) struct Full<D: Disk> {
+    pub lattice: Lattice<Log<D::File>>,
+    /// The ledger has none.
+    account: Option<FullAccount>,
+    /// Only the ledger has one.
+    ledger: Option<settlement::Ledger>,
+    pub gossip: Gossip,
+    feed: Feed,
+    pub sessions: Sessions<D::Pieces>,
+    /// What the sessions have asked for since the last flush.
+    outputs: Vec<Output>,
+    jobs: Vec<Job>,
+    budgets: Budgets,
+    roots: Roots<D::File>,
+    serving: serving::Serving,
+    compaction: compaction::Compaction<D::File>,
+    /// The sources that each full neighbour has been asked for, on behalf of its requests for receipts.
+    sources: BTreeMap<Peer, BTreeSet<BlockId>>,
+    /// The blocks below this are durable in the log, or are the owner's own and in her wallet log.
+    durable_len: u32,
+    /// The log has a block of the owner's that may not be durable there. Tools read only the log.
+    must_sync: bool,
+    /// The lattice's revisions when the owner's page was last durable.
+    shown_revisions: u64,
+    /// The uncounted checkpoint that was last logged.
+    uncounted: Option<u64>,
+}
+
+/// What only a full node can be asked.
+impl<D: Disk> Device<D> {
+    /// All that it holds, with the verdicts up to date. It must not be a light wallet.
+    pub fn lattice(&self) -> &Lattice<Log<D::File>> {
+        &self.full().expect("a light wallet has no lattice").lattice
+    }
+
+    /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts. It must not be a
+    /// light wallet.
+    pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {
+        self.sleep.has_news = true;
+        let lattice = &mut self.full_mut().expect("a light wallet has no lattice").lattice;
+        let inserted = insert(lattice);
+        lattice.update();
+        inserted
+    }
+
+    /// Whether checkpoints are arriving.
+    pub fn is_fed(&self) -> bool {
+        self.full().is_some_and(|full| full.feed.is_flowing(&self.cx.clock))
+    }
+
+    /// The number of the next checkpoint, if that or a later one has been held for some seconds and none has counted.
+    /// Nothing more becomes final here until it does.
+    pub fn uncounted_checkpoint(&self) -> Option<u64> {
+        self.full()?.gossip.uncounted_checkpoint()
+    }
+
+    /// Tells it the time of day, in minutes since 1970. The ledger writes that in the state roots that it signs.
+    pub fn set_minute(&mut self, minute: u32) {
+        if let Some(full) = self.full_mut() {
+            full.roots.set_minute(minute);
+        }
+    }
+
+    /// The number of a state root that the ledger signed, and that is not the root of its checkpoint's state.
+    pub fn false_state_root(&self) -> Option<u64> {
+        self.full()?.roots.false_root()
+    }
+
+    pub(crate) fn full(&self) -> Option<&Full<D>> {
+        match &self.role {
+            AnyRole::Full(full) => Some(full),
+            AnyRole::Light(_) => None,
+        }
+    }
+
+    pub(crate) fn full_mut(&mut self) -> Option<&mut Full<D>> {
+        match &mut self.role {
+            AnyRole::Full(full) => Some(full),
+            AnyRole::Light(_) => None,
+        }
+    }
+}
+
+impl<D: Disk> Full<D> {
+    pub fn open(disk: &mut D, network: &Network, identity: &Identity, seed: [u8; 32]) -> Result<Self, Error> {
+        let mut lattice = Lattice::new(network.clone(), Log::open(disk, network)?);
+        sessions::resume(&mut lattice);
+        // A ledger key after the first has a voucher, so that nodes that do not know it yet will link to it.
+        let is_ledger = identity.key.public() == *network.ledger();
+        let mut account = None;
+        if let Some(enrolment) = &identity.enrolment
+            && !is_ledger
+        {
+            let open = Block::open(enrolment.clone());
+            let open = lattice.insert(&network.id(&open), &open, None);
+            account = Some(FullAccount::new(lattice.record(open).account));
+            lattice.update();
+        }
+        let role = kestrel_sync::Role::of(network, &identity.address());
+        Ok(Self {
+            account,
+            ledger: if is_ledger { Some(settlement::Ledger::new()) } else { None },
+            gossip: Gossip::new(role, &seed),
+            feed: Feed::new(role),
+            sessions: Sessions::open(&lattice, disk.pieces(), identity.key.clone(), identity.enrolment.clone(), &seed),
+            outputs: Vec::new(),
+            jobs: Vec::new(),
+            budgets: Budgets::default(),
+            roots: Roots::open(disk, &lattice)?,
+            serving: serving::Serving::new(),
+            compaction: compaction::Compaction::default(),
+            sources: BTreeMap::new(),
+            durable_len: 0,
+            must_sync: false,
+            shown_revisions: 0,
+            uncounted: None,
+            lattice,
+        })
+    }
+
+    pub fn payment(&self, id: &BlockId) -> Option<Judgement> {
+        let LocalBody::Send { .. } = self.lattice.fields(self.lattice.find(id)?).body else { return None };
+        Some(FullProver::new(&self.lattice, None).judge(&id.account, id))
+    }
+
+    fn account(&mut self) -> (&mut FullAccount, &Lattice<Log<D::File>>) {
+        (self.account.as_mut().expect("the ledger has no owner"), &self.lattice)
+    }
+
+    fn sender(&self, cx: &Context<D>, peer: Peer) -> gossip::Sender {
+        gossip::Sender { peer, allowance: self.budgets.allowance(cx.clock.now(), &self.lattice, &cx.address_of(peer)) }
+    }
+
+    fn dispatch(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence> {
+        let sender = self.sender(cx, peer);
+        match message {
+            Message::Feed(feed::Message::Push(..))
+            | Message::Gossip(gossip::Message::Runs(_) | gossip::Message::Checkpoints(_))
+                if cx.storage_full => {}
+            Message::Session(session::Message::Forks(_)) if sender.allowance == 0 => {}
+            Message::Session(message) => self.with_sessions(cx, |sessions, cx| sessions.receive(cx, peer, message)),
+            Message::Gossip(message) if !cx.is_light(peer) => {
+                self.gossip.receive(&cx.clock, &mut self.lattice, sender, message)?
+            }
+            Message::Feed(message) if !cx.is_light(peer) => {
+                self.feed.receive(&cx.clock, &mut self.lattice, peer, message)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn poll_roots(&mut self, cx: &mut Context<D>) {
+        let is_signing = self.ledger.as_ref().is_some_and(|ledger| ledger.report.state == SettlementState::Signing);
+        self.roots.update(&self.lattice, &cx.clock, if is_signing { Some(&cx.identity.key) } else { None });
+        let peers = cx.neighbours.iter().filter(|(_, neighbour)| !neighbour.is_light);
+        let neighbours = peers.map(|(&peer, _)| FullNeighbour {
+            peer,
+            counted: self.gossip.tip(peer).unwrap_or(0),
+            is_fed: self.feed.is_feeding(peer),
+        });
+        for (peer, root) in self.roots.poll(&self.lattice, &cx.clock, neighbours) {
+            cx.send(peer, kestrel_light::Message::Root(root));
+        }
+    }
+
+    /// Syncs the log if that is due. The proving root is made durable now and then, after its checkpoint.
+    fn sync_if_due(&mut self, cx: &mut Context<D>) {
+        if cx.storage_full || !self.must_sync && !self.roots.wants_saving() {
+            return;
+        }
+        self.sync(cx);
+        if self.roots.wants_saving() && cx.failure.is_none() {
+            // If the disk refuses, the old file stays.
+            _ = self.roots.save(&mut cx.disk);
+        }
+    }
+
+    fn log_uncounted(&mut self) {
+        let uncounted = self.gossip.uncounted_checkpoint();
+        match (self.uncounted, uncounted) {
+            (before, Some(number)) if before != Some(number) => {
+                tracing::warn!(number, "a checkpoint cannot be counted, so nothing more is final here until it is")
+            }
+            (Some(number), None) => tracing::info!(number, "the checkpoint has been counted"),
+            _ => {}
+        }
+        self.uncounted = uncounted;
+    }
+}
+
+impl<D: Disk> Role<D> for Full<D> {
+    fn network(&self) -> &Network {
+        self.lattice.network()
+    }
+
+    fn newest_root(&self) -> Option<StateRoot> {
+        self.roots.newest()
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.lattice.store().is_caught_up()
+    }
+
+    fn ledger_keys(&self) -> u32 {
+        self.lattice.resets()
+    }
+
+    fn equivocation(&self) -> Option<u64> {
+        self.lattice.equivocation()
+    }
+
+    fn proof_of_equivocation(&self) -> Vec<Checkpoint> {
+        gossip::rival_checkpoints(&self.lattice).take(3).flatten().collect()
+    }
+
+    fn write(&mut self, cx: &mut Context<D>) {
+        cx.note_write(self.lattice.store_mut().commit());
+    }
+
+    fn sync(&mut self, cx: &mut Context<D>) {
+        cx.note_sync(self.lattice.store_mut().sync());
+        if cx.is_sound() {
+            (self.durable_len, self.must_sync) = (self.lattice.len(), false);
+        }
+    }
+
+    fn is_durable(&self) -> bool {
+        self.durable_len == self.lattice.len()
+    }
+
+    fn link_up(&mut self, cx: &mut Context<D>, peer: Peer) {
+        let address = cx.address_of(peer);
+        self.gossip.link_up(&cx.clock, peer, address, kestrel_sync::Role::of(self.lattice.network(), &address));
+        self.feed.link_up(peer);
+        self.sessions.link_up(&cx.clock, &self.lattice, peer, address);
+    }
+
+    fn link_down(&mut self, cx: &mut Context<D>, peer: Peer) {
+        self.gossip.link_down(peer);
+        self.feed.link_down(peer);
+        self.sessions.link_down(&cx.clock, peer);
+        self.roots.link_down(peer);
+        self.serving.link_down(peer);
+        self.sources.remove(&peer);
+    }
+
+    fn receive(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence> {
+        let (known, is_charged) = (self.lattice.len(), message.has_runs());
+        let handled = self.dispatch(cx, peer, message);
+        if is_charged {
+            self.budgets.charge(cx.clock.now(), &self.lattice, cx.address_of(peer), known);
+        }
+        self.lattice.update();
+        handled
+    }
+
+    fn catch_up(&mut self, cx: &mut Context<D>) {
+        self.poll_sessions(cx);
+    }
+
+    fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
+        self.sync_if_due(cx);
+        cx.failure.take().map_or(Ok(()), Err)?;
+        self.compact(cx)?;
+        cx.send_all(self.gossip.poll(&cx.clock, &self.lattice, self.feed.upstream(&cx.clock)));
+        cx.send_all(self.feed.poll(&cx.clock, &self.lattice, &self.gossip));
+        self.feed.take_left_behind().into_iter().for_each(|peer| self.sessions.owe(peer));
+        self.poll_roots(cx);
+        self.serve(cx);
+        self.log_uncounted();
+        Ok(())
+    }
+
+    fn has_owner(&self) -> bool {
+        self.account.is_some()
+    }
+
+    fn view(&self) -> Box<dyn View + '_> {
+        Box::new(self.account.as_ref().expect("the ledger has no owner").view(&self.lattice, self.is_caught_up()))
+    }
+
+    fn place(&mut self, _: &Context<D>, run: &Run, placement: Placement) -> bool {
+        let Some(run) = run.clone().trusted(self.lattice.network()) else { return true };
+        if run.missing_parent(&self.lattice).is_some() {
+            return false;
+        }
+        let (was_durable, known) = (self.is_durable(), self.lattice.len());
+        let last = run.insert(&mut self.lattice);
+        match placement {
+            Placement::Logged if was_durable => self.durable_len = self.lattice.len(),
+            Placement::Returned if last.0 >= known => self.gossip.announce(last, None),
+            _ => {}
+        }
+        self.must_sync |= placement == Placement::Logged;
+        true
+    }
+
+    fn finish_placing(&mut self, signed: Option<BlockId>) {
+        self.lattice.update();
+        if let Some(id) = signed {
+            self.gossip.announce(self.lattice.find(&id).expect("a new block follows a held one"), None);
+        }
+    }
+
+    fn take_claimable(&mut self) -> Vec<BlockId> {
+        let (account, lattice) = self.account();
+        account.take_claimable(lattice)
+    }
+
+    /// What came by gossip has been written, but not synced. That may be a new payment, or the money that an old one was
+    /// waiting for, and the page must not rely on either before it is on the disk.
+    fn list(&mut self) -> (Listing, bool) {
+        let (account, lattice) = self.account();
+        let (listing, newest) = (account.list(lattice, HISTORY_SLICE), account.newest_listed());
+        if self.is_durable() {
+            self.shown_revisions = self.lattice.revisions();
+        }
+        let has_new_payment = newest.is_some_and(|at| at.0 >= self.durable_len);
+        (listing, has_new_payment || self.shown_revisions != self.lattice.revisions())
+    }
+
+    fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
+        if !cx.is_light(peer) {
+            self.gossip.fetch(peer, id);
+        } else if self.is_caught_up() {
+            cx.exchange.fetch(peer, Item::Chain(id));
+        }
+    }
+
+    fn evidence_for_witness(&self, cx: &Context<D>, request: &KeepRequest) -> Option<Evidence> {
+        if !cx.is_light(request.peer) {
+            Some(witness::evidence(cx, &FullProver::new(&self.lattice, None), request))
+        } else if self.roots.is_busy(&self.lattice) {
+            None
+        } else {
+            Some(witness::evidence(cx, &self.roots.prover(&self.lattice), request))
+        }
+    }
+
+    fn admit(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<Verified, Offence> {
+        Ok(self.take_evidence(cx, peer, cx.address_of(peer), evidence)?)
+    }
+
+    fn admit_keep(&mut self, cx: &mut Context<D>, peer: Peer, keep: Keep) -> Result<Verified, Offence> {
+        if cx.is_light(peer) {
+            return self.admit(cx, peer, keep.evidence);
+        }
+        self.take_runs(cx, peer, keep.evidence)?;
+        Ok(Verified::default())
+    }
+
+    /// A block that came in a slice of a large bundle has no proof until a later slice.
+    fn holds_for_witness(&self, id: &BlockId) -> bool {
+        self.lattice.find(id).is_some_and(|at| self.lattice.is_provable(at))
+    }
+
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
+        if self.sender(cx, peer).allowance == 0 || self.lattice.find(&id).is_some() {
+            return;
+        }
+        if cx.is_light(peer) { cx.exchange.fetch(peer, Item::Chain(id)) } else { self.gossip.fetch(peer, id) }
+    }
+
+    fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping {
+        if self.awaits_sources(cx, peer, id, since) { Keeping::Fetching } else { Keeping::Kept }
+    }
+
+    fn can_answer_recall(&self) -> bool {
+        self.vouches()
+    }
+
+    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+        self.held_of(&cx.address_of(peer), height)
+    }
+
+    fn ability(&mut self, cx: &Context<D>) -> Ability {
+        self.review_ability(cx)
+    }
+
+    fn greet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello) {
+        self.gossip.link_down(peer);
+        self.feed.link_down(peer);
+        self.sessions.link_down(&cx.clock, peer);
+        self.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
+        self.greet_light_wallet(cx, peer, theirs);
+    }
+
+    fn hear_root(&mut self, peer: Peer, root: StateRoot) {
+        self.roots.receive(&self.lattice, peer, root);
+    }
+
+    fn take_query(&mut self, cx: &mut Context<D>, peer: Peer, label: u32, query: Box<Query>) -> Option<Box<Query>> {
+        if !self.answers(cx, &query) {
+            return Some(query);
+        }
+        self.accept_query(cx, peer, label, *query);
+        None
+    }
+}

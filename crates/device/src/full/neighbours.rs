@@ -1,0 +1,106 @@
+//! A full node as its neighbours' witness, and as their memory of what they have signed.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Ref};
+use kestrel_light::Item;
+use kestrel_proof::{Builder, Evidence, Forged, FullProver};
+use kestrel_store::Disk;
+use kestrel_sync::gossip::{self, MOST_HEADS, missing_funds};
+use kestrel_sync::{Peer, Timer};
+use kestrel_wallet::Recalled;
+
+use super::Full;
+use crate::{Context, Offence};
+
+/// A witness asks for so many sources on behalf of one link's requests.
+const MOST_SOURCES: usize = 4096;
+
+impl<D: Disk> Full<D> {
+    /// Takes the blocks in a full node's request for a receipt. The gossip fetches whatever comes before them.
+    pub(super) fn take_runs(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<(), Offence> {
+        let payer = cx.address_of(peer);
+        if !evidence.fits_message() {
+            return Err(Forged::Size.into());
+        }
+        for run in evidence.runs {
+            let (sender, known) = (self.sender(cx, peer), self.lattice.len());
+            if run.account != payer {
+                return Err(Offence::NotItsOwn);
+            }
+            if cx.storage_full || sender.allowance == 0 {
+                break;
+            }
+            let received = self.gossip.receive_run(&cx.clock, &mut self.lattice, sender, run);
+            self.budgets.charge(cx.clock.now(), &self.lattice, payer, known);
+            self.lattice.update();
+            received.map_err(gossip::Offence::Run)?;
+        }
+        Ok(())
+    }
+
+    /// Asks the payer for the sends that a held payment's money comes from, so that the witness can pass on all that the
+    /// payment rests on. Says whether the receipt should wait for them. The oldest open request came at `since`.
+    pub(super) fn awaits_sources(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> bool {
+        let funds = missing_funds(&self.lattice, self.lattice.find(&id).expect("only a held block is kept"));
+        if cx.is_light(peer) {
+            // Her proof of funds may be large, or too large to come at all.
+            if !funds.is_empty() {
+                cx.exchange.fetch(peer, Item::Payment(id));
+            }
+            return false;
+        }
+        let is_coming = if self.gossip.is_paused(peer) {
+            // A session with the payer brings her whole past. That is worth a short wait, unless it is a large bundle.
+            !funds.is_empty()
+                && !self.sessions.is_bringing(&cx.clock, peer)
+                && !cx.clock.expired(Timer::WitnessSession, since)
+        } else {
+            let asked = self.sources.entry(peer).or_default();
+            for source in &funds {
+                if asked.len() < MOST_SOURCES && asked.insert(*source) {
+                    self.gossip.fetch(peer, *source);
+                }
+            }
+            funds.iter().any(|source| self.gossip.is_fetching(peer, *source))
+        };
+        if !is_coming {
+            self.sources.remove(&peer);
+        }
+        is_coming
+    }
+
+    /// The highest block that is held of an account, and what shows that its chain is longer than `height`.
+    pub(super) fn held_of(&self, address: &Address, height: u32) -> Recalled {
+        let lattice = &self.lattice;
+        let mut recalled = Recalled {
+            is_caught_up: self.vouches(),
+            head: None,
+            evidence: Evidence::default(),
+            checkpoints: Vec::new(),
+        };
+        let Some(account) = lattice.account(address) else { return recalled };
+        let seq = |at: &Ref| lattice.record(*at).seq;
+        let last = [lattice.others(account).next_back(), lattice.winners(account).last()];
+        let Some(head) = last.into_iter().flatten().max_by_key(seq) else { return recalled };
+        recalled.head = Some(lattice.id(head));
+
+        // The head itself has no proof while a large bundle is on its way in.
+        let lowest = height.max(1).max(lattice.anchored(account).saturating_sub(1));
+        let mut news = lattice.lineage(head).take_while(|at| seq(at) >= lowest);
+        if let Some(proved) = news.find(|at| lattice.stored_proof(*at).is_some()) {
+            let unsynced = lattice.lineage(proved).take_while(|at| at.0 >= self.durable_len).count();
+            let prover = FullProver::new(lattice, None);
+            let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
+            _ = builder.whole(usize::MAX, |builder| builder.add_tail(&lattice.id(proved), unsynced as u32));
+            recalled.evidence = builder.finish_message();
+        } else if lattice.anchored(account) > height
+            && let Some(chain) = lattice.last_anchor(account)
+            && chain[0].heads.len() <= MOST_HEADS
+        {
+            // Settled blocks travel without their signatures.
+            recalled.checkpoints = chain;
+        }
+        recalled
+    }
+}

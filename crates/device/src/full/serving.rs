@@ -1,0 +1,262 @@
+//! What a full node does for light wallets: it takes their blocks, answers their queries, and tells them of cheats.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, NodeCertificate};
+use kestrel_light::{
+    Ability, Answerer, Destination, Hello, Host, Item, Message, Query, Server, Want, cheat_evidence, cheats_digest,
+};
+use kestrel_proof::{Base, Evidence, Forged, FullProver, Verified};
+use kestrel_store::Disk;
+use kestrel_sync::{Budgets, Meter, Peer, Timer};
+
+use super::Full;
+use crate::{Action, Context};
+
+/// A node is behind once the ledger has signed more than so many checkpoints that it does not count.
+const BEHIND: u64 = 4;
+/// The kilobytes of evidence that are checked for one key: at once, and then in a second.
+const CHECKED_KB: (u32, u32) = (8 << 10, 16);
+
+pub(super) struct Serving {
+    certificate: Option<NodeCertificate>,
+    server: Server,
+    /// What it is, while it has caught up and has room.
+    destination: Option<Destination>,
+    /// Whether queries ended here at the last flush.
+    was_answering: bool,
+    checked: Meter,
+    /// The cheats that its light neighbours have been offered.
+    cheats: BTreeSet<Address>,
+    /// Its last checkpoint, and how many blocks it held when that began to count.
+    settled: (u64, u32),
+    /// Since when newer blocks have waited for a checkpoint, and since when it has been behind.
+    waiting_since: Option<Duration>,
+    behind_since: Option<Duration>,
+}
+
+/// A full node as its [`kestrel_light::Exchange`] sees it.
+struct Supplier<'a, S> {
+    lattice: &'a Lattice<S>,
+    prover: FullProver<'a, S>,
+    budgets: &'a Budgets,
+    now: Duration,
+    has_room: bool,
+    proof_bytes: usize,
+}
+
+impl Serving {
+    pub fn new() -> Self {
+        Self {
+            certificate: None,
+            server: Server::default(),
+            destination: None,
+            was_answering: false,
+            checked: Meter::new(CHECKED_KB.0, Duration::from_secs(1) / CHECKED_KB.1),
+            cheats: BTreeSet::new(),
+            settled: (0, 0),
+            waiting_since: None,
+            behind_since: None,
+        }
+    }
+
+    pub fn link_down(&mut self, peer: Peer) {
+        self.server.link_down(peer);
+    }
+}
+
+/// Its place on routes.
+impl<D: Disk> Full<D> {
+    pub fn certify(&mut self, certificate: NodeCertificate) {
+        self.serving.certificate = Some(certificate);
+    }
+
+    pub(super) fn review_ability(&mut self, cx: &Context<D>) -> Ability {
+        // Once it has built its state tree, moving that on takes too little time to tell the neighbours of.
+        let has_tree = self.serving.destination.is_some() || !self.roots.is_busy(&self.lattice);
+        let minute = self.roots.newest().map_or(0, |root| root.minute);
+        self.serving.destination = if !self.vouches() || !has_tree || cx.storage_full {
+            None
+        } else if cx.identity.key.public() == *self.lattice.network().ledger() {
+            Some(Destination::Ledger)
+        } else if self.serving.certificate.is_some_and(|certificate| minute < certificate.expires) {
+            Some(Destination::Certified)
+        } else {
+            Some(Destination::Full)
+        };
+        let is_in_step = self.is_in_step(cx) && self.serving.destination.is_some();
+        Ability { destination: self.serving.destination, is_in_step }
+    }
+
+    /// Whether blocks that it takes reach the next node on its route, and that node's checkpoints come back, without
+    /// delay. If not, it passes queries on instead of answering them.
+    fn is_in_step(&mut self, cx: &Context<D>) -> bool {
+        let (serving, now, checkpoint) = (&mut self.serving, cx.clock.now(), self.lattice.last_checkpoint().0);
+        if serving.settled.0 != checkpoint || self.lattice.provisional() == 0 {
+            (serving.settled, serving.waiting_since) = ((checkpoint, self.lattice.len()), None);
+        }
+        if self.lattice.len() > serving.settled.1 {
+            serving.waiting_since.get_or_insert(now);
+        }
+        let is_behind = self.roots.newest().is_some_and(|root| root.number > checkpoint + BEHIND);
+        serving.behind_since = if is_behind { serving.behind_since.or(Some(now)) } else { None };
+
+        let Some(next_hop) = cx.router.next_hop().and_then(|peer| cx.neighbours.get(&peer)) else { return true };
+        let expects_checkpoints = cx.router.route().is_some_and(|route| route.destination == Destination::Ledger);
+        let is_stalled = serving.waiting_since.is_some_and(|at| cx.clock.expired(Timer::SettlementStall, at));
+        let lags = serving.behind_since.is_some_and(|at| cx.clock.expired(Timer::Retry, at));
+        !(next_hop.is_light || expects_checkpoints && (is_stalled || lags))
+    }
+
+    /// Whether a query ends here.
+    pub(super) fn answers(&self, cx: &Context<D>, query: &Query) -> bool {
+        let Some(destination) = self.serving.destination else { return false };
+        cx.router.answers() || query.question.is_retry && destination <= Destination::Certified
+    }
+}
+
+/// Taking blocks.
+impl<D: Disk> Full<D> {
+    /// Anybody may ask, but blocks are taken only from an enrolled asker, whose budget pays for them.
+    pub(super) fn accept_query(&mut self, cx: &mut Context<D>, peer: Peer, label: u32, query: Query) {
+        let (lattice, asker) = (&self.lattice, query.question.asker);
+        let network = lattice.network();
+        let brought = query.evidence.bases.iter().find_map(|base| match base {
+            Base::Open(enrolment) if enrolment.key.address() == asker => Some(enrolment),
+            _ => None,
+        });
+        let key = match lattice.enrolled(&asker) {
+            Some(account) => lattice.key(account),
+            None => brought.filter(|enrolment| network.enrols(enrolment)).map(|enrolment| enrolment.key),
+        };
+        let is_signed = !query.evidence.is_empty() && key.is_some_and(|key| query.is_from(network, &key));
+        let digest = query.digest(network);
+        // False evidence is the asker's doing, and the neighbour may be an honest relay.
+        if is_signed && self.take_evidence(cx, peer, asker, query.evidence).is_err() {
+            self.serving.checked.spend(cx.clock.now(), asker, CHECKED_KB.0.into());
+        }
+        self.serving.server.add(&cx.clock, peer, label, query.question, digest);
+    }
+
+    /// Inserts the signed blocks that follow held ones. `sender` pays for the checking, and for its own blocks.
+    pub(super) fn take_evidence(
+        &mut self,
+        cx: &Context<D>,
+        peer: Peer,
+        sender: Address,
+        evidence: Evidence,
+    ) -> Result<Verified, Forged> {
+        let (now, known) = (cx.clock.now(), self.lattice.len());
+        if evidence.is_empty() || self.serving.checked.left(now, &sender) == 0 {
+            return Ok(Verified::default());
+        }
+        self.serving.checked.spend(now, sender, evidence.bytes().div_ceil(1 << 10) as u64);
+        let verified = evidence.verify(&self.lattice, |_| false)?;
+        verified.roots().iter().for_each(|root| self.roots.receive(&self.lattice, peer, *root));
+        if cx.storage_full {
+            return Ok(verified);
+        }
+        let has_budget = self.budgets.allowance(now, &self.lattice, &sender) > 0;
+        for head in verified.insert_into(&mut self.lattice, |account| has_budget || *account != sender) {
+            self.gossip.announce(head, None);
+        }
+        self.budgets.charge(now, &self.lattice, sender, known);
+        self.lattice.update();
+        Ok(verified)
+    }
+}
+
+/// Answering.
+impl<D: Disk> Full<D> {
+    pub(super) fn greet_light_wallet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello) {
+        self.take_new_cheats().into_iter().for_each(|cheat| cx.exchange.offer_to_others(peer, Item::Cheat(cheat)));
+        let cheats = cheats_digest(&self.serving.cheats);
+        cx.send(peer, Message::Hello(Hello { is_light: false, cheats }));
+        if cheats != theirs.cheats {
+            cx.exchange.offer(peer, self.serving.cheats.iter().copied().map(Item::Cheat));
+        }
+    }
+
+    /// Says all that is due to light wallets. While the state tree moves, which takes milliseconds, they wait.
+    pub(super) fn serve(&mut self, cx: &mut Context<D>) {
+        if self.serving.was_answering && !cx.router.answers() {
+            self.serving.server.clear();
+        }
+        self.serving.was_answering = cx.router.answers();
+        if self.roots.is_busy(&self.lattice) {
+            return;
+        }
+        self.report(cx);
+        if cx.exchange.light_links().next().is_none() {
+            return;
+        }
+        self.take_new_cheats().into_iter().for_each(|cheat| cx.exchange.offer_to_all(Item::Cheat(cheat)));
+        let supplier = Supplier {
+            lattice: &self.lattice,
+            prover: self.roots.prover(&self.lattice),
+            budgets: &self.budgets,
+            now: cx.clock.now(),
+            has_room: !cx.storage_full,
+            proof_bytes: cx.config.proof_bytes,
+        };
+        let messages = cx.exchange.poll(&cx.clock, &supplier, self.roots.newest());
+        cx.send_all(messages);
+    }
+
+    fn report(&mut self, cx: &mut Context<D>) {
+        let Some(own) = self.serving.destination else { return };
+        let route = cx.router.route().filter(|_| cx.router.answers());
+        let node = Answerer {
+            lattice: &self.lattice,
+            prover: self.roots.prover(&self.lattice),
+            key: &cx.identity.key,
+            certificate: self.serving.certificate,
+            destination: route.map_or(own, |route| route.destination),
+            proof_bytes: cx.config.proof_bytes,
+        };
+        let mut reports = self.serving.server.answer(&node);
+        reports.extend(self.serving.server.review(&cx.clock, &node));
+        cx.promises.extend(reports.into_iter().map(|(peer, report)| Action::Send(peer, report.into())));
+    }
+
+    fn take_new_cheats(&mut self) -> Vec<Address> {
+        let mut new = Vec::new();
+        if self.lattice.cheats().len() != self.serving.cheats.len() {
+            new.extend(self.lattice.cheats().map(|account| self.lattice.address(account)));
+            new.retain(|cheat| self.serving.cheats.insert(*cheat));
+        }
+        new
+    }
+}
+
+impl<S: BlockStore> Host for Supplier<'_, S> {
+    fn wants(&self, from: &Address, item: &Item, is_needed: bool) -> bool {
+        let lattice = self.lattice;
+        let has_budget = item.account() != *from || self.budgets.allowance(self.now, lattice, from) > 0;
+        let lacks = match item {
+            Item::Cheat(cheat) => lattice.account(cheat).is_none_or(|account| !lattice.is_cheat(account)),
+            Item::Chain(id) => lattice.find(id).is_none(),
+            Item::Payment(_) => is_needed,
+            Item::Tail(..) | Item::Leaf(_) => false,
+        };
+        lacks && has_budget && self.has_room
+    }
+
+    fn known(&self, item: &Item) -> Option<BlockId> {
+        match item {
+            Item::Chain(id) => Some(self.lattice.id(self.lattice.winners(self.lattice.account(&id.account)?).last()?)),
+            Item::Payment(send) => Some(*send),
+            Item::Cheat(_) | Item::Tail(..) | Item::Leaf(_) => None,
+        }
+    }
+
+    fn supply(&self, want: &Want) -> Evidence {
+        match want.item {
+            Item::Cheat(cheat) => {
+                self.prover.cheating(&cheat).map(|it| cheat_evidence(&self.prover, &it)).unwrap_or_default()
+            }
+            _ => want.evidence(&self.prover, self.proof_bytes),
+        }
+    }
+}

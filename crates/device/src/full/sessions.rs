@@ -1,0 +1,130 @@
+//! A full node's part in its sessions: the jobs that it hands out, the disk, and how they bear on the gossip.
+
+use kestrel_lattice::Lattice;
+use kestrel_store::{Disk, File, Log};
+use kestrel_sync::bundle::Admission;
+use kestrel_sync::session::{self, Finished, Health, Job, Output, Sessions};
+use kestrel_sync::transfer::Progress;
+
+use super::Full;
+use crate::role::{AnyRole, Role};
+use crate::{Context, Device};
+
+/// The gossip has fallen behind once this much that a peer has announced is still to be fetched.
+const MOST_BACKLOG: usize = 1024;
+
+/// Finishes the large bundle that a crash left partly in the log, if it left one.
+pub(super) fn resume(lattice: &mut Lattice<Log<impl File>>) {
+    let Some(rest) = lattice.store_mut().take_rest() else { return };
+    match Admission::resume(lattice, &rest) {
+        Ok(new) => tracing::info!(new.blocks, new.checkpoints, "finished a merge that was cut short"),
+        Err(error) => tracing::error!("cannot finish a merge that another version began: {error}"),
+    }
+    lattice.store_mut().end_parts();
+}
+
+impl<D: Disk> Device<D> {
+    /// The heavy work that the last flush left, to run on other threads. The next flush runs any that is not taken.
+    pub fn take_jobs(&mut self) -> Vec<Job> {
+        self.full_mut().map_or(Vec::new(), |full| std::mem::take(&mut full.jobs))
+    }
+
+    /// Takes the result of a job.
+    pub fn finish(&mut self, finished: Finished) {
+        self.sleep.has_news = true;
+        if let AnyRole::Full(full) = &mut self.role {
+            full.finish(&mut self.cx, finished);
+        }
+    }
+
+    /// How far a large merge has got, if one is under way.
+    pub fn merge_progress(&self) -> Option<Progress> {
+        self.full()?.sessions.progress(self.cx.clock.now())
+    }
+
+    /// Whether a large bundle is partly in the lattice, so that some heads have no proof yet.
+    pub fn is_admitting(&self) -> bool {
+        self.full().is_some_and(|full| full.sessions.is_admitting())
+    }
+}
+
+impl<D: Disk> Full<D> {
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
+    pub(super) fn poll_sessions(&mut self, cx: &mut Context<D>) {
+        for job in std::mem::take(&mut self.jobs) {
+            self.finish(cx, job.run());
+        }
+        // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
+        let most = MOST_BACKLOG * if self.feed.is_flowing(&cx.clock) { 4 } else { 1 };
+        for &peer in cx.neighbours.keys() {
+            if self.gossip.drop_backlog(peer, most) {
+                self.sessions.fall_behind(peer);
+            }
+            self.gossip.hold(peer, self.sessions.is_paused_by(peer));
+            self.gossip.pause(peer, cx.storage_full || self.sessions.is_catching_up(&cx.clock, peer));
+        }
+        self.take_outputs(cx);
+        self.with_sessions(cx, |sessions, cx| sessions.poll(cx));
+        self.take_outputs(cx);
+    }
+
+    pub(super) fn with_sessions(
+        &mut self,
+        cx: &Context<D>,
+        work: impl FnOnce(&mut Sessions<D::Pieces>, &mut session::Context<Log<D::File>>),
+    ) {
+        let (health, Self { sessions, lattice, budgets, outputs: out, .. }) = (self.health(cx), self);
+        work(sessions, &mut session::Context { clock: &cx.clock, config: &cx.config, lattice, budgets, health, out });
+    }
+
+    /// Once a large bundle is durable in the log, the copy that was kept against a crash can go.
+    fn sync_bundle(&mut self, cx: &mut Context<D>) {
+        if cx.failure.is_none() {
+            self.write(cx);
+            self.sync(cx);
+        }
+        if cx.is_sound() {
+            self.sessions.synced();
+            self.lattice.store().forget_rest(&mut cx.disk);
+        }
+    }
+
+    fn finish(&mut self, cx: &mut Context<D>, finished: Finished) {
+        let (health, Self { sessions, lattice, budgets, outputs: out, .. }) = (self.health(cx), self);
+        let Context { clock, config, failure, disk, .. } = cx;
+        let mut cx = session::Context { clock, config, lattice, budgets, health, out };
+        sessions.finish(&mut cx, finished, |log, rest| {
+            *failure = failure.take().or(log.sync().err());
+            failure.is_none() && log.begin_parts(disk, rest).is_ok()
+        });
+        if !sessions.is_admitting() {
+            lattice.store_mut().end_parts();
+        }
+    }
+
+    fn health(&self, cx: &Context<D>) -> Health {
+        Health {
+            caught_up: self.lattice.store().is_caught_up(),
+            vouches: self.vouches(),
+            has_room: !cx.storage_full,
+            is_fed: self.feed.is_flowing(&cx.clock),
+            is_behind: self.roots.newest().is_some_and(|root| root.number > self.lattice.last_checkpoint().0),
+        }
+    }
+
+    fn take_outputs(&mut self, cx: &mut Context<D>) {
+        for output in std::mem::take(&mut self.outputs) {
+            match output {
+                Output::Send(peer, message) => cx.send(peer, message),
+                Output::Run(job) => self.jobs.push(job),
+                Output::Started(peer) => self.gossip.drop_held(peer),
+                Output::Announce(peer, at) => self.gossip.announce(at, Some(peer)),
+                Output::Sync => self.sync_bundle(cx),
+                Output::CaughtUp => self.lattice.store_mut().set_caught_up(true),
+            }
+        }
+    }
+}

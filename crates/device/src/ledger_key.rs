@@ -1,0 +1,68 @@
+//! The alarm when the ledger signs one number twice, and passing on the new ledger key that ends it.
+
+use std::io;
+
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, gossip};
+
+use crate::Device;
+use crate::role::AnyRole;
+
+/// What the device last saw of its role.
+pub(crate) struct Alarm {
+    is_raised: bool,
+    ledger_keys: u32,
+}
+
+impl Alarm {
+    pub fn new(ledger_keys: u32) -> Self {
+        Self { is_raised: false, ledger_keys }
+    }
+}
+
+impl<D: Disk> Device<D> {
+    /// The number that the ledger is known to have signed twice, until the agency names a new key.
+    pub fn equivocation(&self) -> Option<u64> {
+        self.role.equivocation()
+    }
+
+    /// Begins every link, so that a peer knows the new key before it meets anything that the key has signed.
+    pub(crate) fn tell_ledger_key(&mut self, peer: Peer) {
+        if let Some(carrier) = self.role.network().handover().cloned() {
+            self.cx.send(peer, gossip::Message::Checkpoints(vec![carrier]));
+        }
+    }
+
+    /// Passes on the proof of an equivocation, where one end is a light wallet. Between full nodes gossip does so.
+    pub(crate) fn tell_equivocation(&mut self, peer: Peer) {
+        if self.role.equivocation().is_some() && self.cx.exchange.has_link(peer) {
+            self.cx.send(peer, gossip::Message::Checkpoints(self.role.proof_of_equivocation()));
+        }
+    }
+
+    pub(crate) fn watch_ledger_key(&mut self) -> io::Result<()> {
+        let equivocation = self.role.equivocation();
+        if let Some(number) = equivocation
+            && !self.alarm.is_raised
+        {
+            tracing::error!(
+                number,
+                "ALARM: the ledger has signed two checkpoints with one number; no later one will count"
+            );
+            Vec::from_iter(self.cx.neighbours.keys().copied())
+                .into_iter()
+                .for_each(|peer| self.tell_equivocation(peer));
+        }
+        self.alarm.is_raised = equivocation.is_some();
+
+        if self.alarm.ledger_keys == self.role.ledger_keys() {
+            return Ok(());
+        }
+        self.alarm.ledger_keys = self.role.ledger_keys();
+        tracing::warn!(ledger = %self.role.network().ledger().address(), "the agency has named a new ledger key");
+        // All that was said of checkpoints on each link is out of date, and so may be who is the ledger.
+        self.hang_up_all();
+        // A light wallet has dropped the blocks that its void leaves stood for. Only her wallet log has those.
+        if matches!(self.role, AnyRole::Light(_)) { self.open_account() } else { Ok(()) }
+    }
+}

@@ -1,0 +1,163 @@
+//! All that the owner and the links need of a full node or a light wallet.
+
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Checkpoint, Network, Run};
+use kestrel_light::{Ability, Hello, Item, Query};
+use kestrel_proof::{Evidence, StateRoot, Verified};
+use kestrel_store::Disk;
+use kestrel_sync::Peer;
+use kestrel_wallet::{Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+
+use crate::full::Full;
+use crate::light::Light;
+use crate::{Context, Message, Offence};
+
+pub(crate) enum AnyRole<D: Disk> {
+    Full(Box<Full<D>>),
+    Light(Box<Light<D>>),
+}
+
+/// What a device stores, and how it replicates that.
+pub(crate) trait Role<D: Disk> {
+    // What it knows.
+
+    fn network(&self) -> &Network;
+
+    fn newest_root(&self) -> Option<StateRoot>;
+
+    /// Whether its owner can take it that what it lacks of her account, nobody had.
+    fn is_caught_up(&self) -> bool;
+
+    /// Changes whenever it has followed the agency to a new ledger key.
+    fn ledger_keys(&self) -> u32;
+
+    /// The number that the ledger is known to have signed twice.
+    fn equivocation(&self) -> Option<u64>;
+
+    fn proof_of_equivocation(&self) -> Vec<Checkpoint>;
+
+    // Its log.
+
+    /// Writes what it has taken in. Every block that the owner has signed is durable in her wallet log by then.
+    fn write(&mut self, cx: &mut Context<D>);
+
+    /// Makes durable all that it has written.
+    fn sync(&mut self, cx: &mut Context<D>);
+
+    /// Whether all that it holds is durable, in its own log or in the wallet log.
+    fn is_durable(&self) -> bool;
+
+    // Replication.
+
+    fn link_up(&mut self, cx: &mut Context<D>, peer: Peer);
+
+    fn link_down(&mut self, cx: &mut Context<D>, peer: Peer);
+
+    /// Handles a message of the gossip, the feed or a session.
+    fn receive(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence>;
+
+    /// Begins a flush. It takes in the blocks that are ready, so that the owner sees them. It may write its log.
+    fn catch_up(&mut self, cx: &mut Context<D>);
+
+    /// Ends a flush. It says all that is due.
+    fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()>;
+
+    // For its owner.
+
+    /// Only the ledger has none, and is asked nothing else in this section.
+    fn has_owner(&self) -> bool;
+
+    fn view(&self) -> Box<dyn View + '_>;
+
+    /// Holds a run of her blocks, and says whether it is done with it. See [`kestrel_wallet::Owner::place`].
+    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool;
+
+    /// Follows any calls of [`Role::place`]. `signed` is a new block that the neighbours should hear of.
+    fn finish_placing(&mut self, signed: Option<BlockId>);
+
+    /// The sends to her that may have become worth claiming since the last call.
+    fn take_claimable(&mut self) -> Vec<BlockId>;
+
+    /// The payments for her history that are new since the last call, and whether they need a sync before they are shown.
+    fn list(&mut self) -> (Listing, bool);
+
+    /// Asks a neighbour for the chain up to a block of hers, which that neighbour claims to have.
+    fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
+
+    /// What goes with her request for a receipt. None if that cannot be made yet.
+    fn evidence_for_witness(&self, cx: &Context<D>, request: &KeepRequest) -> Option<Evidence>;
+
+    // For its neighbours' owners.
+
+    /// Checks a neighbour's evidence and holds what it can, within that neighbour's budget. Returns what was authentic.
+    fn admit(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<Verified, Offence>;
+
+    /// The same for a request for a receipt.
+    fn admit_keep(&mut self, cx: &mut Context<D>, peer: Peer, keep: Keep) -> Result<Verified, Offence> {
+        self.admit(cx, peer, keep.evidence)
+    }
+
+    /// See [`kestrel_wallet::Store::holds`].
+    fn holds_for_witness(&self, id: &BlockId) -> bool;
+
+    /// See [`kestrel_wallet::Store::fetch`].
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
+
+    /// See [`kestrel_wallet::Store::keep`].
+    fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping;
+
+    /// Whether neighbours can take it that what it lacks of their accounts, it was never given.
+    fn can_answer_recall(&self) -> bool;
+
+    /// What it holds of a neighbour's account, whose owner has a chain this long.
+    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled;
+
+    // For light wallets.
+
+    fn ability(&mut self, cx: &Context<D>) -> Ability;
+
+    /// Takes a neighbour's first hello, which shows that the link has a light wallet at one end or both.
+    fn greet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello);
+
+    fn hear_root(&mut self, peer: Peer, root: StateRoot);
+
+    /// Takes a neighbour's answer to a request for an item.
+    fn hear_supply(
+        &mut self,
+        cx: &mut Context<D>,
+        peer: Peer,
+        _item: &Item,
+        _is_needed: bool,
+        evidence: Evidence,
+    ) -> Result<Verified, Offence> {
+        self.admit(cx, peer, evidence)
+    }
+
+    /// Takes on a query if its route ends here. Otherwise gives it back, to be passed on.
+    fn take_query(&mut self, _cx: &mut Context<D>, _peer: Peer, _label: u32, query: Box<Query>) -> Option<Box<Query>> {
+        Some(query)
+    }
+}
+
+impl<D: Disk> Deref for AnyRole<D> {
+    type Target = dyn Role<D>;
+
+    fn deref(&self) -> &Self::Target {
+        match self {
+            Self::Full(full) => &**full,
+            Self::Light(light) => &**light,
+        }
+    }
+}
+
+impl<D: Disk> DerefMut for AnyRole<D> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        match self {
+            Self::Full(full) => &mut **full,
+            Self::Light(light) => &mut **light,
+        }
+    }
+}

@@ -1,0 +1,508 @@
+//! What a light wallet asks full nodes, and what it makes of their reports.
+//!
+//! It watches every block whose future it must know: the last block of each unsettled branch that it holds, its owner's
+//! open payments, the blocks that it has witnessed, and blocks of hers or to her that it has only heard of. A query asks
+//! how the watched blocks stand. Where the node lacks one, the next query brings it. Where the node's verdict differs from
+//! the wallet's, the next query asks for the proof. That goes on, more and more slowly, until a leaf settles the block.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Hash, Keyring, Verdict};
+use kestrel_proof::{Builder, Evidence, Judgement, PartialLattice, Verified};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+use kestrel_wallet::View;
+
+use super::memory::RETURNED_BLOCKS;
+use super::queries::{Answer, Asked, Queries, Turn};
+use super::watch::{Watch, Watches, backoff};
+use super::{LightWallet, Record};
+use crate::query::{MOST_BLOCKS, MOST_WANTS};
+use crate::relay::kilobytes;
+use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, Router, Standing, Want};
+
+/// A query takes no further page of a chain once it has this many bytes.
+const ENOUGH_BYTES: usize = 32 << 10;
+/// A certified node's state root is fresh if no root that the wallet knows is more than this many minutes newer.
+const FRESH_MINUTES: u32 = 10;
+/// The owner's leaf is fetched again once it is this many minutes old, so that her payees see a recent proof.
+const LEAF_MINUTES: u32 = 60;
+/// The kilobytes that may be fetched in vain for one payer's payments: at once, and then in a day.
+const WASTED_KB: (u32, u32) = (1 << 10, 1 << 10);
+
+/// What the wallet has asked and been told since it started.
+pub(super) struct Asking {
+    seed: [u8; 32],
+    challenges: u64,
+    queries: Queries,
+    watches: Watches,
+    /// The held blocks that a certified node has called final.
+    finished: BTreeSet<BlockId>,
+    /// The payments to the owner that the last report listed.
+    incoming: Vec<BlockId>,
+    /// The owner's last block at the node that answered last, unless her account is not open there.
+    reported_head: Option<BlockId>,
+    /// The highest such block at any certified node, and when the first of them answered.
+    certified_head: Option<(BlockId, Duration)>,
+    /// Whether a certified node with a fresh state root has answered.
+    has_fresh_answer: bool,
+    /// Whether any neighbour claims a route to a certified node, and whether the route in use is such and works.
+    hears_of_certified_node: bool,
+    has_working_route: bool,
+    wasted: Meter,
+}
+
+/// What a report has brought for the owner.
+#[derive(Default)]
+pub struct Received {
+    /// What it proved.
+    pub evidence: Verified,
+    /// Her blocks that a certified node holds durably, the highest first, each with that node's address.
+    pub confirmed: Vec<(BlockId, Address)>,
+}
+
+impl Asking {
+    pub fn new(seed: [u8; 32]) -> Self {
+        Self {
+            seed,
+            challenges: 0,
+            queries: Queries::default(),
+            watches: Watches::default(),
+            finished: BTreeSet::new(),
+            incoming: Vec::new(),
+            reported_head: None,
+            certified_head: None,
+            has_fresh_answer: false,
+            hears_of_certified_node: false,
+            has_working_route: false,
+            wasted: Meter::new(WASTED_KB.0, Duration::from_hours(24) / WASTED_KB.1),
+        }
+    }
+
+    /// Forgets all that it was told.
+    pub fn start_again(&mut self) {
+        *self = Self { challenges: self.challenges, ..Self::new(self.seed) };
+    }
+
+    pub fn is_finished(&self, id: &BlockId) -> bool {
+        self.finished.contains(id)
+    }
+
+    /// Whether a certified node has said that it holds a watched block.
+    pub fn is_confirmed(&self, id: &BlockId) -> bool {
+        self.is_finished(id) || self.watches.get(id).is_some_and(|watch| watch.is_confirmed)
+    }
+
+    pub fn certified_head(&self) -> Option<BlockId> {
+        self.certified_head.map(|(head, _)| head)
+    }
+
+    pub fn may_reach_certified_node(&self) -> bool {
+        self.hears_of_certified_node
+    }
+
+    pub fn has_working_route(&self) -> bool {
+        self.has_working_route
+    }
+
+    pub fn awaits_proof_of_funds(&self) -> bool {
+        self.queries.awaited().any(|want| matches!(want.item, Item::Payment(_)))
+    }
+
+    fn challenge(&mut self) -> [u8; 16] {
+        self.challenges += 1;
+        let hash = blake3::keyed_hash(
+            &blake3::derive_key("kestrel 2027 query challenge", &self.seed),
+            &self.challenges.to_le_bytes(),
+        );
+        std::array::from_fn(|i| hash.as_bytes()[i])
+    }
+}
+
+/// Which blocks are watched.
+impl LightWallet {
+    /// Watches a block if it matters. What somebody is waiting for goes first, and is sent to the node unasked.
+    pub(super) fn watch(&mut self, clock: &Clock, id: BlockId) {
+        if !self.matters(&id) {
+            return;
+        }
+        let entry = self.payments.get(&id);
+        let is_own_tip = id.account == self.me && self.is_unsettled_tip(&id);
+        let is_awaited = match entry {
+            Some(entry) if id.account == self.me => is_own_tip || entry.judgement == Judgement::WAITING,
+            Some(entry) => !entry.judgement.is_final && !self.asking.is_confirmed(&id),
+            None => id.account == self.me || self.asking.incoming.contains(&id),
+        };
+        let due_at = match entry {
+            _ if is_awaited => Duration::ZERO,
+            // Her own leaf will settle it.
+            Some(_) => clock.now() + Timer::IdleQuery.period(),
+            // Its own payer is probably delivering it at this moment.
+            None => clock.now() + Timer::ProofRetry.period(),
+        };
+        self.asking.watches.add(id, due_at, is_awaited && self.asking.hears_of_certified_node || is_own_tip);
+    }
+
+    pub(super) fn watch_tips(&mut self, clock: &Clock, account: Address) {
+        for tip in self.unsettled_tips(account) {
+            if self.asking.watches.get(&tip).is_none() {
+                self.watch(clock, tip);
+                self.spreading.note_unconfirmed(clock, account);
+            }
+        }
+    }
+
+    /// Drops what it knows of the blocks that compaction has dropped.
+    pub(super) fn forget_watches(&mut self) {
+        let mut watches = std::mem::take(&mut self.asking.watches);
+        watches.retain(|id| self.matters(id));
+        self.asking.watches = watches;
+        self.asking.finished.retain(|id| self.holdings.held.is_tip(id));
+    }
+
+    /// The last blocks of an account's branches that are not known to be final. An `open` can be one.
+    pub(super) fn unsettled_tips(&self, account: Address) -> Vec<BlockId> {
+        let tips = self.held().tips(account).chain([self.held().network().open_id(account)]);
+        tips.filter(|tip| self.is_unsettled_tip(tip)).collect()
+    }
+
+    fn is_unsettled_tip(&self, id: &BlockId) -> bool {
+        self.held().is_tip(id) && !self.held().is_anchored(id) && !self.asking.is_finished(id)
+    }
+
+    fn matters(&self, id: &BlockId) -> bool {
+        match self.payments.get(id) {
+            Some(entry) if entry.closed_at.is_none() => return true,
+            None if self.asking.incoming.contains(id) => return true,
+            _ => {}
+        }
+        let awaits_leaf = self.held().is_tip(id) && self.held().covered_since(id).is_none();
+        awaits_leaf || self.is_unsettled_tip(id) || self.holdings.is_duty(id) || self.lacks_own(id)
+    }
+
+    /// Whether this is a block of the owner's that she must get back.
+    fn lacks_own(&self, id: &BlockId) -> bool {
+        let is_reported = [self.asking.reported_head, self.asking.certified_head()].contains(&Some(*id));
+        Some(*id) == self.payments.memory.missing || is_reported && !self.view().holds(id)
+    }
+
+    /// Whether the node is thought to lack a block that the wallet can give it.
+    fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
+        let is_lacking = watch.standing.map_or(watch.is_news, |standing| standing.judgement.is_none());
+        is_lacking && (self.held().holds(id) || self.held().is_tip(id)) && !self.held().is_anchored(id)
+    }
+
+    /// What the node could prove about a watched block, and the wallet has use for.
+    fn wants(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Vec<Want> {
+        let held = self.held();
+        let known = if held.holds(id) { Some(*id) } else { None };
+        if Some(*id) == self.payments.memory.missing {
+            return vec![Want { item: Item::Tail(*id, RETURNED_BLOCKS), known }];
+        }
+        if self.lacks_own(id) {
+            // The second shows at once that the block exists, however many pages lead up to it.
+            return vec![
+                Want { item: Item::Chain(*id), known: held.head(&self.me) },
+                Want { item: Item::Tail(*id, 1), known },
+            ];
+        }
+        let theirs = watch.standing.and_then(|standing| standing.judgement);
+        let entry = self.payments.get(id).filter(|entry| entry.closed_at.is_none());
+        if entry.is_none() && !self.asking.incoming.contains(id) {
+            let is_final = theirs.is_some_and(|theirs| theirs.is_final) && id.account != self.me;
+            return if is_final { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() };
+        }
+
+        let ours = entry.map_or(Judgement::WAITING, |entry| entry.judgement);
+        let differs = match (watch.standing, theirs) {
+            (_, Some(theirs)) => theirs != ours && !ours.is_final || known.is_none() && entry.is_none(),
+            (Some(standing), None) => known.is_none() && standing.head.is_some_and(|head| head.seq >= id.seq),
+            (None, None) => ours == Judgement::WAITING,
+        };
+        // A payer can sign any number of payments whose proofs do not fit. Bad news and finality are always fetched.
+        let is_metered = ours == Judgement::WAITING && !theirs.is_some_and(|theirs| theirs.is_final);
+        let has_budget = !is_metered || self.asking.wasted.left(clock.now(), &id.account) > 0;
+        if differs && has_budget { vec![Want { item: Item::Payment(*id), known }] } else { Vec::new() }
+    }
+}
+
+/// Queries.
+impl LightWallet {
+    /// Begins to ask whether an address is enrolled, if a full node is next door and the wallet does not know.
+    pub fn look_up_payee(&mut self, clock: &Clock, router: &Router, payee: Address) {
+        let is_next_door = router
+            .next_hop()
+            .and_then(|peer| router.heard(peer))
+            .is_some_and(|it| it.path.len() == 1 || it.is_all_full);
+        if is_next_door && router.is_working() && self.held().key_of(&payee).is_none() {
+            self.payees.look_up(clock, payee);
+        }
+    }
+
+    /// Takes note of the router's latest choice.
+    pub fn follow_route(&mut self, clock: &Clock, router: &Router) {
+        if self.asking.queries.follow_route(router) {
+            self.asking.watches.restart(clock.now());
+        }
+        self.asking.has_working_route = router.is_working();
+        self.asking.hears_of_certified_node =
+            router.routed_neighbours().any(|(_, it)| it.destination <= Destination::Certified);
+    }
+
+    /// The queries that are due. They may leave once the owner's wallet log is synced.
+    pub fn ask(&mut self, clock: &Clock, router: &mut Router) -> Vec<(Peer, Message)> {
+        self.asking.queries.expire(clock, router);
+        self.payees.poll(clock);
+        self.poll_restoring(clock);
+        let (ended, slow) = self.checks.poll(clock);
+        self.revision += ended.len() as u64;
+        for send in &slow {
+            self.asking.watches.add(*send, Duration::ZERO, true);
+        }
+
+        let turn = self.asking.queries.turn(clock);
+        let must_retry = self.asking.queries.take_failure() || !slow.is_empty();
+        if turn == Turn::Wait && !must_retry {
+            return Vec::new();
+        }
+        let mut watches = std::mem::take(&mut self.asking.watches);
+        let blocks = watches.first(clock, MOST_BLOCKS, |id| self.matters(id));
+        self.asking.watches = watches;
+        let has_question = blocks.iter().any(|(_, is_due)| *is_due) || self.payees.unanswered().next().is_some();
+
+        let mut out = Vec::new();
+        if turn == Turn::Due || turn == Turn::Free && has_question {
+            out.extend(self.send_query(clock, router, &blocks, false));
+        }
+        if must_retry {
+            out.extend(self.send_query(clock, router, &blocks, true));
+        }
+        out
+    }
+
+    /// `blocks` are those to ask about, each with whether it is due.
+    fn send_query(
+        &mut self,
+        clock: &Clock,
+        router: &Router,
+        blocks: &[(BlockId, bool)],
+        is_retry: bool,
+    ) -> Vec<(Peer, Message)> {
+        let due = Vec::from_iter(blocks.iter().filter(|(_, is_due)| *is_due).map(|(id, _)| *id));
+        let (asked, evidence) = self.gather(clock, &due);
+        let question = Question {
+            challenge: self.asking.challenge(),
+            asker: self.me,
+            is_retry,
+            leaf: self.recent_leaf(),
+            blocks: blocks.iter().map(|(id, _)| *id).collect(),
+            wants: asked.wants.clone(),
+            payees: asked.payees.clone(),
+        };
+        let network = self.holdings.held.network();
+        self.asking.queries.send(clock, network, router, &Query::sign(network, &self.key, question, evidence), &asked)
+    }
+
+    /// The wants and the blocks to deliver for as many of the due watches as one query has room for.
+    fn gather(&self, clock: &Clock, due: &[BlockId]) -> (Asked, Evidence) {
+        let watched = due.iter().filter_map(|id| Some((*id, *self.asking.watches.get(id)?)));
+        let watched = Vec::from_iter(watched);
+        let mut delivered = BTreeSet::from_iter(self.asking.reported_head);
+        for (_, watch) in &watched {
+            delivered.extend(watch.page_end.into_iter().chain(watch.standing.and_then(|standing| standing.head)));
+        }
+        let mut builder: Builder<PartialLattice> = Builder::new(self.held(), Evidence::MOST_BYTES * 3 / 4);
+        builder.skip(|id| delivered.contains(id));
+
+        let mut asked = Asked { payees: self.payees.unanswered().take(MOST_WANTS).collect(), ..Asked::default() };
+        for (id, watch) in watched {
+            let (wants, must_deliver) = (self.wants(clock, &id, &watch), self.must_deliver(&id, &watch));
+            if asked.wants.len() + wants.len() > MOST_WANTS || must_deliver && builder.bytes() >= ENOUGH_BYTES {
+                continue;
+            }
+            let page_end =
+                if must_deliver { builder.whole(usize::MAX, |it| it.add_chain_page(&id)).ok() } else { None };
+            asked.blocks.insert(id, page_end);
+            asked.wants.extend(wants);
+        }
+        // A node takes blocks only from an asker that it knows to be enrolled.
+        if builder.bytes() > 0 && self.asking.reported_head.is_none() {
+            _ = builder.add_base((self.me, 0), &[], 0);
+        }
+        let evidence = builder.finish_message().for_full_node();
+        (asked, evidence)
+    }
+
+    /// The digest of the owner's newest leaf, unless she wants it again under a newer root.
+    fn recent_leaf(&self) -> Option<Hash> {
+        let proof = self.held().leaves(&self.me).next()?;
+        let age = self.minute().saturating_sub(self.held().root(proof.number)?.minute);
+        if age <= LEAF_MINUTES { Some(proof.leaf.digest()) } else { None }
+    }
+
+    /// The ledger's clock, as far as the wallet knows.
+    pub(super) fn minute(&self) -> u32 {
+        self.root.map_or(0, |root| root.minute)
+    }
+}
+
+/// Reports.
+impl LightWallet {
+    /// Takes a report with one of the wallet's own labels, from the neighbour with this address.
+    pub fn hear_report(
+        &mut self,
+        clock: &Clock,
+        router: &mut Router,
+        (peer, from): (Peer, Address),
+        label: u32,
+        report: Report,
+    ) -> Received {
+        let (network, minute) = (self.holdings.held.network(), self.minute());
+        let Some(answer) = self.asking.queries.hear(clock, network, router, (peer, label), &report, minute) else {
+            return Received::default();
+        };
+        let Report { signed, evidence } = report;
+        let (confirmation, is_certified) = (&signed.confirmation, answer.destination <= Destination::Certified);
+        let bytes = evidence.bytes();
+        // False evidence is the signer's doing, and the neighbour may be an honest relay.
+        let evidence =
+            if is_certified { self.admit_certified(clock, evidence) } else { self.admit(clock, from, evidence) };
+        let mut received = Received { evidence: evidence.unwrap_or_default(), confirmed: Vec::new() };
+
+        self.hear_account(clock, confirmation, answer.destination);
+        for (payee, is_enrolled) in answer.asked.payees.iter().zip(&confirmation.payees) {
+            self.payees.hear(*payee, *is_enrolled, is_certified);
+        }
+        for standing in &confirmation.blocks {
+            self.hear_standing(clock, standing, &answer);
+        }
+        self.charge_for_waste(clock, &answer.asked, bytes);
+        if !is_certified {
+            return received;
+        }
+
+        self.release_duties(|wallet, duty| wallet.asking.is_finished(duty));
+        let is_open = |send: &BlockId| {
+            send.account != self.me && self.payments.get(send).is_some_and(|it| !it.judgement.is_final)
+        };
+        if !self.checks.hear(&signed, is_open).is_empty() {
+            self.records.push(Record::Confirmation(Box::new(signed.clone())));
+            self.revision += 1;
+        }
+        let held = confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
+        received.confirmed = held.map(|standing| (standing.id, signed.key.address())).collect();
+        received.confirmed.sort_by(|one, other| other.cmp(one));
+        received
+    }
+
+    /// The wallet asked for this, and no relay can have added to it, so nobody's budget pays for it.
+    fn admit_certified(&mut self, clock: &Clock, evidence: Evidence) -> Result<Verified, kestrel_proof::Forged> {
+        let verified = self.held().verify(evidence)?;
+        self.take(clock, &verified);
+        Ok(verified)
+    }
+
+    fn hear_account(&mut self, clock: &Clock, confirmation: &Confirmation, destination: Destination) {
+        let head = confirmation.account.map(|account| account.head).filter(|head| head.account == self.me);
+        self.asking.reported_head = head;
+        if destination <= Destination::Certified {
+            let head = head.unwrap_or(self.held().network().open_id(self.me));
+            let is_behind =
+                self.asking.certified_head().is_some_and(|old| old.seq > head.seq && !self.view().holds(&old));
+            let since = self.asking.certified_head.map_or(clock.now(), |(_, since)| since);
+            if !is_behind {
+                self.asking.certified_head = Some((head, since));
+            }
+            self.asking.has_fresh_answer |= confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
+        }
+        self.asking.incoming = confirmation.incoming.clone();
+        for id in confirmation.incoming.iter().copied().chain(head) {
+            if self.asking.watches.get(&id).is_none() {
+                self.watch(clock, id);
+            }
+        }
+        // It lists a payment that is not among the blocks asked about only if she has not claimed it, or it is rejected.
+        for send in &confirmation.incoming {
+            if self.payments.get(send).is_some_and(|it| it.claim.is_some() && it.judgement.verdict == Verdict::Applied)
+            {
+                self.asking.watches.add(*send, clock.now() + Timer::ProofRetry.period(), false);
+            }
+        }
+    }
+
+    fn hear_standing(&mut self, clock: &Clock, standing: &Standing, answer: &Answer) {
+        let id = standing.id;
+        let Some(&old) = self.asking.watches.get(&id) else { return };
+        let mut watch = old;
+        watch.standing = Some(*standing);
+        if let Some(theirs) = standing.judgement
+            && answer.destination <= Destination::Certified
+        {
+            if !watch.is_confirmed {
+                watch.is_confirmed = true;
+                self.spreading.note_confirmed(clock, id.account);
+            }
+            if theirs.is_final && (self.held().is_tip(&id) || self.holdings.is_duty(&id)) {
+                self.asking.finished.insert(id);
+            }
+        }
+
+        let page_end = answer.asked.blocks.get(&id);
+        if let Some(page_end) = page_end {
+            // After the last page it starts again from what the node says that it has.
+            watch.page_end = page_end.filter(|end| *end != id);
+        }
+        let has_changed = old.standing.map(|it| (it.judgement, it.head)) != Some((standing.judgement, standing.head));
+        if has_changed {
+            watch.repeats = 0;
+        } else if page_end.is_none() {
+            return self.asking.watches.update(id, watch);
+        } else if watch.page_end.is_none() && !self.is_getting_own_chain(&id, answer) {
+            watch.repeats += 1;
+        }
+        let pause = self.pause(clock, &id, &watch);
+        self.asking.watches.set(id, watch, clock.now() + pause);
+    }
+
+    /// Whether the report has brought another page of the owner's lost chain.
+    fn is_getting_own_chain(&self, id: &BlockId, answer: &Answer) -> bool {
+        let asked = answer.asked.wants.iter().find(|want| want.item == Item::Chain(*id));
+        asked.is_some_and(|want| want.known != self.held().head(&self.me))
+    }
+
+    /// How long to wait before a block that has just been reported on is due again.
+    fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
+        let (wants, must_deliver) = (self.wants(clock, id, watch), self.must_deliver(id, watch));
+        if wants.is_empty() && !must_deliver {
+            return backoff(Timer::QueryAgain, Timer::IdleQuery, watch.repeats);
+        }
+        // The owner's next leaf is likely to prove finality, and the blocks that are on their way to end a wait.
+        let theirs = watch.standing.and_then(|standing| standing.judgement);
+        let is_decided_here = self.payments.get(id).is_none_or(|entry| entry.judgement != Judgement::WAITING);
+        let can_wait = is_decided_here && theirs.is_some_and(|it| it.is_final || it.verdict == Verdict::Waiting);
+        match watch.repeats {
+            0 if !can_wait => Duration::ZERO,
+            repeats => backoff(Timer::ProofRetry, Timer::IdleQuery, repeats.saturating_sub(1)),
+        }
+    }
+
+    /// The payers whose payments are still waiting after their proofs were asked for share the cost of the report.
+    fn charge_for_waste(&mut self, clock: &Clock, asked: &Asked, bytes: usize) {
+        for want in &asked.wants {
+            if let Item::Payment(send) = want.item
+                && self.payments.get(&send).is_none_or(|entry| entry.judgement == Judgement::WAITING)
+            {
+                self.asking.wasted.spend(clock.now(), send.account, kilobytes(bytes / asked.wants.len()));
+            }
+        }
+    }
+
+    /// A wallet that has lost its disk knows its owner's chain once a certified node has nothing more of it.
+    fn poll_restoring(&mut self, clock: &Clock) {
+        let Some((head, since)) = self.asking.certified_head else { return };
+        let has_chain = self.view().holds(&head) && self.payments.memory.missing.is_none();
+        if !self.is_restored && has_chain && (self.asking.has_fresh_answer || clock.expired(Timer::FreshRoot, since)) {
+            self.restore();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The alarm when the ledger signs one number twice, and the new ledger key that ends it.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Chain, Checkpoint, Keyring};
+use kestrel_sync::Clock;
+
+use super::{LightWallet, Record};
+
+impl LightWallet {
+    /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it does.
+    ///
+    /// The owner's leaf may be void with the old key's last checkpoints. So her blocks must be placed again from her
+    /// wallet log, and she signs nothing more until a certified node has answered for her account.
+    pub fn follow_handover(&mut self, clock: &Clock, carrier: &Checkpoint) -> bool {
+        let network = self.held().network();
+        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        if is_news {
+            self.records.push(Record::Handover(carrier.clone()));
+            self.switch_ledger_key(carrier);
+            self.look_at_all(clock, false);
+        }
+        is_news
+    }
+
+    /// Takes note if these checkpoints prove that the ledger has signed one number twice.
+    pub fn note_equivocation(&mut self, checkpoints: &[Checkpoint]) {
+        let network = self.held().network();
+        let is_sound = |checkpoint: &Checkpoint| checkpoint.is_well_formed() && !checkpoint.is_forged(network);
+        if self.equivocation.is_some() || !checkpoints.iter().all(is_sound) {
+            return;
+        }
+        // A checkpoint also says what the one before it was. A key that has been replaced can raise no alarm.
+        let first = network.handover().map_or(1, |carrier| carrier.number);
+        let mut said = Vec::from_iter(checkpoints.iter().map(|it| (it.number, it.hash(network))));
+        said.extend(checkpoints.iter().map(|it| (it.number - 1, it.prev)));
+        said.sort();
+        let mut hashes = BTreeMap::new();
+        for (number, hash) in said {
+            let is_second = hashes.insert(number, hash).is_some_and(|other| other != hash);
+            if is_second && number >= first && Chain::uncovered(network, checkpoints).is_none() {
+                self.equivocation = Some((number, checkpoints.to_vec()));
+                self.records.push(Record::Equivocation(number, checkpoints.to_vec()));
+                return;
+            }
+        }
+    }
+
+    /// The number that the ledger has signed twice, and the proof. Not even a final verdict is sure then.
+    pub fn equivocation(&self) -> Option<&(u64, Vec<Checkpoint>)> {
+        self.equivocation.as_ref()
+    }
+
+    pub(super) fn switch_ledger_key(&mut self, carrier: &Checkpoint) {
+        let network = self.held().network().with_handover(Some(carrier));
+        self.payments.reopen_after(carrier.number - 1, network.open_id(self.me));
+        self.holdings.held.follow(network);
+        self.root.take_if(|root| root.number >= carrier.number);
+        self.asking.start_again();
+        self.dead_tips.clear();
+        (self.is_restored, self.equivocation) = (false, None);
+    }
+}

@@ -1,0 +1,416 @@
+//! A light wallet's store: the evidence that it holds, and what it has concluded from that for its owner.
+//!
+//! | Module | Is |
+//! |---|---|
+//! | `holdings` | the evidence, and which of it must be kept |
+//! | `payments`, `memory` | the owner's payments, and how much of her own chain she remembers |
+//! | `cheats`, `checks` | who has cheated, and what certified nodes have said of her payments |
+//! | `view`, `provenance` | all that, as her [`kestrel_wallet::Owner`] reads it |
+//! | `asking`, `queries`, `watch`, `payees` | what it asks full nodes, and when |
+//! | `spreading` | what it offers its neighbours, and takes from them |
+//! | `record`, `ledger_key` | its log, and what it knows of the ledger's key |
+
+mod asking;
+mod cheats;
+mod checks;
+mod holdings;
+mod ledger_key;
+mod memory;
+mod payees;
+mod payments;
+mod provenance;
+mod queries;
+mod record;
+mod spreading;
+mod view;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub use asking::Received;
+pub use holdings::Usage;
+use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Keyring, Network, Run, SecretKey};
+use kestrel_proof::{Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Verified};
+use kestrel_sync::{Clock, Config, Meter};
+use kestrel_wallet::{Keeping, Listing, Placement};
+pub use payments::Entry;
+pub use record::Record;
+pub use view::LightView;
+
+use self::asking::Asking;
+use self::cheats::Cheats;
+use self::checks::Checks;
+use self::holdings::{Holdings, Owned};
+use self::payees::Payees;
+use self::payments::Payments;
+use self::spreading::Spreading;
+use crate::relay::kilobytes;
+
+/// The kilobytes of evidence that are checked for one neighbour: at once, and then in a second.
+const HEARD_KB: (u32, u32) = (8 << 10, 16);
+
+/// One light wallet's store.
+pub struct LightWallet {
+    key: SecretKey,
+    me: Address,
+    config: Config,
+    holdings: Holdings,
+    payments: Payments,
+    cheats: Cheats,
+    checks: Checks,
+    payees: Payees,
+    asking: Asking,
+    spreading: Spreading,
+    heard: Meter,
+    /// The newest that it has seen.
+    root: Option<StateRoot>,
+    /// See [`Record::Restored`].
+    is_restored: bool,
+    equivocation: Option<(u64, Vec<Checkpoint>)>,
+    /// The last blocks in the owner's wallet log of branches that a leaf has shown to be dead.
+    dead_tips: BTreeSet<BlockId>,
+    /// See [`LightWallet::take_claimable`].
+    claimable: BTreeSet<BlockId>,
+    /// See [`kestrel_wallet::View::revision`].
+    revision: u64,
+    /// Those that its log lacks.
+    records: Vec<Record>,
+}
+
+/// Starting, and the log.
+impl LightWallet {
+    /// The wallet that a log describes. `seed` is secret, and fresh at each start.
+    pub fn open(network: &Network, key: SecretKey, enrolment: Enrolment, log: Vec<Record>, seed: [u8; 32]) -> Self {
+        let me = enrolment.key.address();
+        let mut wallet = Self {
+            key,
+            me,
+            config: Config::DEFAULT,
+            holdings: Holdings::new(network.clone()),
+            payments: Payments::new(network.open_id(me)),
+            cheats: Cheats::default(),
+            checks: Checks::default(),
+            payees: Payees::default(),
+            asking: Asking::new(seed),
+            spreading: Spreading::new(),
+            heard: Meter::new(HEARD_KB.0, Duration::from_secs(1) / HEARD_KB.1),
+            root: None,
+            is_restored: false,
+            equivocation: None,
+            dead_tips: BTreeSet::new(),
+            claimable: BTreeSet::new(),
+            revision: 0,
+            records: if log.is_empty() { vec![Record::of_network(network)] } else { Vec::new() },
+        };
+        let open = Evidence { bases: vec![Base::Open(Box::new(enrolment))], ..Evidence::default() };
+        wallet.holdings.insert(&open.trusted(network));
+        let mut evidence = Evidence::default();
+        for record in log {
+            wallet.replay(record, &mut evidence);
+        }
+        wallet.look_at_all(&Clock::default(), true);
+        wallet
+    }
+
+    /// For tests, which want its limits to be reached.
+    pub fn set_config(&mut self, config: Config) {
+        self.config = config;
+    }
+
+    /// The owner's key has never signed, so her empty disk is not a lost one.
+    pub fn declare_new_key(&mut self) {
+        self.restore();
+    }
+
+    /// The records to append to its log. Those of the owner's blocks must not get there before her wallet log is synced.
+    pub fn take_records(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.records)
+    }
+
+    /// Whether there are any.
+    pub fn has_records(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.
+    pub fn compact(&mut self, clock: &Clock, written: usize) -> Option<Vec<Record>> {
+        if !self.holdings.is_overgrown(written, &self.config) {
+            return None;
+        }
+        let mut owned = Owned {
+            owner: self.me,
+            decided: Vec::new(),
+            open: Vec::new(),
+            linked: BTreeSet::from([self.payments.memory.read_to]),
+            is_finished: &|id| self.asking.is_finished(id),
+        };
+        for (send, entry) in self.payments.open_entries() {
+            owned.open.push(*send);
+            owned.linked.extend([*send].into_iter().chain(entry.claim).filter(|id| id.account == self.me));
+            if entry.judgement != Judgement::WAITING {
+                owned.decided.push((entry.terms.map_or(self.me, |terms| terms.to), *send));
+            }
+        }
+        let held = self.holdings.compact(&owned, &self.config);
+        self.forget_watches();
+        self.look_at_all(clock, true);
+
+        let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
+        let mut log = vec![Record::of_network(network)];
+        log.extend(network.handover().cloned().map(Record::Handover));
+        log.extend(held);
+        log.extend(self.cheats.records());
+        log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
+        log.push(Record::Memory(memory.read_to, memory.since));
+        log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
+        log.extend(self.root.map(Record::Root));
+        log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
+        if self.is_restored {
+            log.push(Record::Restored);
+        }
+        self.records.clear();
+        Some(log)
+    }
+
+    /// `evidence` gathers the parts of one piece of evidence.
+    fn replay(&mut self, record: Record, evidence: &mut Evidence) {
+        match record {
+            Record::Network(_) => {}
+            Record::EvidencePart(part) => evidence.append(part),
+            Record::Evidence(last) => {
+                evidence.append(last);
+                self.holdings.insert(&std::mem::take(evidence).trusted(self.held().network()));
+            }
+            Record::Entry(send, entry) => self.payments.store(send, entry),
+            Record::Memory(read_to, since) => {
+                (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
+            }
+            Record::Witnessed(id, bytes) => self.holdings.add_duty(id, bytes),
+            Record::Released(id) => self.holdings.release_duty(&id),
+            Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
+            Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
+            Record::Root(root) => self.root = Some(root),
+            Record::Restored => self.is_restored = true,
+            Record::Handover(carrier) => self.switch_ledger_key(&carrier),
+            Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
+        }
+    }
+
+    fn restore(&mut self) {
+        self.is_restored = true;
+        self.records.push(Record::Restored);
+    }
+}
+
+/// What it holds.
+impl LightWallet {
+    /// All its evidence.
+    pub fn held(&self) -> &PartialLattice {
+        &self.holdings.held
+    }
+
+    /// Its owner's account.
+    pub fn view(&self) -> LightView<'_> {
+        LightView(self)
+    }
+
+    /// The payments from and to its owner.
+    pub fn entries(&self) -> impl Iterator<Item = (&BlockId, &Entry)> {
+        self.payments.entries()
+    }
+
+    /// The latest block of each branch for which it has signed a receipt, and that it still keeps as a witness.
+    pub fn witnessed(&self) -> impl ExactSizeIterator<Item = &BlockId> {
+        self.holdings.duties()
+    }
+
+    /// How much of its room is in use.
+    pub fn usage(&self) -> Usage {
+        self.holdings.usage()
+    }
+
+    /// The cheats that it knows of.
+    pub fn cheats(&self) -> impl ExactSizeIterator<Item = &Address> {
+        self.cheats.accounts()
+    }
+
+    /// The newest state root that it has seen.
+    pub fn root(&self) -> Option<StateRoot> {
+        self.root
+    }
+
+    /// The sends to the owner that may have become worth claiming since the last call.
+    pub fn take_claimable(&mut self) -> Vec<BlockId> {
+        Vec::from_iter(std::mem::take(&mut self.claimable))
+    }
+
+    /// The payments that are new since the last call, for the owner's history.
+    pub fn list(&mut self) -> Listing {
+        self.payments.list()
+    }
+}
+
+/// Taking evidence in.
+impl LightWallet {
+    /// Checks and holds a neighbour's evidence, unless that neighbour has used up its budget. Returns what was authentic.
+    pub fn admit(&mut self, clock: &Clock, from: Address, evidence: Evidence) -> Result<Verified, Forged> {
+        if evidence.is_empty() || self.heard.left(clock.now(), &from) == 0 {
+            return Ok(Verified::default());
+        }
+        self.heard.spend(clock.now(), from, kilobytes(evidence.bytes()));
+        let verified = self.held().verify(evidence)?;
+        self.take(clock, &verified);
+        Ok(verified)
+    }
+
+    /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
+    pub fn place(&mut self, clock: &Clock, run: &Run, placement: Placement) -> bool {
+        let held = &self.holdings.held;
+        let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
+        // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
+        if placement == Placement::Logged
+            && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
+            && (last.seq <= anchored.seq || self.dead_tips.remove(&prev))
+        {
+            if last.seq >= anchored.seq && last != anchored {
+                self.dead_tips.insert(last);
+            }
+            return true;
+        }
+        if !held.holds(&last) && held.is_rooted(&prev) {
+            let verified = Evidence::of_run(run.clone()).trusted(held.network());
+            self.take(clock, &verified);
+        }
+        self.held().holds(&last) || self.held().covered_since(&last).is_some()
+    }
+
+    /// Takes a state root from any neighbour.
+    pub fn hear_root(&mut self, root: StateRoot) {
+        if self.root.is_none_or(|known| root.number > known.number) && root.is_authentic(self.held().network()) {
+            self.root = Some(root);
+            self.records.push(Record::Root(root));
+            self.revision += 1;
+        }
+    }
+
+    /// Binds itself to keep a held block and its chain as a witness, if there is room.
+    pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
+        if self.held().is_anchored(&id) || self.holdings.is_duty(&id) {
+            return Keeping::Kept;
+        }
+        let mut price = self.holdings.price_of_duty(&id, &self.config);
+        if price.is_none() {
+            // A certified node has taken these on. Until now they were kept as a further copy.
+            self.release_duties(|wallet, duty| wallet.asking.is_confirmed(duty));
+            price = self.holdings.price_of_duty(&id, &self.config);
+        }
+        let Some(bytes) = price else { return Keeping::Full };
+        self.holdings.add_duty(id, bytes);
+        self.records.push(Record::Witnessed(id, bytes));
+        self.watch(clock, id);
+        self.spreading.note_unconfirmed(clock, id.account);
+        Keeping::Kept
+    }
+
+    /// Holds what is rooted of some authentic evidence, and brings up to date all that this bears on.
+    fn take(&mut self, clock: &Clock, verified: &Verified) -> Changes {
+        let changes = self.holdings.insert(verified);
+        verified.roots().iter().for_each(|root| self.hear_root(*root));
+        if changes.accounts.is_empty() {
+            return changes;
+        }
+        let mut evidence = verified.to_evidence();
+        let mut lasts = verified.runs().iter().map(|run| run.last());
+        evidence.runs.retain(|_| lasts.next().is_some_and(|last| self.held().holds(&last)));
+        self.records.extend(Record::of_evidence(evidence));
+
+        for account in &changes.accounts {
+            self.note_cheating(*account);
+        }
+        self.payments.mark_changes(&self.holdings.held, &changes);
+        self.review(clock, false);
+        for account in &changes.accounts {
+            self.watch_tips(clock, *account);
+        }
+        if changes.revised.iter().any(|account| self.holdings.has_duty_for(account)) {
+            self.release_duties(|wallet, duty| wallet.held().is_anchored(duty));
+        }
+        self.spreading.note_changes(&self.holdings.held, &changes);
+        changes
+    }
+
+    /// Looks at every payment and account, after the evidence has been read back or rebuilt.
+    fn look_at_all(&mut self, clock: &Clock, is_starting: bool) {
+        self.payments.mark_all(&self.holdings.held);
+        self.review(clock, is_starting);
+        for account in Vec::from_iter(self.held().addresses()) {
+            self.note_cheating(account);
+            self.watch_tips(clock, account);
+        }
+        self.release_duties(|wallet, duty| wallet.held().is_anchored(duty) || !wallet.held().holds(duty));
+        let open = self.payments.open_entries().map(|(send, _)| *send);
+        for id in Vec::from_iter(open.chain(self.holdings.duties().copied())) {
+            self.note_payment(&id);
+            self.watch(clock, id);
+        }
+    }
+
+    /// Brings the owner's payments up to date with the evidence.
+    fn review(&mut self, clock: &Clock, is_starting: bool) {
+        self.revision += 1;
+        for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
+            if let Record::Entry(send, entry) = &record {
+                let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
+                if is_provisional && send.account != self.me && self.asking.may_reach_certified_node() {
+                    self.checks.begin(clock, *send);
+                }
+                self.note_payment(send);
+                self.watch(clock, *send);
+            }
+            self.records.push(record);
+        }
+        if let Some(missing) = self.payments.memory.missing {
+            self.watch(clock, missing);
+        }
+    }
+
+    fn note_payment(&mut self, send: &BlockId) {
+        let Some(entry) = self.payments.get(send) else { return };
+        if entry.terms.is_some_and(|terms| terms.to == self.me) && entry.claim.is_none() && entry.judgement.moved > 0 {
+            self.claimable.insert(*send);
+        }
+    }
+
+    /// Makes a proof that stands alone, if the held blocks of an account show cheating.
+    fn note_cheating(&mut self, account: Address) {
+        let Some(blocks) = self.held().cheating(&account) else { return };
+        if !self.cheats.contains(&account) {
+            self.add_cheat(account, cheat_evidence(self.held(), &blocks));
+        }
+    }
+
+    fn add_cheat(&mut self, account: Address, proof: Evidence) {
+        if let Some(record) = self.cheats.add(account, proof) {
+            self.records.push(record);
+            self.spreading.note_cheat(account);
+            self.revision += 1;
+        }
+    }
+
+    fn release_duties(&mut self, is_over: impl Fn(&Self, &BlockId) -> bool) {
+        for duty in Vec::from_iter(self.holdings.duties().copied().filter(|duty| is_over(self, duty))) {
+            self.holdings.release_duty(&duty);
+            self.records.push(Record::Released(duty));
+        }
+    }
+}
+
+/// Shows two blocks that prove cheating, and no more of their past than that takes. It is empty if they do not fit.
+pub fn cheat_evidence(prover: &impl Prover, blocks: &[BlockId; 2]) -> Evidence {
+    let mut builder = Builder::new(prover, Evidence::MOST_BYTES);
+    match blocks.iter().try_for_each(|id| builder.add_alone(id)) {
+        Ok(()) => builder.finish_message(),
+        Err(_) => Evidence::default(),
+    }
+}

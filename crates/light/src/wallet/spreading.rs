@@ -1,0 +1,331 @@
+//! What a light wallet offers its neighbours, and what it takes from them.
+//!
+//! While a route reaches a certified node, blocks go there in queries and nobody else need hear of them. An account whose
+//! blocks stay unconfirmed is overdue, and its blocks then spread by epidemic gossip, so that any neighbour who finds a
+//! route, or walks to one, delivers them. Leaves spread back the same way. Cheats' proofs always go to everybody.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Body, Keyring};
+use kestrel_proof::{Changes, Evidence, Forged, Judgement, PartialLattice, Prover, Verified};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use super::LightWallet;
+use super::cheats::proves_cheating;
+use super::watch::backoff;
+use crate::relay::kilobytes;
+use crate::{Destination, Exchange, Hello, Host, Item, Router, Want};
+
+/// The kilobytes that a wallet fetches only to carry, at once and then in a day: in all, and from one neighbour.
+const CARRIED_KB: (u32, u32) = (8 << 10, 3 << 10);
+const CARRIED_KB_A_NEIGHBOUR: (u32, u32) = (2 << 10, 1 << 10);
+/// The same for the blocks of one account.
+const CARRIED_BLOCKS_AN_ACCOUNT: (u32, u32) = (4096, 2048);
+/// A new neighbour is offered so many of the payments to her.
+const MOST_PAYMENTS_OFFERED: usize = 256;
+
+pub(super) struct Spreading {
+    /// The accounts with unconfirmed blocks: when those are next offered, and how often they have been.
+    unconfirmed: BTreeMap<Address, (Duration, u32)>,
+    schedule: BTreeSet<(Duration, Address)>,
+    /// The accounts whose blocks are offered to every neighbour as they come.
+    overdue: BTreeSet<Address>,
+    unrouted_since: Option<Duration>,
+    news: News,
+    carried: Meter<()>,
+    carried_from: Meter,
+    carried_of: Meter,
+}
+
+/// What has happened since the last offers.
+#[derive(Default)]
+struct News {
+    cheats: Vec<Address>,
+    /// The accounts that have new blocks, and those that may have a new leaf.
+    extended: BTreeSet<Address>,
+    revised: BTreeSet<Address>,
+    /// The sends that are new or may have a new verdict, each after its payee.
+    payments: BTreeSet<(Address, BlockId)>,
+}
+
+/// A light wallet as its [`Exchange`] sees it.
+struct Carrier<'a> {
+    wallet: &'a LightWallet,
+    now: Duration,
+}
+
+impl Spreading {
+    pub fn new() -> Self {
+        fn meter<K: Ord + Copy>((burst, daily): (u32, u32)) -> Meter<K> {
+            Meter::new(burst, Duration::from_hours(24) / daily)
+        }
+        Self {
+            unconfirmed: BTreeMap::new(),
+            schedule: BTreeSet::new(),
+            overdue: BTreeSet::new(),
+            unrouted_since: None,
+            news: News::default(),
+            carried: meter(CARRIED_KB),
+            carried_from: meter(CARRIED_KB_A_NEIGHBOUR),
+            carried_of: meter(CARRIED_BLOCKS_AN_ACCOUNT),
+        }
+    }
+
+    /// An account has a new unsettled block. That does not restart the wait of those before it.
+    pub fn note_unconfirmed(&mut self, clock: &Clock, account: Address) {
+        self.news.extended.insert(account);
+        if !self.unconfirmed.contains_key(&account) {
+            self.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
+        }
+    }
+
+    /// A certified node has taken a block of this account, so the route works for it.
+    pub fn note_confirmed(&mut self, clock: &Clock, account: Address) {
+        self.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
+    }
+
+    pub fn note_cheat(&mut self, account: Address) {
+        self.news.cheats.push(account);
+    }
+
+    pub fn note_changes(&mut self, held: &PartialLattice, changes: &Changes) {
+        self.news.revised.extend(&changes.revised);
+        for id in &changes.blocks {
+            if let Some(Body::Send { to, .. }) = held.block(id).map(|block| block.body) {
+                self.news.payments.insert((to, *id));
+            }
+        }
+    }
+
+    fn book(&mut self, account: Address, due_at: Duration, offers: u32) {
+        if let Some((old, _)) = self.unconfirmed.insert(account, (due_at, offers)) {
+            self.schedule.remove(&(old, account));
+        }
+        self.schedule.insert((due_at, account));
+    }
+
+    /// The next account whose wait is over, and how often its blocks have been offered.
+    fn take_due(&mut self, clock: &Clock) -> Option<(Address, u32)> {
+        let &(due_at, account) = self.schedule.first()?;
+        if !clock.reached(due_at) {
+            return None;
+        }
+        self.schedule.pop_first();
+        self.unconfirmed.remove(&account).map(|(_, offers)| (account, offers))
+    }
+
+    /// Whether the account's unconfirmed blocks are offered without waiting.
+    fn is_spreading(&self, account: &Address) -> bool {
+        self.overdue.contains(account) && self.unconfirmed.get(account).is_none_or(|(_, offers)| *offers > 0)
+    }
+}
+
+/// Offers.
+impl LightWallet {
+    /// What it says first on a link.
+    pub fn hello(&self) -> Hello {
+        Hello { is_light: true, cheats: self.cheats.digest() }
+    }
+
+    /// Makes the first offers to a neighbour that has said hello.
+    pub fn greet(&self, exchange: &mut Exchange, peer: Peer, address: Address, theirs: &Hello) {
+        if theirs.cheats != self.cheats.digest() {
+            exchange.offer(peer, self.cheats.provable().map(Item::Cheat));
+        }
+        if theirs.is_light {
+            let unclaimed = self.held().sends_to(address).filter(|send| self.is_unclaimed(&address, send));
+            exchange.offer(peer, unclaimed.take(MOST_PAYMENTS_OFFERED).map(Item::Payment));
+            exchange.offer(peer, self.leaf_offer(&address));
+        }
+        for account in &self.spreading.overdue {
+            exchange.offer(peer, self.unconfirmed_tips(*account));
+        }
+    }
+
+    /// Answers a neighbour's offer of blocks that a leaf has settled, with an offer of that leaf.
+    pub fn hear_offer(&self, exchange: &mut Exchange, peer: Peer, items: &[Item]) {
+        for item in items {
+            if let Item::Chain(id) = item
+                && self.held().covered_since(id).is_some()
+            {
+                exchange.offer(peer, self.leaf_offer(&id.account));
+            }
+        }
+    }
+
+    /// Makes the offers that are due, and returns all that the exchange has to say.
+    pub fn spread(&mut self, clock: &Clock, router: &Router, exchange: &mut Exchange) -> Vec<(Peer, crate::Message)> {
+        let mut news = std::mem::take(&mut self.spreading.news);
+        news.extended.retain(|account| self.spreading.is_spreading(account));
+        while let Some((account, offers)) = self.spreading.take_due(clock) {
+            self.spreading.overdue.remove(&account);
+            if !self.unconfirmed_tips(account).is_empty() {
+                news.extended.insert(account);
+                self.book_next_offer(clock, account, offers);
+            }
+        }
+        if self.is_cut_off(clock, router) {
+            let waiting = self.spreading.unconfirmed.iter().filter(|(_, (_, offers))| *offers == 0);
+            for account in Vec::from_iter(waiting.map(|(account, _)| *account)) {
+                news.extended.insert(account);
+                self.book_next_offer(clock, account, 0);
+            }
+        }
+
+        for item in news.cheats.into_iter().map(Item::Cheat) {
+            exchange.offer_to_all(item);
+        }
+        for item in news.extended.iter().flat_map(|account| self.unconfirmed_tips(*account)) {
+            exchange.offer_to_all(item);
+        }
+        for (peer, address) in Vec::from_iter(exchange.light_links()) {
+            // A neighbour that reaches the ledger hears of all this from there.
+            if router.heard(peer).or(router.route()).is_some_and(|route| route.destination == Destination::Ledger)
+                && router.is_working()
+            {
+                continue;
+            }
+            let sends = news.payments.range((address, BlockId::FIRST)..).take_while(|(to, _)| *to == address);
+            let sends = sends.map(|(_, send)| *send).filter(|send| self.held().covered_since(send).is_none());
+            exchange.offer(peer, sends.map(Item::Payment));
+            let revised = news.revised.iter().filter(|it| **it == address || self.spreading.overdue.contains(it));
+            exchange.offer(peer, revised.filter_map(|account| self.leaf_offer(account)));
+        }
+        exchange.poll(clock, &Carrier { wallet: self, now: clock.now() }, self.root)
+    }
+
+    /// The wallet keeps offering the blocks that it has signed or witnessed. It offers those that it only carries once.
+    fn book_next_offer(&mut self, clock: &Clock, account: Address, offers: u32) {
+        self.spreading.overdue.insert(account);
+        let is_duty = account == self.me || self.holdings.has_duty_for(&account);
+        let repeats = if is_duty { offers } else { u32::MAX };
+        let pause = backoff(Timer::Unconfirmed, Timer::LongestUnconfirmed, repeats);
+        self.spreading.book(account, clock.now() + pause, offers.saturating_add(1));
+    }
+
+    fn is_cut_off(&mut self, clock: &Clock, router: &Router) -> bool {
+        if router.route().is_some() {
+            self.spreading.unrouted_since = None;
+            return false;
+        }
+        clock.expired(Timer::NoRoute, *self.spreading.unrouted_since.get_or_insert(clock.now()))
+    }
+
+    fn unconfirmed_tips(&self, account: Address) -> Vec<Item> {
+        let tips = self.unsettled_tips(account).into_iter();
+        tips.filter(|tip| !self.asking.is_confirmed(tip)).map(Item::Chain).collect()
+    }
+
+    fn leaf_offer(&self, account: &Address) -> Option<Item> {
+        Some(Item::Leaf(self.held().leaves(account).next()?.leaf.head))
+    }
+
+    fn is_unclaimed(&self, payee: &Address, send: &BlockId) -> bool {
+        self.held().claims(*payee, *send).next().is_none() && !self.held().is_unlisted(payee, send)
+    }
+}
+
+/// Supplies.
+impl LightWallet {
+    /// Takes the evidence that a neighbour was asked for. It was only to be carried unless the item `is_needed`.
+    pub fn hear_supply(
+        &mut self,
+        clock: &Clock,
+        from: Address,
+        item: &Item,
+        is_needed: bool,
+        evidence: Evidence,
+    ) -> Result<Verified, Forged> {
+        let account = item.account();
+        if let Item::Cheat(_) = item {
+            return self.hear_cheat(clock, from, account, evidence);
+        }
+        let (bytes, blocks) = (evidence.bytes(), self.held().blocks_of(account).count());
+        let verified = self.admit(clock, from, evidence)?;
+        if !is_needed && !matches!(item, Item::Payment(_)) {
+            let (now, new_blocks) = (clock.now(), self.held().blocks_of(account).count() - blocks);
+            self.spreading.carried.spend(now, (), kilobytes(bytes));
+            self.spreading.carried_from.spend(now, from, kilobytes(bytes));
+            // Only the account's own key can make new blocks of it, so nobody else can use up its budget.
+            self.spreading.carried_of.spend(now, account, new_blocks as u64);
+        }
+        Ok(verified)
+    }
+
+    fn hear_cheat(
+        &mut self,
+        clock: &Clock,
+        from: Address,
+        account: Address,
+        proof: Evidence,
+    ) -> Result<Verified, Forged> {
+        if self.cheats.contains(&account) || self.heard.left(clock.now(), &from) == 0 {
+            return Ok(Verified::default());
+        }
+        self.heard.spend(clock.now(), from, kilobytes(proof.bytes()));
+        let Some(proof) = proves_cheating(self.held().network(), &account, proof)? else {
+            return Ok(Verified::default());
+        };
+        self.add_cheat(account, proof.to_evidence());
+        // One of the two blocks may beat a payment that is held here.
+        if self.held().key_of(&account).is_some() {
+            self.take(clock, &proof);
+        }
+        Ok(proof)
+    }
+}
+
+impl Host for Carrier<'_> {
+    fn wants(&self, from: &Address, item: &Item, is_needed: bool) -> bool {
+        let (wallet, held, now) = (self.wallet, self.wallet.held(), self.now);
+        let meters = &wallet.spreading;
+        // News of a cheat's blocks can change a verdict here, so it does not wait for room among what is carried.
+        let is_concerned = |account: &Address| wallet.cheats.contains(account) && held.key_of(account).is_some();
+        let may_carry = |account: &Address| {
+            let has_budget = meters.carried.left(now, &()) > 0 || is_concerned(account);
+            *account == wallet.me
+                || has_budget && meters.carried_from.left(now, from) > 0 && meters.carried_of.left(now, account) > 0
+        };
+        match item {
+            Item::Cheat(account) => !wallet.cheats.contains(account),
+            Item::Payment(send) => wallet.payments.get(send).is_none_or(|entry| {
+                let may_have_changed = entry.judgement == Judgement::WAITING || wallet.cheats.accounts().len() > 0;
+                entry.closed_at.is_none() && !entry.judgement.is_final && may_have_changed
+            }),
+            Item::Tail(id, _) => is_needed && !held.holds(id),
+            Item::Chain(id) if is_needed => !held.holds(id),
+            Item::Chain(id) => {
+                let is_held = held.holds(id) || id.seq == 0 && held.key_of(&id.account).is_some();
+                !is_held && held.covered_since(id).is_none() && may_carry(&id.account)
+            }
+            Item::Leaf(head) => {
+                let anchored = held.leaves(&head.account).next().map(|proof| proof.leaf.head.seq);
+                if head.account == wallet.me {
+                    // Her leaf changes with every payment to her, whatever its head.
+                    return anchored <= Some(head.seq);
+                }
+                let is_unsettled = !wallet.unsettled_tips(head.account).is_empty();
+                let has_budget = wallet.holdings.has_duty_for(&head.account) || may_carry(&head.account);
+                is_unsettled && anchored < Some(head.seq) && has_budget
+            }
+        }
+    }
+
+    fn known(&self, item: &Item) -> Option<BlockId> {
+        let held = self.wallet.held();
+        match item {
+            Item::Cheat(_) | Item::Tail(..) => None,
+            Item::Payment(send) => Some(*send).filter(|send| held.holds(send)),
+            Item::Leaf(head) => held.head(&head.account).filter(|ours| ours.seq < head.seq && ours.seq > 0),
+            Item::Chain(id) => held.head(&id.account).filter(|head| held.is_rooted(head)),
+        }
+    }
+
+    fn supply(&self, want: &Want) -> Evidence {
+        match want.item {
+            Item::Cheat(account) => self.wallet.cheats.proof(&account),
+            _ => want.evidence(self.wallet.held(), self.wallet.config.proof_bytes),
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! A light wallet as its owner's [`View`].
+//!
+//! A payment's verdict is always read from its entry, never from the evidence directly, because an entry gets a verdict
+//! only once the wallet is bound to keep the proof of it.
+
+use kestrel_lattice::{Address, Amount, BlockId, Keyring, Network, Verdict};
+use kestrel_proof::Prover;
+use kestrel_wallet::provenance::{Funds, Origin, Search, TRACE_BUDGET};
+use kestrel_wallet::{Balance, CertifiedAnswer, Check, Payment, Trace, View};
+
+use super::provenance::LightChains;
+use super::{Entry, LightWallet};
+
+/// A proof is outdated if the newest state root is more than this many minutes newer. A valley that is cut off gets no
+/// newer root, so its proofs do not age.
+const OUTDATED_MINUTES: u32 = 24 * 60;
+
+/// One light wallet's account.
+pub struct LightView<'a>(pub(super) &'a LightWallet);
+
+impl LightView<'_> {
+    fn payment_of(&self, send: &BlockId, entry: &Entry) -> Option<Payment> {
+        let terms = entry.terms?;
+        Some(Payment {
+            payer: send.account,
+            payee: terms.to,
+            amount: terms.amount,
+            minute: Some(terms.minute),
+            judgement: entry.judgement,
+            claimed_at: entry.claim.map(|claim| claim.seq),
+            payer_cheated: self.0.cheats.contains(&send.account),
+        })
+    }
+
+    fn funds(&self, send: &BlockId, entry: &Entry) -> Funds {
+        let wallet = self.0;
+        if entry.judgement.is_final {
+            Funds::settled(entry.judgement.moved)
+        } else if wallet.held().judge_payment(&wallet.me, send) == entry.judgement {
+            Search::through(LightChains(wallet), TRACE_BUDGET).of(*send)
+        } else {
+            Funds::none(Origin::Untraced)
+        }
+    }
+
+    fn check(&self, send: &BlockId, entry: &Entry, funds: &Funds) -> Check {
+        let (wallet, held) = (self.0, self.0.held());
+        if entry.claim.is_none() && entry.judgement.moved > 0 && !wallet.payments.is_sure(held, send, entry) {
+            return Check::MaybeClaimed;
+        }
+        if entry.judgement.is_final || send.account == wallet.me {
+            return Check::Passed;
+        }
+        let base = held.start_before(send).map_or(0, |base| base.head.seq);
+        if let Some(check) = wallet.checks.of(send, entry.judgement, base) {
+            return check;
+        }
+        // A newer leaf of the payer has some block with this sequence number, and nothing shows that it is this one.
+        let is_overtaken = held.covered_since(send).is_some();
+        let is_old = funds.proof_date.is_some_and(|date| wallet.minute().saturating_sub(date) > OUTDATED_MINUTES);
+        if is_overtaken || is_old { Check::Outdated } else { Check::Unchecked }
+    }
+}
+
+impl View for LightView<'_> {
+    fn network(&self) -> &Network {
+        self.0.held().network()
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.0.is_restored
+    }
+
+    fn certified_answer(&self) -> CertifiedAnswer {
+        match self.0.asking.certified_head() {
+            Some(head) if self.holds(&head) => CertifiedAnswer::Agrees,
+            None if !self.0.asking.has_working_route() => CertifiedAnswer::None,
+            _ => CertifiedAnswer::Pending,
+        }
+    }
+
+    fn head(&self) -> Option<BlockId> {
+        let (wallet, held) = (self.0, self.0.held());
+        let head = held.head(&wallet.me)?;
+        let has_later_block = held.tips(wallet.me).take_while(|tip| tip.seq > head.seq).any(|tip| !held.has_lost(&tip));
+        let is_behind = wallet.asking.certified_head().is_some_and(|theirs| !self.holds(&theirs));
+        if has_later_block || is_behind || wallet.payments.memory.missing.is_some() { None } else { Some(head) }
+    }
+
+    fn holds(&self, id: &BlockId) -> bool {
+        self.0.held().is_rooted(id) || self.0.held().covered_since(id).is_some()
+    }
+
+    fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
+        self.0.held().leads_to(earlier, later)
+    }
+
+    fn balance(&self) -> Balance {
+        let (held, me) = (self.0.held(), &self.0.me);
+        let proved = held.balance_after(&held.head(me).expect("a wallet holds its owner's open"));
+        let settled = held.leaves(me).next().map_or(0, |proof| proof.leaf.balance);
+        Balance { cents: proved.cents, settled, mintable: 0, has_waiting_send: proved.has_waiting_send }
+    }
+
+    fn is_proving_balance(&self) -> bool {
+        self.0.asking.awaits_proof_of_funds()
+    }
+
+    fn is_enrolled(&self, payee: &Address) -> Option<bool> {
+        self.0.payees.may_pay(payee)
+    }
+
+    fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)> {
+        let sent = self.0.payments.sent_from(seq).filter(|(_, entry)| entry.judgement.verdict != Verdict::Lost);
+        sent.filter_map(|(send, entry)| entry.terms.map(|terms| (*send, terms.to, terms.amount))).collect()
+    }
+
+    fn payment(&self, id: &BlockId) -> Option<Payment> {
+        self.payment_of(id, self.0.payments.get(id)?)
+    }
+
+    fn trace(&self, send: &BlockId) -> Trace {
+        let Some(entry) = self.0.payments.get(send) else {
+            return Trace { funds: Funds::none(Origin::Untraced), check: Check::Unchecked };
+        };
+        let funds = self.funds(send, entry);
+        Trace { funds, check: self.check(send, entry, &funds) }
+    }
+
+    fn is_all_clean(&self) -> bool {
+        false
+    }
+
+    fn revision(&self) -> u64 {
+        self.0.revision
+    }
+
+    fn is_forked(&self) -> bool {
+        self.0.cheats.contains(&self.0.me)
+    }
+
+    fn is_disputed(&self) -> bool {
+        self.0.equivocation.is_some()
+    }
+
+    fn listed(&self, number: u32) -> Option<Payment> {
+        let (send, entry) = self.0.payments.by_number(number)?;
+        self.payment_of(send, entry)
+    }
+
+    fn id_of(&self, number: u32) -> BlockId {
+        *self.0.payments.by_number(number).expect("the payment is listed").0
+    }
+
+    fn number_of(&self, id: &BlockId) -> Option<u32> {
+        Some(self.0.payments.get(id)?.number)
+    }
+
+    fn next_number(&self) -> u32 {
+        self.0.payments.next_number()
+    }
+}
