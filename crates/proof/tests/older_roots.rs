@@ -213,18 +213,10 @@ impl World {
             assert_eq!(prover.listed_at(&to, id), leaves.iter().find(|leaf| lists(leaf)).map(|_| number));
         }
 
-        // A later checkpoint that forces a send or picks another winner gives a verdict that this root cannot prove.
-        let agrees = |id| {
-            let (judged, due) = (prover.judge(id), earlier_prover.judge(id));
-            (judged.verdict, judged.moved) == (due.verdict, due.moved)
-        };
-        // And a source that is itself a rejected receive is not known to be final, so its proof has more blocks.
-        let mut sources = self.blocks.iter().filter_map(|(_, block, _)| prover.block(&block.source_id()?));
-        let is_undisturbed =
-            self.blocks.iter().all(|(id, ..)| agrees(id)) && sources.all(|source| source.source_id().is_none());
-        assert!(is_undisturbed || !self.is_honest);
         for (id, block, _) in self.blocks[..self.delivered].iter().rev().step_by(3).take(6) {
             let Body::Send { to, .. } = block.body else { continue };
+            let is_undisturbed = past(&prover, id).iter().all(|id| is_judged_alike(&prover, &earlier_prover, id));
+            assert!(is_undisturbed || !self.is_honest);
             if is_undisturbed {
                 assert_eq!(prove(&prover, id, ANY_SIZE), prove(&earlier_prover, id, ANY_SIZE));
             }
@@ -236,6 +228,34 @@ impl World {
             assert!(!judged.is_final || (judged.verdict, judged.moved) == (truth.verdict, truth.moved));
         }
     }
+}
+
+/// A block, the blocks before it in its account, the sources that those name, and so on, as far as they are held.
+fn past(prover: &impl Prover, id: &BlockId) -> BTreeSet<BlockId> {
+    let (mut found, mut queue) = (BTreeSet::new(), vec![*id]);
+    while let Some(id) = queue.pop() {
+        if let Some(block) = prover.block(&id)
+            && found.insert(id)
+        {
+            queue.extend(block.prev_id().into_iter().chain(block.source_id()));
+        }
+    }
+    found
+}
+
+/// Whether the later checkpoints have changed nothing that a proof of funds reads of this block.
+///
+/// One that forces a send or picks another winner gives a verdict that the older root cannot prove. And a rejected
+/// receive is not known to have been final by that root, so a proof in which a cheat names it as a source has more blocks.
+fn is_judged_alike(prover: &impl Prover, earlier_prover: &impl Prover, id: &BlockId) -> bool {
+    let (judged, due) = (prover.judge(id), earlier_prover.judge(id));
+    if (judged.verdict, judged.moved, prover.rival(id)) != (due.verdict, due.moved, earlier_prover.rival(id)) {
+        return false;
+    }
+    let Some(source) = prover.block(id).and_then(|block| block.source_id()) else { return true };
+    let is_receive = prover.block(&source).is_some_and(|block| block.source_id().is_some());
+    let (judged, due) = (prover.judge(&source), earlier_prover.judge(&source));
+    !(is_receive && due.verdict == Verdict::BadSource && due.is_final && !judged.is_final)
 }
 
 /// An account's leaf at a lattice's last checkpoint, straight from its definition, with nothing hidden.
