@@ -50,7 +50,7 @@ checkpoint that killed it. The lattice keeps the dead ids that each account has 
 - 5,000 seeds of the deterministic simulation: no failure. The first 1,000 have 47 postings that forfeit and 772 forced sends. Only 2 of those were
   forced early for an overdue send downstream, so that path rests mostly on the lattice's own tests.
 - Six bugs are planted for the lien and the policy, and each is caught within 700 seeds. A seventh, which forgets dead ids, was
-  not caught in 1,500, and is left out: only the lattice's own tests cover that.
+  not caught in 1,500. Cheats now have an attack that names a dead id twice, and seed 6 catches it.
 - Promise 7's check lost both its exceptions: forced sends, and money whose rival has not arrived.
 
 ## Two tempting shortcuts that are wrong

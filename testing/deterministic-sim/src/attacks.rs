@@ -21,7 +21,7 @@ struct Cast {
     stall: usize,
 }
 
-const ATTACKS: [fn(&mut World, Cast); 8] = [
+const ATTACKS: [fn(&mut World, Cast); 9] = [
     World::one_cent,
     World::mule,
     World::uncover_invented_source,
@@ -30,6 +30,7 @@ const ATTACKS: [fn(&mut World, Cast); 8] = [
     World::twins,
     World::knot,
     World::crowd,
+    World::claim_dead_id_twice,
 ];
 
 fn send(to: Address, cents: u64, minute: u32) -> Body {
@@ -211,6 +212,17 @@ impl World {
             let source = BlockId { account: alike, ..self.invented_id() };
             let body = if self.random.percent(80) { send(alike, 1, 0) } else { Body::Receive { source } };
             head = self.sign(&head, body);
+        }
+        self.show_sometime(head);
+    }
+
+    /// Two receives name an id that nobody signed, and that is dead once the cheat's grant is anchored. They prove that he
+    /// cheated, whether they arrive before that or after.
+    fn claim_dead_id_twice(&mut self, Cast { cheat, .. }: Cast) {
+        let mut head = self.winning_head(cheat).0;
+        let source = BlockId { seq: 1, hash: Hash(self.random.bytes()), ..head };
+        for _ in 0..2 {
+            head = self.sign(&head, Body::Receive { source });
         }
         self.show_sometime(head);
     }
