@@ -221,7 +221,8 @@ fn a_neighbour_that_asks_for_one_piece_again_and_again_uses_up_only_its_own_budg
         wait(&mut mesh, 1);
     }
     let sent = traffic.borrow().pieces[2];
-    assert!((20 << 20..26 << 20).contains(&sent), "{sent} bytes");
+    // A flow's budget is 25 MB, and must leave room for the largest bundle, of 24 MB.
+    assert!((24 << 20..=25 << 20).contains(&sent), "{sent} bytes");
     mesh.join(2, 1, SLOW);
     mesh.until(agree);
 }

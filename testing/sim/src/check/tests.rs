@@ -224,6 +224,9 @@ fn the_ledger_must_post_each_winner_once_and_in_order() {
             ("not the change", &[("postings", "A.3.a,0,0", "A.3.a,100,0")]),
             ("not the late credit", &[("postings", "-100,100", "-100,0")]),
             ("not the late credit", &[("postings", "A.2.a,-10,0", "A.2.a,-10,10")]),
+            ("not the late credit", &[("postings", "-100,100", "-100,110,-10")]),
+            // The parts add up, but A has no forced send that could take any of it.
+            ("leave A 160 cents, and the lien leaves 200", &[("postings", "-100,100", "-100,60,40")]),
             ("not anchored there", &[("postings", "C.2.f", "C.2.a")]),
             ("never posted", &[("postings", "5,B,3,B.3.a,-10,0\n", "")]),
             ("could still fall", &[("dump", "C.2.a,5,bad", "C.2.a,1,bad")]),
