@@ -1,6 +1,6 @@
 //! What only the agency and its registrars do: mint, pay grants, and enrol.
 
-use kestrel_lattice::{Block, BlockId, Enrolment, PublicKey};
+use kestrel_lattice::{Address, Block, BlockId, Enrolment, PublicKey};
 use kestrel_store::Disk;
 use kestrel_wallet::{Order, Refusal};
 
@@ -27,6 +27,12 @@ impl<D: Disk> Device<D> {
         });
         self.place(last);
         outcome
+    }
+
+    /// An account's enrolment, if this is a full node that holds its `open`.
+    pub fn enrolment_of(&self, address: &Address) -> Option<Enrolment> {
+        let lattice = &self.full()?.lattice;
+        lattice.enrolment(lattice.account(address)?)
     }
 
     /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.

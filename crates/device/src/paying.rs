@@ -114,15 +114,20 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Once no
-    /// work is left, returns her page. The device must have an owner.
-    pub fn page(&mut self, limit: Limit) -> Option<Page<'_>> {
+    /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
+    /// whether no work is left. The device must have an owner.
+    pub fn review_history(&mut self) -> bool {
         let (listing, needs_sync) = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();
-        let owner = &mut self.account.as_mut().expect("only an owner has a page").owner;
+        let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
         owner.review_history(&*self.role.view(), listing, is_durable);
-        if is_complete { Some(Page::new(owner, self.role.view(), limit)) } else { None }
+        is_complete
+    }
+
+    /// The owner's page. Call it straight after [`Device::review_history`] has said that no work is left.
+    pub fn page(&self, limit: Limit) -> Page<'_> {
+        Page::new(self.owner().expect("only an owner has a page"), self.role.view(), limit)
     }
 }
 

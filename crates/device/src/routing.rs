@@ -15,6 +15,11 @@ impl<D: Disk> Device<D> {
         self.cx.router.route()
     }
 
+    /// Whether it is a full node with a certificate that has not expired, and is fit to answer light wallets.
+    pub fn is_certified(&self) -> bool {
+        self.full().is_some_and(|full| full.is_certified())
+    }
+
     pub(crate) fn poll_routes(&mut self) {
         let ability = self.role.ability(&self.cx);
         let cx = &mut self.cx;

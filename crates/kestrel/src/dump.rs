@@ -5,12 +5,13 @@ use std::io::{BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use kestrel_lattice::Keyring;
 use kestrel_lattice::{
     Acct, Address, Block, BlockId, BlockStatus, BlockStore, Body, Lattice, MemoryStore, Network, Ref,
 };
 use kestrel_ledger::{DatabaseError, Settings};
 use kestrel_light::Record;
-use kestrel_proof::{Judgement, PartialLattice, Prover};
+use kestrel_proof::{Evidence, Judgement, PartialLattice, Prover};
 use kestrel_store::{Disk, Folder, Log, RecordLog};
 
 pub fn run(data: &Path, database: Option<&str>, light: bool) -> Result<()> {
@@ -75,10 +76,15 @@ fn print(lattice: &Lattice<impl BlockStore>) -> Result<()> {
 fn print_light(folder: &mut Folder, owner: Address) -> Result<()> {
     let (_, records) = RecordLog::open(folder, format!("light-{owner}.log"))?;
     let Some(Record::Network(keys)) = records.first() else { bail!("the light wallet's log is empty or damaged") };
-    let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1]), Some(owner)), BTreeMap::new());
+    let (mut held, mut entries) = (PartialLattice::new(Network::new(keys[0], keys[1])), BTreeMap::new());
+    let mut evidence = Evidence::default();
     for record in records {
         match record {
-            Record::Evidence(evidence) => _ = held.insert(&evidence),
+            Record::EvidencePart(part) => evidence.append(part),
+            Record::Evidence(last) => {
+                evidence.append(last);
+                held.insert(&std::mem::take(&mut evidence).trusted(held.network()));
+            }
             Record::Entry(send, entry) => _ = entries.insert(send, entry.judgement),
             Record::Handover(carrier) => held.follow(held.network().with_handover(Some(&carrier))),
             _ => {}

@@ -94,7 +94,23 @@ struct Selected {
     is_penalised: bool,
 }
 
+impl Destination {
+    /// Its name over HTTP.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Ledger => "ledger",
+            Self::Certified => "certified",
+            Self::Full => "full",
+        }
+    }
+}
+
 impl Route {
+    /// How many links it has.
+    pub fn links(&self) -> usize {
+        self.path.len() - 1
+    }
+
     fn metric(&self) -> Metric {
         (self.destination, self.path.len())
     }

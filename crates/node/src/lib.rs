@@ -8,7 +8,5 @@ pub mod files;
 mod shell;
 pub mod unused_key;
 
-pub use kestrel_device::{
-    Action, Device, Evidence, Lane, Message, ROOTS_FILE, SettlementReport, SettlementState, Uplink,
-};
+pub use kestrel_device::{Action, Device, Lane, Message, ROOTS_FILE, SettlementReport, SettlementState, Uplink};
 pub use shell::{Error, Handle, Node, Options, Stopped, VERSIONS, fetch_voucher, lane};

@@ -74,6 +74,11 @@ impl<D: Disk> Device<D> {
         &self.full().expect("a light wallet has no lattice").lattice
     }
 
+    /// The same, or None on a light wallet.
+    pub fn lattice_if_full(&self) -> Option<&Lattice<Log<D::File>>> {
+        Some(&self.full()?.lattice)
+    }
+
     /// Lets the caller insert what it has verified. The feed carries any checkpoint that then counts. It must not be a
     /// light wallet.
     pub fn admit<T>(&mut self, insert: impl FnOnce(&mut Lattice<Log<D::File>>) -> T) -> T {

@@ -72,6 +72,10 @@ impl<D: Disk> Full<D> {
         self.serving.certificate = Some(certificate);
     }
 
+    pub fn is_certified(&self) -> bool {
+        self.serving.destination.is_some_and(|destination| destination <= Destination::Certified)
+    }
+
     pub(super) fn review_ability(&mut self, cx: &Context<D>) -> Ability {
         // Once it has built its state tree, moving that on takes too little time to tell the neighbours of.
         let has_tree = self.serving.destination.is_some() || !self.roots.is_busy(&self.lattice);

@@ -65,7 +65,7 @@ pub(super) fn status(status: &Value) -> String {
         }
         Some(settlement) => format!("ledger, {settlement}"),
         None if status["light"].is_object() && status["caught_up"] != true => {
-            "restoring; it signs nothing until a full node has told it of its account".into()
+            "restoring; it signs nothing until a certified node has told it of its account".into()
         }
         None if status["caught_up"] != true && status["may_sign"] == true => "far behind its neighbours".into(),
         None if status["caught_up"] != true => "catching up; it signs nothing until it has".into(),
@@ -73,11 +73,19 @@ pub(super) fn status(status: &Value) -> String {
         None => String::from("ready"),
     };
     let blocks = format!("{} ({} provisional, {} waiting)", status["blocks"], status["provisional"], status["waiting"]);
-    let (kind, progress) = match (status["light"].is_object(), status["light"]["distance"].as_u64()) {
+    let (kind, progress) = match (status["light"].is_object(), status["route"]["to"].as_str()) {
+        (false, _) if status["certified"] == true => {
+            ("certified full node".into(), ("checkpoint", status["checkpoint"].to_string()))
+        }
         (false, _) => ("full node".into(), ("checkpoint", status["checkpoint"].to_string())),
-        (true, distance) => {
-            let reach = distance
-                .map_or("no full node in reach".into(), |links| format!("a full node in reach, at distance {links}"));
+        (true, destination) => {
+            let links = &status["route"]["links"];
+            let reach = match destination {
+                None => "no full node in reach".into(),
+                Some("ledger") => format!("the ledger in reach, at distance {links}"),
+                Some("certified") => format!("a certified node in reach, at distance {links}"),
+                Some(_) => format!("only an uncertified full node in reach, at distance {links}"),
+            };
             let root = status["state_root"].as_u64().map_or("none yet".into(), |number| number.to_string());
             (format!("light wallet, with {reach}"), ("state root", root))
         }

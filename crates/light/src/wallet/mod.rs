@@ -220,6 +220,11 @@ impl LightWallet {
         self.payments.entries()
     }
 
+    /// Those that her own leaf has not taken in yet.
+    pub fn open_entries(&self) -> impl Iterator<Item = (&BlockId, &Entry)> {
+        self.payments.open_entries()
+    }
+
     /// The latest block of each branch for which it has signed a receipt, and that it still keeps as a witness.
     pub fn witnessed(&self) -> impl ExactSizeIterator<Item = &BlockId> {
         self.holdings.duties()

@@ -40,7 +40,7 @@ async fn time(State(timings): State<Timings>, route: MatchedPath, request: Reque
 
 async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<impl IntoResponse, Problem> {
     let gauges = handle.with(|device| {
-        let (lattice, light, counts) = (device.lattice(), device.light_wallet(), Counts::of(device));
+        let (light, counts) = (device.light_wallet(), Counts::of(device));
         let of_node = [
             ("blocks", "Blocks held, checkpoints aside", i64::from(counts.blocks)),
             ("provisional_blocks", "Blocks that are not final", counts.provisional.into()),
@@ -66,11 +66,11 @@ async fn scrape(State((handle, timings)): State<(Handle, Timings)>) -> Result<im
             None => vec![(
                 "checkpoint",
                 "The number of the last checkpoint that counts",
-                lattice.last_checkpoint().0 as i64,
+                device.lattice().last_checkpoint().0 as i64,
             )],
             Some(light) => vec![
-                ("full_node_in_reach", "1 while there is a path to a full node", light.distance().is_some().into()),
-                ("witnessed_payers", "Payers whose blocks it keeps as a witness", light.witnessed() as i64),
+                ("full_node_in_reach", "1 while there is a path to a full node", device.route().is_some().into()),
+                ("witnessed_payers", "Payers whose blocks it keeps as a witness", light.witnessed().len() as i64),
             ],
         };
         let of_ledger = device.settlement().map(|report| {

@@ -22,6 +22,8 @@ use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::reports::Counts;
+
 use crate::Handle;
 
 const LARGEST_BODY: usize = 16 << 10;

@@ -43,6 +43,8 @@ pub struct Payment {
     saved: Option<bool>,
     /// `waiting`, `applied`, or one of the rejections: `lost` and `unfunded`.
     verdict: &'static str,
+    /// The verdict that the owner's page shows.
+    shown: &'static str,
     /// Whether the verdict can no longer flip.
     #[serde(rename = "final")]
     is_final: bool,
@@ -132,5 +134,12 @@ fn order(headers: &HeaderMap, body: &[u8]) -> Result<(Order, Option<BlockId>), P
 fn describe(device: &Device<Folder>, id: &BlockId) -> Payment {
     // A payment of ours is not in the lattice while a damaged log is being repaired.
     let Judgement { verdict, is_final, moved } = device.payment(id).unwrap_or(Judgement::WAITING);
-    Payment { id: id.to_string(), saved: device.is_saved(id), verdict: verdict.name(), is_final, moved }
+    Payment {
+        id: id.to_string(),
+        saved: device.is_saved(id),
+        verdict: verdict.name(),
+        shown: verdict.name(),
+        is_final,
+        moved,
+    }
 }

@@ -58,6 +58,7 @@ impl From<Refusal> for Problem {
             Refusal::MaybePaid(_) => (StatusCode::CONFLICT, "maybe-paid"),
             Refusal::Waiting => (StatusCode::SERVICE_UNAVAILABLE, "waiting"),
             Refusal::UnknownPayee => (StatusCode::UNPROCESSABLE_ENTITY, "unknown-payee"),
+            Refusal::NotClaimable => (StatusCode::UNPROCESSABLE_ENTITY, "not-claimable"),
             Refusal::TooMuch => (StatusCode::UNPROCESSABLE_ENTITY, "bad-amount"),
             Refusal::TooLittle { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "too-little"),
         };

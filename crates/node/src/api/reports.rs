@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use kestrel_lattice::{Address, BlockStore, Verdict};
-use kestrel_proof::Prover;
-use kestrel_store::Folder;
+use kestrel_lattice::{Address, BlockStore, Hash, Lattice, Verdict};
+use kestrel_store::{File, Folder, Log};
+use kestrel_wallet::View;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -19,6 +19,10 @@ pub struct Status {
     address: String,
     /// Set on a light wallet. Its other counts are then of the little that it holds, and its digest means nothing.
     light: Option<Light>,
+    /// Its way to the ledger, or else to the best full node in reach. It is only its neighbours' word.
+    route: Option<Route>,
+    /// Whether light wallets can rely on its answers: the agency has certified it, and it has caught up.
+    certified: bool,
     /// The number of the newest state root that it has seen.
     state_root: Option<u64>,
     /// The number of a state root that the ledger signed, and that its checkpoints do not give.
@@ -84,9 +88,15 @@ struct Protocol {
 }
 
 #[derive(Serialize, ToSchema)]
+struct Route {
+    /// What lies at its end: the `ledger`, a `certified` node that is cut off from that, or another `full` node.
+    to: &'static str,
+    /// How many links it has.
+    links: usize,
+}
+
+#[derive(Serialize, ToSchema)]
 struct Light {
-    /// How many links lie between it and a full node, if there is a path.
-    distance: Option<u8>,
     /// How many payers' blocks it keeps as a witness.
     witnessed: usize,
     /// How many cheats it knows of.
@@ -115,7 +125,7 @@ pub struct Account {
 
 /// How much a device holds. A light wallet judges only its owner's payments, so it counts only those as provisional
 /// or waiting.
-pub(super) struct Counts {
+pub(crate) struct Counts {
     pub blocks: u32,
     pub provisional: u32,
     pub waiting: usize,
@@ -129,12 +139,12 @@ impl Counts {
             let (waiting, cheats) = (lattice.waiting().len(), lattice.cheats().len());
             return Self { blocks: lattice.len(), provisional: lattice.provisional(), waiting, cheats };
         };
-        let open = light.owner().open_entries().map(|(_, entry)| entry.judgement);
+        let open = || light.open_entries().map(|(_, entry)| entry.judgement);
         Self {
             blocks: light.held().blocks() as u32,
-            provisional: open.clone().filter(|it| !it.is_final).count() as u32,
-            waiting: open.filter(|it| it.verdict == Verdict::Waiting).count(),
-            cheats: light.held().cheats().len(),
+            provisional: open().filter(|it| !it.is_final).count() as u32,
+            waiting: open().filter(|it| it.verdict == Verdict::Waiting).count(),
+            cheats: light.cheats().len(),
         }
     }
 }
@@ -143,19 +153,22 @@ impl Counts {
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Cheap to poll", body = Status)))]
 pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Problem> {
     let status = handle.with(|device| {
-        let (lattice, light) = (device.lattice(), device.light_wallet());
+        let (lattice, light) = (device.lattice_if_full(), device.light_wallet());
+        let store = lattice.map(|lattice| lattice.store());
         let counts = Counts::of(device);
         Status {
-            light: light.map(|it| Light { distance: it.distance(), witnessed: it.witnessed(), cheats: counts.cheats }),
+            light: light.map(|it| Light { witnessed: it.witnessed().len(), cheats: counts.cheats }),
+            route: device.route().map(|route| Route { to: route.destination.name(), links: route.links() }),
+            certified: device.is_certified(),
             state_root: device.state_root().map(|root| root.number),
             false_state_root: device.false_state_root(),
             address: device.identity().address().to_string(),
             blocks: counts.blocks,
             provisional: counts.provisional,
             waiting: counts.waiting,
-            digest: lattice.digest().to_string(),
-            checkpoint: lattice.last_checkpoint().0,
-            log_bytes: lattice.store().size(),
+            digest: lattice.map_or(Hash::default(), |it| it.digest()).to_string(),
+            checkpoint: lattice.map_or(0, |it| it.last_checkpoint().0),
+            log_bytes: store.map_or(0, |it| it.size()),
             peers: device.peers().len(),
             protocol: Protocol {
                 oldest: *device.versions().start(),
@@ -167,14 +180,14 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             uncounted_checkpoint: device.uncounted_checkpoint(),
             may_sign: device.may_sign(),
             storage_full: device.is_storage_full(),
-            dropped_bytes: lattice.store().dropped(),
-            repaired_files: lattice.store().repaired(),
-            archived: lattice.store().archived(),
+            dropped_bytes: store.map_or(0, |it| it.dropped()),
+            repaired_files: store.map_or(0, |it| it.repaired()),
+            archived: store.map_or(0, |it| it.archived()),
             equivocation: device.equivocation(),
-            ledger: lattice.network().ledger().address().to_string(),
-            switching_ledger: lattice.is_switching(),
+            ledger: device.network().ledger().address().to_string(),
+            switching_ledger: lattice.is_some_and(|it| it.is_switching()),
             heard_bytes: device.heard().clone(),
-            repeats: lattice.repeats(),
+            repeats: lattice.map_or(0, |it| it.repeats()),
             merge: device.merge_progress().map(|progress| Merge {
                 bytes_held: progress.held,
                 bytes_total: progress.total,
@@ -199,33 +212,38 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
 ))]
 pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) -> Result<Json<Account>, Problem> {
     let address: Address = address.parse()?;
-    let account = handle.with(move |device| {
-        let lattice = device.lattice();
-        if !device.light_wallet().map_or(lattice.store().is_caught_up(), |light| light.is_restored()) {
-            return Err(Problem::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                "this device has not yet caught up with another",
-            ));
-        }
-        if let Some(light) = device.light_wallet() {
-            let ((balance, final_balance), forked) = (light.balances(), light.held().is_cheat(&address));
-            let own = (address == light.owner().address()).then_some(Account {
-                balance,
-                final_balance,
-                forked,
-                cheat: forked,
-            });
-            return own
-                .ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
-        }
-        let account = lattice.enrolled(&address);
-        let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
-        Ok(Account {
-            balance: lattice.balance(account),
-            final_balance: lattice.final_balance(account),
-            forked: lattice.is_forked(account),
-            cheat: lattice.is_cheat(account),
-        })
+    let account = handle.with(move |device| match device.light_wallet() {
+        Some(light) => own_account(&light.view(), address == device.identity().address()),
+        None => any_account(device.lattice(), &address),
     });
     account.await?.map(Json)
+}
+
+fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
+    if !view.is_caught_up() {
+        return Err(not_caught_up());
+    }
+    if !is_owners {
+        return Err(Problem::new(StatusCode::NOT_FOUND, "a light wallet knows only its owner's balance"));
+    }
+    let (balance, forked) = (view.balance(), view.is_forked());
+    Ok(Account { balance: balance.cents, final_balance: balance.settled, forked, cheat: forked })
+}
+
+fn any_account(lattice: &Lattice<Log<impl File>>, address: &Address) -> Result<Account, Problem> {
+    if !lattice.store().is_caught_up() {
+        return Err(not_caught_up());
+    }
+    let account = lattice.enrolled(address);
+    let account = account.ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "no such account is known here"))?;
+    Ok(Account {
+        balance: lattice.balance(account),
+        final_balance: lattice.final_balance(account),
+        forked: lattice.is_forked(account),
+        cheat: lattice.is_cheat(account),
+    })
+}
+
+fn not_caught_up() -> Problem {
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this device has not yet caught up with another")
 }

@@ -113,18 +113,16 @@ impl Node {
             return Err(Error::NotEnrolled);
         }
         let certificate = checked_certificate(config)?;
+        let open = if config.light { Device::open_light } else { Device::open };
         let mut device = Folder::create(&config.data)
-            .and_then(|folder| Device::open(folder, &network, identity.clone(), rand::random()))
-            .and_then(|mut device| {
-                config.light.then(|| device.become_light(rand::random())).transpose().map(|_| device)
-            })
+            .and_then(|folder| open(folder, &network, identity.clone(), rand::random()))
             .map_err(|error| Error::Store(config.data.clone(), error))?;
         device.set_config(config.sizes);
         if let Some(certificate) = certificate {
             device.certify(certificate);
         }
         let token = files::write_token(&config.data, &identity.key)?;
-        tracing::info!(address = %identity.address(), blocks = device.lattice().len(), "started");
+        tracing::info!(address = %identity.address(), blocks = api::Counts::of(&device).blocks, "started");
 
         let listener =
             runtime.block_on(TcpListener::bind(config.api)).map_err(|error| Error::Api(config.api, error))?;

@@ -53,8 +53,7 @@ impl Returning {
 impl LookUps {
     pub async fn run(mut self, handle: Handle) {
         while let Some(key) = self.asked.recv().await {
-            let voucher =
-                handle.with(move |device| device.lattice().enrolment(device.lattice().account(&key.address())?));
+            let voucher = handle.with(move |device| device.enrolment_of(&key.address()));
             if let Ok(Some(_)) = voucher.await {
                 let mut found = self.found.lock().unwrap_or_else(PoisonError::into_inner);
                 found.push_front(key);

@@ -49,8 +49,8 @@ impl Plan {
 
     fn sort(&mut self, device: &mut Device<Folder>, grant: &Grant, even_if_doubtful: bool) -> Result<(), Refusal> {
         let mut order = Order { request: grant.request, to: grant.to, amount: grant.amount, minute: minute() };
-        let wallet = device.wallet().ok_or(Refusal::NotReady)?;
-        let paid_under = |prefix: &[u8]| wallet.paid_under(prefix);
+        let owner = device.owner().ok_or(Refusal::NotReady)?;
+        let paid_under = |prefix: &[u8]| owner.paid_under(prefix);
         let mut from_cap = None;
         if let Some(compensation @ Compensation { cheat, cap }) = grant.compensation {
             let paid = compensation.paid_to(&grant.to, paid_under);

@@ -58,7 +58,7 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
         let wanted = |(number, entry): &(u32, &Entry)| {
             stage.is_none_or(|stage| stage == entry.state.stage() as usize)
                 && direction.is_none_or(|direction| direction == entry.direction as usize)
-                && with.is_none_or(|with| with == view.source.other(*number))
+                && with.is_none_or(|with| with == view.page.other_party(*number))
         };
         let wanted = view.history().before(end).filter(wanted).take(limit + 1);
         let mut payments: Vec<Payment> = wanted.map(|(number, _)| view.payment(number)).collect();
@@ -78,8 +78,23 @@ pub async fn list(State(wallet): State<Arc<Wallet>>, Query(filter): Query<Filter
 ))]
 pub async fn one(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
     let id: BlockId = id.parse()?;
-    let payment = wallet.look(move |view| view.source.number_of(&id).map(|number| view.payment(number)));
+    let payment = wallet.look(move |view| view.page.number_of(&id).map(|number| view.payment(number)));
     payment.await?.map(Json).ok_or_else(|| Problem::new(StatusCode::NOT_FOUND, "this wallet has no such payment"))
+}
+
+/// Claim a payment that the wallet has left unclaimed until it is final
+///
+/// Its money then counts against the owner's limit, and if it flips, so do the payments that she makes with it.
+#[utoipa::path(post, path = "/v1/history/{id}/claim", operation_id = "claim", responses(
+    (status = 200, description = "It is claimed", body = Payment),
+    (status = 422, description = "It is not hers, is claimed already, brings no money, or may be an old payment"),
+    (status = 503, description = "The wallet may not sign yet"),
+    (status = 507, description = "The disk is full"),
+))]
+pub async fn claim(State(wallet): State<Arc<Wallet>>, Path(id): Path<String>) -> Result<Json<Payment>, Problem> {
+    let send: BlockId = id.parse()?;
+    wallet.handle.with(move |device| device.claim_anyway(send)).await??;
+    one(State(wallet), Path(id)).await
 }
 
 /// The owner's last payment to each of her latest payees
@@ -88,7 +103,7 @@ pub async fn payees(State(wallet): State<Arc<Wallet>>) -> Result<Json<Vec<Paymen
     let payees = wallet.look(|view| {
         let mut seen = BTreeSet::new();
         let made = view.history().before(History::END).filter(|(_, entry)| entry.direction == Direction::Out);
-        let to_each = made.filter(|(number, _)| seen.insert(view.source.other(*number)));
+        let to_each = made.filter(|(number, _)| seen.insert(view.page.other_party(*number)));
         to_each.take(PAYEES).map(|(number, _)| view.payment(number)).collect()
     });
     payees.await.map(Json)

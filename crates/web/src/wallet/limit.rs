@@ -9,6 +9,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use kestrel_node::api::Problem;
 use kestrel_node::files;
+use kestrel_wallet::page::Limit;
 use serde::Deserialize;
 use tokio::sync::{Mutex, watch};
 use utoipa::ToSchema;
@@ -18,13 +19,6 @@ use super::view::Summary;
 
 /// In cents, until the owner sets her own.
 const FIRST_LIMIT: u64 = 10_000;
-
-#[derive(Clone, Copy)]
-pub struct Limit {
-    pub cents: u64,
-    /// Her final losses when she last set it. Those no longer count against it, or one bad day would use it up for good.
-    pub written_off: u64,
-}
 
 /// The limit, and the file that keeps its two numbers.
 pub struct LimitFile {

@@ -5,7 +5,6 @@ mod history;
 mod limit;
 mod request;
 pub mod scan;
-mod source;
 mod view;
 
 use std::path::Path;
@@ -16,10 +15,9 @@ use axum::extract::{DefaultBodyLimit, State};
 use kestrel_lattice::Address;
 use kestrel_node::Handle;
 use kestrel_node::api::{Problem, Site};
-use limit::{Limit, LimitFile};
+use limit::LimitFile;
 pub use request::Request;
-use source::Kept;
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use view::{Summary, View};
@@ -29,9 +27,8 @@ const MOST_STREAMS: usize = 64;
 /// The page and its calls, for the node of `owner` that runs in the folder `data`.
 pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
     let wallet = Wallet {
-        handle,
         owner,
-        kept: Arc::default(),
+        handle,
         limit: LimitFile::read(data.join(format!("limit-{owner}"))),
         streams: Arc::new(Semaphore::new(MOST_STREAMS)),
         scanner: Semaphore::new(1),
@@ -45,15 +42,15 @@ pub fn site(handle: Handle, data: &Path, owner: Address) -> Site {
         .routes(routes!(limit::set))
         .routes(routes!(history::list))
         .routes(routes!(history::one))
+        .routes(routes!(history::claim))
         .routes(routes!(history::payees))
         .routes(routes!(events::stream));
     crate::page("wallet").merge(Site { calls: calls.with_state(Arc::new(wallet)), ..Site::default() })
 }
 
 struct Wallet {
-    handle: Handle,
     owner: Address,
-    kept: Arc<Mutex<Kept>>,
+    handle: Handle,
     limit: LimitFile,
     streams: Arc<Semaphore>,
     scanner: Semaphore,
@@ -66,16 +63,16 @@ impl Wallet {
         T: Send + 'static,
         F: FnOnce(View<'_>) -> T + Send + 'static,
     {
-        let (mut kept, mut read, owner) = (self.kept.clone().lock_owned().await, read, self.owner);
+        let mut read = read;
         loop {
             let limit = self.limit.get();
-            let turn = self.handle.with(move |device| match kept.catch_up(device, &owner) {
-                true => Ok(read(View::new(device, kept.source(device), limit))),
-                false => Err((kept, read)),
+            let turn = self.handle.with(move |device| match View::of(device, limit) {
+                Some(view) => Ok(read(view)),
+                None => Err(read),
             });
             match turn.await? {
                 Ok(seen) => return Ok(seen),
-                Err(unfinished) => (kept, read) = unfinished,
+                Err(unfinished) => read = unfinished,
             }
         }
     }

@@ -1,19 +1,19 @@
 //! The wallet and its payments, in the shapes that clients get.
 
+use kestrel_light::Destination;
 use kestrel_node::Device;
 use kestrel_store::Folder;
-use kestrel_wallet::history::{Advice, AdviceContext, Check, Direction, Entry, History};
+use kestrel_wallet::history::{Advice, History};
+use kestrel_wallet::page::{Limit, Page, Row};
 use kestrel_wallet::provenance::Origin;
+use kestrel_wallet::{Check, Readiness};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Limit;
-use super::source::Source;
-
-/// A device, and its owner's history as of the same moment.
+/// An owner's page, and her device as of the same moment.
 pub struct View<'a> {
     device: &'a Device<Folder>,
-    pub source: Box<dyn Source + 'a>,
+    pub page: Page<'a>,
     limit: Limit,
 }
 
@@ -52,6 +52,8 @@ pub struct Summary {
 pub struct Light {
     /// Whether there is a path to a full node, through other light wallets or not.
     full_node_in_reach: bool,
+    /// Whether that node is the ledger or a certified node, whose answers count as checks.
+    certified_node_in_reach: bool,
 }
 
 /// In cents.
@@ -108,109 +110,102 @@ pub struct Payment {
     /// through a known cheat; or `untraced`. The payments of one answer share a bound on that search, so if a list says
     /// `untraced`, ask for the one payment.
     origin: Option<&'static str>,
-    /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a full
-    /// node has checked all that it rests on. `pending`: an answer may come within seconds. `unchecked`: none has.
-    /// `outdated`: none has, and its proof is over a day older than the newest state root. `maybe-claimed`: the owner
-    /// cannot tell it from an old payment that she has claimed already.
+    /// On a light wallet, for a payment to the owner, whether it may replay an old state. `passed`: it is final, or a
+    /// certified node has checked all that it rests on. `pending`: an answer may come within seconds. `failed`: a certified
+    /// node does not confirm it. `unchecked`: none has answered. `outdated`: none has, and its proof is over a day older
+    /// than the newest state root. `maybe-claimed`: the owner cannot tell it from an old payment that she has claimed.
     check: Option<&'static str>,
-    /// The date of the oldest proof that it rests on and no full node has checked, in seconds since 1970, if it has one.
+    /// Unless its check has passed, the date of the oldest proof that it rests on, in seconds since 1970, if it has one.
     proof_time: Option<u64>,
     /// For a payment to the owner, whether to hand over the goods: `accept`, `wait`, `risky` or `refuse`.
     advice: Option<&'static str>,
 }
 
 impl<'a> View<'a> {
-    pub fn new(device: &'a Device<Folder>, source: Box<dyn Source + 'a>, limit: Limit) -> Self {
-        Self { device, source, limit }
+    /// None while the history is not up to date. Each call does a slice of that work.
+    pub fn of(device: &'a mut Device<Folder>, limit: Limit) -> Option<Self> {
+        if device.review_history() { Some(Self { page: device.page(limit), device, limit }) } else { None }
     }
 
     pub fn history(&self) -> &History {
-        self.source.history()
+        self.page.history()
     }
 
     pub fn summary(&self) -> Summary {
-        let (account, money, context) = (self.source.account(), self.history().money(), self.context());
+        let (device, account) = (self.device, self.page.summary());
+        let destination = device.route().map(|route| route.destination);
+        let light = Light {
+            full_node_in_reach: destination.is_some(),
+            certified_node_in_reach: destination.is_some_and(|it| it <= Destination::Certified),
+        };
         Summary {
-            address: self.device.identity().address().to_string(),
-            agency: self.device.lattice().network().agency().address().to_string(),
-            light: self.device.light_wallet().map(|it| Light { full_node_in_reach: it.distance().is_some() }),
-            money: context.caught_up.then_some(Money {
+            address: device.identity().address().to_string(),
+            agency: device.network().agency().address().to_string(),
+            light: if device.light_wallet().is_some() { Some(light) } else { None },
+            money: account.money.map(|money| Money {
                 balance: money.balance,
                 safe: money.balance - money.provisional,
                 provisional: money.provisional,
                 unclaimed: money.unclaimed,
-                lost: money.lost - self.written_off(),
-                at_risk: context.at_risk,
+                lost: money.lost,
+                at_risk: money.at_risk,
             }),
             limit: self.limit.cents,
             payments: account.next_number,
-            may_sign: self.device.may_sign(),
+            may_sign: account.readiness == Readiness::Ready,
             waiting: account.has_waiting_send,
             forked: account.is_forked,
-            peers: self.device.peers().len(),
-            older_peers: self.device.incompatible_peers().older,
-            newer_peers: self.device.incompatible_peers().newer,
-            storage_full: self.device.is_storage_full(),
-            equivocation: context.equivocation,
+            peers: device.peers().len(),
+            older_peers: device.incompatible_peers().older,
+            newer_peers: device.incompatible_peers().newer,
+            storage_full: device.is_storage_full(),
+            equivocation: account.is_disputed,
         }
     }
 
     pub fn payment(&self, number: u32) -> Payment {
-        let Entry { turn, direction, cents, state, .. } = self.history().entries()[&number];
-        let details = self.source.details(number);
-        let traced = (direction == Direction::In).then(|| self.source.trace(number));
-        let (funds, check) = traced.unzip();
+        let Row { id, number, turn, direction, with, cents, minute, state, advice } = self.page.row(number);
+        let (trace, advice) = advice.unzip();
+        let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
+        let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
         let seconds = |minute| u64::from(minute) * 60;
         Payment {
-            id: details.id.to_string(),
+            id: id.to_string(),
             number,
             turn,
             direction: DIRECTIONS[direction as usize],
-            with: self.source.other(number).to_string(),
+            with: with.to_string(),
             amount: cents,
             moved: state.moved,
-            time: details.minute.map(seconds),
+            time: minute.map(seconds),
             stage: STAGES[state.stage() as usize],
             verdict: state.status.verdict.name(),
             can_flip: !state.status.is_final,
             saved: state.saved,
-            claimed: state.claimed || state.moved > 0 && details.is_claimed,
-            payer_forked: details.payer_cheated,
-            covered: funds.map(|funds| funds.settled),
-            origin: funds.map(|funds| match funds.origin {
+            claimed: state.claimed,
+            payer_forked: state.payer_cheated,
+            covered: trace.map(|trace| trace.funds.settled),
+            origin: trace.map(|trace| match trace.funds.origin {
                 Origin::Clean => "clean",
                 Origin::Untraced => "untraced",
                 Origin::Cheat => "cheat",
             }),
-            check: check.filter(|_| self.device.light_wallet().is_some()).map(|check| match check {
+            check: light_trace.map(|trace| match trace.check {
                 Check::Passed => "passed",
                 Check::Pending => "pending",
+                Check::Failed => "failed",
                 Check::Unchecked => "unchecked",
                 Check::Outdated => "outdated",
                 Check::MaybeClaimed => "maybe-claimed",
             }),
             // A proof that starts at an `open` may have no date.
-            proof_time: funds.and_then(|funds| funds.unchecked).filter(|it| (1..u32::MAX).contains(it)).map(seconds),
-            advice: traced.map(|(funds, check)| match self.context().advise(&state, funds.origin, check) {
+            proof_time: unchecked.and_then(|trace| trace.funds.proof_date).filter(|minute| *minute > 0).map(seconds),
+            advice: advice.map(|advice| match advice {
                 Advice::Accept => "accept",
                 Advice::Wait => "wait",
                 Advice::Risky => "risky",
                 Advice::Refuse => "refuse",
             }),
-        }
-    }
-
-    fn written_off(&self) -> u64 {
-        self.limit.written_off.min(self.history().money().lost_for_good)
-    }
-
-    fn context(&self) -> AdviceContext {
-        let account = self.source.account();
-        AdviceContext {
-            caught_up: account.caught_up,
-            equivocation: account.is_disputed,
-            at_risk: self.history().money().at_risk - self.written_off(),
-            limit: self.limit.cents,
         }
     }
 }
