@@ -6,7 +6,7 @@
 //! | Module | Is |
 //! |---|---|
 //! | `paying`, `recall`, `witness` | what the owner does and says, whatever the role |
-//! | `links`, `routing`, `versions` | the neighbours, and what every device does for light wallets |
+//! | `links`, `routing`, `circuits`, `versions` | the neighbours, and what every device does for light wallets |
 //! | `role` | all that those need of a role |
 //! | `full`, `light` | the two roles |
 //!
@@ -14,6 +14,7 @@
 //! has no socket, clock, thread or mapped file: heavy work goes out as jobs, and [`Device::wake_at`] says when it next
 //! wants a flush. `docs/protocol.md` describes what it says to its peers.
 
+mod circuits;
 mod full;
 mod issuing;
 mod ledger_key;
@@ -65,6 +66,7 @@ pub struct Device<D: Disk> {
     /// The ledger has none.
     account: Option<Account<D::File>>,
     role: AnyRole<D>,
+    circuits: circuits::Circuits,
     /// How often each key has linked up lately.
     link_ups: Meter,
     refused: versions::Refused,
@@ -113,16 +115,16 @@ impl<D: Disk> Device<D> {
     /// Recovers a full node, or the ledger, from its disk. `seed` is secret, and fresh at each start.
     pub fn open(mut disk: D, network: &Network, identity: Identity, seed: [u8; 32]) -> Result<Self, Error> {
         let full = full::Full::open(&mut disk, network, &identity, seed)?;
-        Self::with_role(disk, identity, AnyRole::Full(Box::new(full)))
+        Self::with_role(disk, identity, AnyRole::Full(Box::new(full)), &seed)
     }
 
     /// The same for a light wallet. The identity must be enrolled.
     pub fn open_light(mut disk: D, network: &Network, identity: Identity, seed: [u8; 32]) -> Result<Self, Error> {
         let light = light::Light::open(&mut disk, network, &identity, seed)?;
-        Self::with_role(disk, identity, AnyRole::Light(Box::new(light)))
+        Self::with_role(disk, identity, AnyRole::Light(Box::new(light)), &seed)
     }
 
-    fn with_role(disk: D, identity: Identity, role: AnyRole<D>) -> Result<Self, Error> {
+    fn with_role(disk: D, identity: Identity, role: AnyRole<D>, seed: &[u8; 32]) -> Result<Self, Error> {
         let cx = Context {
             router: Router::new(identity.address()),
             identity,
@@ -141,6 +143,7 @@ impl<D: Disk> Device<D> {
             account: None,
             alarm: ledger_key::Alarm::new(role.ledger_keys()),
             role,
+            circuits: circuits::Circuits::new(seed),
             link_ups: links::meter(),
             refused: BTreeMap::new(),
             sleep: sleep::Sleep::new(),
@@ -207,11 +210,14 @@ impl<D: Disk> Device<D> {
         (neighbour.heard_at, self.sleep.has_news) = (Some(now), true);
         let key = neighbour.key;
         let message = Message::decode(bytes);
-        *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
+        if !circuits::is_circuit(peer) {
+            *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
+        }
         tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
         let handled = match message {
             None => Err(Offence::Garbled),
             Some(Message::Optional { .. }) => Ok(()),
+            Some(message) if circuits::is_circuit(peer) && !message.is_between_full_nodes() => Ok(()),
             Some(Message::Owner(message)) => self.receive_for_owner(peer, message),
             Some(Message::Light(message)) => self.receive_for_light_wallets(peer, message, bytes.len()),
             Some(message) => self.role.receive(&mut self.cx, peer, message),
@@ -232,6 +238,7 @@ impl<D: Disk> Device<D> {
         self.wake(now);
         self.watch_ledger_key()?;
         self.poll_routes();
+        self.poll_circuits();
         self.sync_signed();
         self.role.catch_up(&mut self.cx);
         self.poll_owner();
@@ -242,6 +249,7 @@ impl<D: Disk> Device<D> {
         }
         self.role.poll(&mut self.cx)?;
         self.keep_promises();
+        self.send_on_circuits();
         self.cx.failure.take().map_or(Ok(()), Err)?;
         self.fall_asleep();
         Ok(std::mem::take(&mut self.cx.actions))

@@ -81,8 +81,14 @@ impl<D: Disk> Carrier<D> {
         cx: &mut Context<D>,
         work: impl FnOnce(&mut Sessions<D::Pieces>, &mut session::Context<MemoryStore>),
     ) {
-        let health =
-            Health { caught_up: false, vouches: false, has_room: !cx.storage_full, is_fed: false, is_behind: false };
+        let health = Health {
+            caught_up: false,
+            vouches: false,
+            has_room: !cx.storage_full,
+            is_fed: false,
+            is_settling: false,
+            is_behind: false,
+        };
         let (lattice, budgets, mut out) = (&mut self.lattice, &mut Budgets::default(), Vec::new());
         let (clock, config) = (&cx.clock, &cx.config);
         work(&mut self.sessions, &mut session::Context { clock, config, lattice, budgets, health, out: &mut out });

@@ -8,6 +8,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::Witnessing;
 
+use crate::circuits::is_circuit;
 use crate::{Action, Context, Device, recall};
 
 /// A key may link up this many times at once, and then once in each [`Timer::LinkUpRefill`].
@@ -57,11 +58,14 @@ impl<D: Disk> Device<D> {
         self.cx
             .neighbours
             .insert(peer, Neighbour { key, address, is_light: false, heard_at: None, recall, witnessing });
-        self.cx.router.link_up(peer, address);
-        self.cx.relay.link_up(peer, address);
         self.tell_ledger_key(peer);
         self.role.link_up(&mut self.cx, peer);
-        self.begin_recall(peer);
+        if !is_circuit(peer) {
+            self.cx.router.link_up(peer, address);
+            self.cx.relay.link_up(peer, address);
+            self.circuits.switch.link_up(peer, address);
+            self.begin_recall(peer);
+        }
     }
 
     /// A link has gone down.
@@ -71,6 +75,8 @@ impl<D: Disk> Device<D> {
         self.cx.router.link_down(peer);
         self.cx.relay.link_down(peer);
         self.cx.exchange.link_down(peer);
+        self.circuits.switch.link_down(peer);
+        self.circuits.close_link(peer);
         self.cx.promises.retain(|promise| !matches!(promise, Action::Send(to, _) if *to == peer));
         self.role.link_down(&mut self.cx, peer);
         if let Some(account) = &mut self.account {
@@ -78,9 +84,10 @@ impl<D: Disk> Device<D> {
         }
     }
 
-    /// The keys at the other ends of its links.
+    /// The keys at the other ends of its links, circuits aside.
     pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
-        self.cx.neighbours.values().map(|neighbour| &neighbour.key)
+        let links = self.cx.neighbours.iter().filter(|(peer, _)| !is_circuit(**peer));
+        Vec::from_iter(links.map(|(_, neighbour)| &neighbour.key)).into_iter()
     }
 
     /// Ends all the links of a key that has offended, and takes no more for half a minute or longer.

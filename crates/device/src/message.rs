@@ -91,6 +91,7 @@ impl Message {
             Self::Light(kestrel_light::Message::Root(_)) => "feed",
             Self::Light(kestrel_light::Message::Route(_)) => "routes",
             Self::Light(kestrel_light::Message::Query { .. } | kestrel_light::Message::Report(..)) => "queries",
+            Self::Light(kestrel_light::Message::Circuit(..)) => "circuits",
             Self::Light(_) => "light",
             Self::Owner(_) => "wallet",
         }
@@ -99,6 +100,11 @@ impl Message {
     /// Whether it brings blocks under their owners' signatures, which the sender's budget may have to pay for.
     pub(crate) fn has_runs(&self) -> bool {
         matches!(self, Self::Gossip(gossip::Message::Runs(_)) | Self::Session(session::Message::Forks(_)))
+    }
+
+    /// Whether it may cross a circuit. The rest is for neighbours only.
+    pub(crate) fn is_between_full_nodes(&self) -> bool {
+        matches!(self, Self::Gossip(_) | Self::Session(_) | Self::Light(kestrel_light::Message::Root(_)))
     }
 
     /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.
@@ -134,6 +140,7 @@ impl Message {
 }
 
 fn lane_for_light_wallets(message: &kestrel_light::Message) -> Lane {
+    use kestrel_light::circuit::{Cell, Data, Stream};
     use kestrel_light::{Item, Message};
     match message {
         Message::Hello(_) | Message::Route(_) | Message::Want(_) => Lane::Urgent,
@@ -141,6 +148,9 @@ fn lane_for_light_wallets(message: &kestrel_light::Message) -> Lane {
         Message::Root(_) | Message::Query { .. } | Message::Report(..) | Message::Offer(_) => Lane::News,
         Message::Supply(Item::Cheat(_) | Item::Payment(_), _) => Lane::News,
         Message::Supply(..) => Lane::Bulk,
+        Message::Circuit(_, Cell::Credit(..)) => Lane::Urgent,
+        Message::Circuit(_, Cell::Data(Data { stream: Stream::Bulk, .. })) => Lane::Bulk,
+        Message::Circuit(..) => Lane::News,
     }
 }
 

@@ -52,6 +52,11 @@ impl<D: Disk> Device<D> {
                     light.wallet.hear_offer(&mut self.cx.exchange, peer, &items);
                 }
             }
+            Message::Circuit(id, cell) => {
+                let can_end = self.full().is_some_and(|full| full.is_serving());
+                self.circuits.switch.hear(&self.cx.clock, &self.cx.router, peer, id, cell, can_end);
+                self.take_circuit_events();
+            }
             Message::Want(want) => self.cx.exchange.hear_want(peer, want),
             Message::Supply(item, evidence) => return self.hear_supply(peer, &item, evidence),
         }

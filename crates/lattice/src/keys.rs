@@ -45,6 +45,8 @@ pub enum Domain {
     Query,
     /// A full node's answer.
     Confirmation,
+    /// A message between two full nodes, through light wallets.
+    Circuit,
 }
 
 impl Domain {
@@ -66,6 +68,7 @@ impl Domain {
             Self::NodeCertificate => b"kestrel node certificate\0",
             Self::Query => b"kestrel query\0",
             Self::Confirmation => b"kestrel confirmation\0",
+            Self::Circuit => b"kestrel circuit\0",
         };
         [tag, &subject.0].concat()
     }

@@ -6,10 +6,12 @@
 //! | [`Relay`] | every device | passes queries along that way, and reports back |
 //! | [`Server`] | full nodes | answers a query with a signed confirmation, and with proofs |
 //! | [`Exchange`] | both ends of a light wallet's link | offers and fetches blocks, proofs of funds and cheats' proofs |
+//! | [`circuit`] | every device | joins full nodes through light wallets |
 //! | [`LightWallet`] | light wallets | holds evidence, asks about it, and is its owner's [`kestrel_wallet::View`] |
 //!
 //! Nothing here touches a socket, a file, a clock or a thread. What must be durable comes out as [`Record`]s.
 
+pub mod circuit;
 mod exchange;
 mod item;
 mod message;

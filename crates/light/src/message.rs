@@ -5,12 +5,13 @@ use kestrel_lattice::{Address, Hash};
 use kestrel_proof::{Evidence, StateRoot};
 use serde::{Deserialize, Serialize};
 
+use crate::circuit::{Cell, CircuitId};
 use crate::{Item, Query, Report, Route, Want};
 
 /// The most items in an offer.
 pub(crate) const MOST_OFFERED: usize = 256;
 
-/// One message. Roots, routes, queries and reports cross any link. The rest need a light wallet at one end.
+/// One message. Roots, routes, queries, reports and circuits cross any link. The rest need a light wallet at one end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// A light wallet's first message, and a full node's answer to it.
@@ -36,6 +37,8 @@ pub enum Message {
     Want(Want),
     /// Here it is. The evidence is empty if the sender cannot show it after all.
     Supply(Item, Evidence),
+    /// About a circuit between two full nodes.
+    Circuit(CircuitId, Cell),
 }
 
 /// Who the sender is.

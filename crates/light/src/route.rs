@@ -115,7 +115,8 @@ impl Route {
         (self.destination, self.path.len())
     }
 
-    fn passes(&self, address: &Address) -> bool {
+    /// Whether the device with this address is on it.
+    pub fn passes(&self, address: &Address) -> bool {
         self.path.contains(&short(address))
     }
 }

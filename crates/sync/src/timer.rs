@@ -113,6 +113,14 @@ timers! {
     RouteHoldDown = 500,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.
     RouteAnnounce = 30,
+    /// The far end of a circuit has this long to prove its key.
+    CircuitHandshake = 30_000,
+    /// A circuit is closed after this long with no message. Its ends reconcile more often than that.
+    IdleCircuit = 900_000,
+    /// A wallet between two full nodes' routes joins them after this long. Each refusal makes that eight times as long,
+    Splice = 200,
+    /// up to this.
+    LongestSplice = 1_800_000,
     /// A full node stops answering queries that it can pass on, once its blocks have waited this long for a checkpoint.
     SettlementStall = 20_000,
     /// A full node has this long to say whether a payee is enrolled.
@@ -184,6 +192,12 @@ timers! {
     DivergedDigests = 45_000,
     /// On an uplink, so does a block that is not final after this long.
     OverdueBlock = 20_000,
+    /// On a link that light wallets relay, news calls for a session once no more has come for this long,
+    StillBatch = 700,
+    /// but on average at most this often,
+    EarlyBatchRefill = 30_000,
+    /// and otherwise once it is this old.
+    LongestBatch = 45_000,
     /// A session starts this often in any case. A cheat can make digests collide, but not a reconciliation's keyed ones.
     PeriodicSession = 600_000,
     /// The least time between sessions with one peer, and as much again for each 80,000 accounts. Each failure doubles it,

@@ -33,6 +33,7 @@ use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, R
 
 use self::roots::{FullNeighbour, Roots};
 use self::settlement::SettlementState;
+use crate::circuits::is_circuit;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
@@ -63,6 +64,8 @@ pub(crate) struct Full<D: Disk> {
     must_sync: bool,
     /// The lattice's revisions when the owner's page was last durable.
     shown_revisions: u64,
+    /// Its last checkpoint, and when that began to count if it was in this run.
+    counted: (u64, Option<Duration>),
     /// The uncounted checkpoint that was last logged.
     uncounted: Option<u64>,
 }
@@ -159,6 +162,7 @@ impl<D: Disk> Full<D> {
             durable_len: 0,
             must_sync: false,
             shown_revisions: 0,
+            counted: (lattice.last_checkpoint().0, None),
             uncounted: None,
             lattice,
         })
@@ -278,6 +282,9 @@ impl<D: Disk> Role<D> for Full<D> {
     fn link_up(&mut self, cx: &mut Context<D>, peer: Peer) {
         let address = cx.address_of(peer);
         self.gossip.link_up(&cx.clock, peer, address, kestrel_sync::Role::of(self.lattice.network(), &address));
+        if is_circuit(peer) {
+            return self.sessions.relayed_link_up(&cx.clock, &self.lattice, peer, address);
+        }
         self.feed.link_up(peer);
         self.sessions.link_up(&cx.clock, &self.lattice, peer, address);
     }

@@ -72,6 +72,11 @@ impl<D: Disk> Full<D> {
         self.serving.certificate = Some(certificate);
     }
 
+    /// Whether it has caught up and has room.
+    pub fn is_serving(&self) -> bool {
+        self.serving.destination.is_some()
+    }
+
     pub fn is_certified(&self) -> bool {
         self.serving.destination.is_some_and(|destination| destination <= Destination::Certified)
     }

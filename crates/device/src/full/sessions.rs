@@ -2,11 +2,13 @@
 
 use kestrel_lattice::Lattice;
 use kestrel_store::{Disk, File, Log};
+use kestrel_sync::Timer;
 use kestrel_sync::bundle::Admission;
 use kestrel_sync::session::{self, Finished, Health, Job, Output, Sessions};
 use kestrel_sync::transfer::Progress;
 
 use super::Full;
+use crate::circuits::is_circuit;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device};
 
@@ -57,13 +59,19 @@ impl<D: Disk> Full<D> {
         for job in std::mem::take(&mut self.jobs) {
             self.finish(cx, job.run());
         }
+        if self.counted.0 != self.lattice.last_checkpoint().0 {
+            self.counted = (self.lattice.last_checkpoint().0, Some(cx.clock.now()));
+        }
         // While checkpoints flow, most of a backlog arrives with them, and never has to be fetched.
         let most = MOST_BACKLOG * if self.feed.is_flowing(&cx.clock) { 4 } else { 1 };
         for &peer in cx.neighbours.keys() {
             if self.gossip.drop_backlog(peer, most) {
                 self.sessions.fall_behind(peer);
             }
-            self.gossip.hold(peer, self.sessions.is_paused_by(peer));
+            self.gossip.hold(peer, is_circuit(peer) || self.sessions.is_paused_by(peer));
+            if is_circuit(peer) {
+                self.gossip.drop_held(peer);
+            }
             self.gossip.pause(peer, cx.storage_full || self.sessions.is_catching_up(&cx.clock, peer));
         }
         self.take_outputs(cx);
@@ -106,11 +114,16 @@ impl<D: Disk> Full<D> {
     }
 
     fn health(&self, cx: &Context<D>) -> Health {
+        let is_fed = self.feed.is_flowing(&cx.clock);
+        let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| is_circuit(*peer));
+        let has_counted_lately =
+            || self.counted.1.is_some_and(|at| !cx.clock.reached(at + 2 * Timer::LongestBatch.period()));
         Health {
             caught_up: self.lattice.store().is_caught_up(),
             vouches: self.vouches(),
             has_room: !cx.storage_full,
-            is_fed: self.feed.is_flowing(&cx.clock),
+            is_fed,
+            is_settling: is_fed || has_circuit && has_counted_lately(),
             is_behind: self.roots.newest().is_some_and(|root| root.number > self.lattice.last_checkpoint().0),
         }
     }

@@ -42,6 +42,8 @@ pub struct Status {
     log_bytes: u64,
     /// Links that are up.
     peers: usize,
+    /// Full nodes that it is joined to through light wallets.
+    circuits: usize,
     protocol: Protocol,
     /// Whether it has once had all that a peer had, and has no uncounted checkpoint.
     caught_up: bool,
@@ -170,6 +172,7 @@ pub async fn status(State(handle): State<Handle>) -> Result<Json<Status>, Proble
             checkpoint: lattice.map_or(0, |it| it.last_checkpoint().0),
             log_bytes: store.map_or(0, |it| it.size()),
             peers: device.peers().len(),
+            circuits: device.circuits(),
             protocol: Protocol {
                 oldest: *device.versions().start(),
                 newest: *device.versions().end(),

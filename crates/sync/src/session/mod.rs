@@ -17,6 +17,7 @@
 //! | `job` | what runs on other threads, and the job permit |
 
 mod admission;
+mod batch;
 mod carry;
 mod forks;
 mod job;
@@ -84,6 +85,8 @@ pub struct Health {
     pub has_room: bool,
     /// The feed is bringing it checkpoints.
     pub is_fed: bool,
+    /// That, or they have lately come in batches through light wallets.
+    pub is_settling: bool,
     /// It has seen a state root of a checkpoint that does not count here yet.
     pub is_behind: bool,
 }
@@ -174,6 +177,18 @@ impl<D: PieceStore> Sessions<D> {
         let trigger = Trigger::new(self.role, Role::of(lattice.network(), &address), !goes_first, lattice.len());
         self.links.insert(peer, Link { session: Session::new(peer, address, goes_first), trigger, has_rewound: false });
         self.transfers.link_up(clock, peer, address);
+    }
+
+    /// The same for a link that light wallets relay. Sessions are all that moves blocks on it.
+    pub fn relayed_link_up<S: BlockStore>(
+        &mut self,
+        clock: &Clock,
+        lattice: &Lattice<S>,
+        peer: Peer,
+        address: Address,
+    ) {
+        self.link_up(clock, lattice, peer, address);
+        self.link(peer).trigger = Trigger::relayed(self.address > address);
     }
 
     /// A link has gone down.
@@ -281,7 +296,7 @@ impl<D: PieceStore> Sessions<D> {
     /// block by block. That ends once its sessions keep failing.
     pub fn is_catching_up(&self, clock: &Clock, peer: Peer) -> bool {
         let Some(Link { session, trigger, .. }) = self.links.get(&peer) else { return false };
-        (trigger.pause_gossip || !session.is_idle()) && trigger.failures <= TOLERATED_FAILURES
+        (trigger.pause_gossip || trigger.is_relayed() || !session.is_idle()) && trigger.failures <= TOLERATED_FAILURES
             || self.transfers.is_bringing(clock, peer)
     }
 
@@ -401,6 +416,7 @@ impl<D: PieceStore> Sessions<D> {
         cx.budgets.bundles.refund(incoming.key);
         match incoming.origin {
             Origin::Inline(peer) => {
+                self.links.entry(peer).and_modify(|link| link.trigger.note_brought(admitted));
                 match unpack::news(cx, &incoming, admitted) {
                     Some(heads) => cx.out.extend(heads.into_iter().map(|at| Output::Announce(peer, at))),
                     None => self.owe_all_but(Some(peer)),

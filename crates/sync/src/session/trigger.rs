@@ -8,7 +8,9 @@ use std::time::Duration;
 use kestrel_lattice::{BlockStore, Lattice, Ref};
 
 use super::Context;
+use super::batch::Batch;
 use super::message::Status;
+use crate::bundle::Admitted;
 use crate::{Clock, Role, Timer};
 
 /// A reconciliation of this many accounts takes about as long again as one of none.
@@ -48,6 +50,8 @@ enum LinkKind {
     },
     /// The ledger leaves differing digests to the gateway, which sees the same two.
     ToGateway,
+    /// Light wallets relay it, so the digests are not compared.
+    Relayed(Batch),
 }
 
 impl Trigger {
@@ -72,12 +76,31 @@ impl Trigger {
         }
     }
 
+    /// Light wallets relay the link.
+    pub fn relayed(yields: bool) -> Self {
+        Self { link: LinkKind::Relayed(Batch::new()), ..Self::new(Role::Mesh, Role::Mesh, yields, 0) }
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.link, LinkKind::Relayed(_))
+    }
+
+    /// The peer has brought this in a session.
+    pub fn note_brought(&mut self, admitted: Admitted) {
+        if let LinkKind::Relayed(batch) = &mut self.link {
+            batch.note_brought(admitted);
+        }
+    }
+
     pub fn is_to_ledger(&self) -> bool {
         matches!(self.link, LinkKind::ToLedger { .. })
     }
 
     /// Compares the two statuses. `last_uplink` is when this device last reconciled with the ledger, on any link.
     pub fn observe<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8], last_uplink: Duration) {
+        if let LinkKind::Relayed(batch) = &mut self.link {
+            return batch.observe(cx.clock, cx.lattice);
+        }
         self.watch_finality(cx.clock, cx.lattice);
         let (Some(theirs), now) = (self.theirs, cx.clock.now()) else { return };
         if self.digests != (digest, theirs.digest) {
@@ -110,7 +133,7 @@ impl Trigger {
             self.due_since = None;
             return false;
         }
-        let is_mutual = differs || self.pause_gossip && theirs.pause_gossip;
+        let is_mutual = differs && !self.is_relayed() || self.pause_gossip && theirs.pause_gossip;
         let since = *self.due_since.get_or_insert(cx.clock.now());
         !self.yields || !is_mutual || cx.clock.expired(Timer::Yield, since)
     }
@@ -123,8 +146,10 @@ impl Trigger {
     pub fn started(&mut self, now: Duration) {
         (self.started_at, self.is_owed) = (Some(now), false);
         (self.due_since, self.still_since, self.apart_since) = (None, None, None);
-        if let LinkKind::ToLedger { is_overdue, .. } = &mut self.link {
-            *is_overdue = false;
+        match &mut self.link {
+            LinkKind::ToLedger { is_overdue, .. } => *is_overdue = false,
+            LinkKind::Relayed(batch) => batch.started(now),
+            LinkKind::Mesh | LinkKind::ToGateway => {}
         }
     }
 
@@ -140,6 +165,7 @@ impl Trigger {
         let counted = cx.lattice.last_checkpoint().0;
         let is_due = self.sent.is_none_or(|(last, at, counted_then)| match cx.health.is_fed {
             _ if (last.pause_gossip, last.busy) != (status.pause_gossip, busy) => true,
+            _ if self.is_relayed() => last.caught_up != status.caught_up,
             _ if last == status => !matches!(self.link, LinkKind::Mesh) && cx.clock.expired(Timer::UplinkHeartbeat, at),
             true if counted != counted_then => cx.clock.reached(at + Timer::Status.period() / 2),
             true => cx.clock.expired(Timer::FedStatus, at),
@@ -150,12 +176,15 @@ impl Trigger {
 
     /// Whether the digests differ in a way that the gossip is not about to put right.
     fn differs(&self, clock: &Clock) -> bool {
+        if let LinkKind::Relayed(batch) = &self.link {
+            return batch.is_due(clock);
+        }
         let Some(apart_since) = self.apart_since else { return false };
         let is_still = |timer| self.still_since.is_some_and(|since| clock.expired(timer, since));
         match self.link {
             LinkKind::Mesh => is_still(Timer::StillDigests) || clock.expired(Timer::DivergedDigests, apart_since),
             LinkKind::ToLedger { is_overdue, .. } => is_overdue || is_still(Timer::StillUplink),
-            LinkKind::ToGateway => false,
+            LinkKind::ToGateway | LinkKind::Relayed(_) => false,
         }
     }
 

@@ -162,7 +162,7 @@ impl<D: PieceStore> Sessions<D> {
                 continue;
             }
             let is_linked = self.links.values().any(|link| link.session.address == packer);
-            if source.open.is_some() || is_linked || cx.health.is_fed && !body.is_cut_off {
+            if source.open.is_some() || is_linked || cx.health.is_settling && !body.is_cut_off {
                 continue;
             }
             let is_for_samples = lacks_some(body);
@@ -203,7 +203,7 @@ impl<D: PieceStore> Sessions<D> {
     /// Issues an advertisement if one is due. A node that is being settled says nothing, unless another is cut off.
     pub(super) fn advertise<S: BlockStore>(&mut self, cx: &Context<S>, digest: [u8; 8]) {
         let (reader, flood, clock, me) = (&mut self.carry.reader, &mut self.carry.flood, cx.clock, self.address);
-        let is_connected = cx.health.is_fed || cx.lattice.provisional() == 0 && !cx.health.is_behind;
+        let is_connected = cx.health.is_settling || cx.lattice.provisional() == 0 && !cx.health.is_behind;
         if is_connected || reader.connected.is_some_and(|(_, is_still)| is_still) {
             reader.connected = Some((clock.now(), is_connected));
         }

@@ -1,0 +1,253 @@
+//! A full node's circuits to other full nodes, through light wallets. Each appears to the role as one more link.
+//!
+//! A full node whose route starts at a light wallet opens one along that route, and it ends at the first full node that
+//! has caught up. So all the full nodes that can reach the ledger are joined in a tree.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_lattice::{Address, PublicKey};
+use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Splicer, Stream, Switch, Tunnel};
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, Timer, gossip};
+
+use crate::{Action, Device, Lane, Message};
+
+/// The links that are circuits are numbered from here, far above the numbers of real links.
+const FIRST_PEER: u64 = 1 << 63;
+/// A circuit is closed once this many bytes wait to be sent on one of its streams.
+const MOST_QUEUED: usize = 8 << 20;
+
+/// One device's circuits: those that it relays, and those that end at it.
+pub(crate) struct Circuits {
+    pub switch: Switch,
+    splicer: Splicer,
+    ends: BTreeMap<Leg, End>,
+    nonces: blake3::OutputReader,
+    next_peer: u64,
+    /// The circuit that it last opened along its route.
+    opened: Option<Leg>,
+    /// When it may open the next, and how many in a row have not led along the route.
+    next_at: Duration,
+    failures: u32,
+}
+
+struct End {
+    tunnel: Tunnel,
+    /// The link that it is, once the far end has proved its key.
+    peer: Option<Peer>,
+    opened_at: Duration,
+    heard_at: Duration,
+    /// The latest news of this node's last checkpoint that has not been sent, and when the last was.
+    tip: Option<Message>,
+    tip_sent_at: Option<Duration>,
+}
+
+impl Circuits {
+    pub fn new(seed: &[u8; 32]) -> Self {
+        Self {
+            switch: Switch::default(),
+            splicer: Splicer::default(),
+            ends: BTreeMap::new(),
+            nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
+            next_peer: FIRST_PEER,
+            opened: None,
+            next_at: Duration::ZERO,
+            failures: 0,
+        }
+    }
+
+    /// Closes the circuit that is this link, if it is one.
+    pub fn close_link(&mut self, peer: Peer) {
+        for (leg, _) in self.ends.extract_if(.., |_, end| end.peer == Some(peer)) {
+            self.switch.close(&leg);
+        }
+    }
+}
+
+pub(crate) fn is_circuit(peer: Peer) -> bool {
+    peer.0 >= FIRST_PEER
+}
+
+impl End {
+    fn far_address(&self) -> Option<Address> {
+        Some(self.tunnel.far_key()?.address())
+    }
+}
+
+/// Opening and closing.
+impl<D: Disk> Device<D> {
+    /// How many full nodes it is joined to through light wallets.
+    pub fn circuits(&self) -> usize {
+        self.circuits.ends.values().filter(|end| end.peer.is_some()).count()
+    }
+
+    /// Begins a flush.
+    pub(crate) fn poll_circuits(&mut self) {
+        self.take_circuit_events();
+        if self.full().is_none() {
+            let (Circuits { splicer, switch, .. }, cx) = (&mut self.circuits, &self.cx);
+            return splicer.poll(&cx.clock, &cx.router, switch, |peer| !cx.is_light(peer));
+        }
+        for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
+            let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
+            let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
+            if is_unanswered && self.circuits.opened == Some(leg) {
+                self.cx.router.note_silence(clock.now(), leg.peer);
+            }
+            let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
+            if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
+                self.close_circuit(leg);
+            }
+        }
+        self.open_along_route();
+    }
+
+    fn open_along_route(&mut self) {
+        let (circuits, cx) = (&mut self.circuits, &self.cx);
+        let Some((next_hop, route)) = cx.router.next_hop().zip(cx.router.route()) else { return };
+        if !cx.is_light(next_hop) {
+            return;
+        }
+        let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
+        if circuits.ends.values().any(is_on_route) {
+            circuits.failures = 0;
+            return;
+        }
+        let is_opening = circuits.opened.and_then(|leg| circuits.ends.get(&leg)).is_some_and(|end| end.peer.is_none());
+        if is_opening || !cx.clock.reached(circuits.next_at) {
+            return;
+        }
+        let pause = Timer::Retry.period().saturating_mul(2u32.saturating_pow(circuits.failures));
+        circuits.next_at = cx.clock.now() + pause.min(Timer::LongestBackoff.period());
+        circuits.failures += 1;
+        let leg = circuits.switch.open(&cx.clock, next_hop);
+        // The last one leads somewhere else now. If it still works, a border between routes will open it again.
+        if let Some(old) = circuits.opened.replace(leg) {
+            self.close_circuit(old);
+        }
+        self.greet_far_end(leg);
+    }
+
+    fn greet_far_end(&mut self, leg: Leg) {
+        let (identity, now, mut nonce) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
+        self.circuits.nonces.fill(&mut nonce);
+        let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce);
+        self.circuits.switch.send(&leg, Stream::Control, &greeting);
+        self.circuits
+            .ends
+            .insert(leg, End { tunnel, peer: None, opened_at: now, heard_at: now, tip: None, tip_sent_at: None });
+        self.cx.clock.wake_after(Timer::CircuitHandshake);
+    }
+
+    fn close_circuit(&mut self, leg: Leg) {
+        self.circuits.switch.close(&leg);
+        if let Some(peer) = self.circuits.ends.remove(&leg).and_then(|end| end.peer) {
+            self.link_down(peer);
+        }
+    }
+}
+
+/// Messages.
+impl<D: Disk> Device<D> {
+    pub(crate) fn take_circuit_events(&mut self) {
+        for event in self.circuits.switch.take_events() {
+            match event {
+                Event::Opened(leg) => self.greet_far_end(leg),
+                Event::Data(leg, data) => {
+                    if self.hear_far_end(leg, data).is_err() {
+                        self.close_circuit(leg);
+                    }
+                }
+                Event::Closed(leg) => self.close_circuit(leg),
+            }
+        }
+    }
+
+    /// Ends a flush. What the role has said on circuits is signed and cut into cells, and the cells that are due go out.
+    pub(crate) fn send_on_circuits(&mut self) {
+        let is_on_circuit =
+            |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if is_circuit(*peer));
+        for action in Vec::from_iter(self.cx.actions.extract_if(.., is_on_circuit)) {
+            let Action::Send(peer, message) = action else { continue };
+            let Some((&leg, end)) = self.circuits.ends.iter_mut().find(|(_, end)| end.peer == Some(peer)) else {
+                continue;
+            };
+            match message {
+                Message::Gossip(gossip::Message::Tip { .. }) => end.tip = Some(message),
+                _ => self.seal(leg, &message),
+            }
+        }
+        // Relays could not bear a message for each checkpoint.
+        for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
+            let (end, clock) = (self.circuits.ends.get_mut(&leg).expect("it was just listed"), &self.cx.clock);
+            if let Some(tip) =
+                end.tip.take_if(|_| end.tip_sent_at.is_none_or(|at| clock.expired(Timer::LongestBatch, at)))
+            {
+                end.tip_sent_at = Some(clock.now());
+                self.seal(leg, &tip);
+            }
+        }
+        let cells = self.circuits.switch.poll(&self.cx.clock);
+        self.cx.send_all(cells);
+    }
+
+    fn seal(&mut self, leg: Leg, message: &Message) {
+        let stream = if message.lane() == Lane::Bulk { Stream::Bulk } else { Stream::Control };
+        self.seal_bytes(leg, stream, &message.encode());
+    }
+
+    fn seal_bytes(&mut self, leg: Leg, stream: Stream, message: &[u8]) {
+        let Some(end) = self.circuits.ends.get_mut(&leg) else { return };
+        let sealed = end.tunnel.seal(self.role.network(), &self.cx.identity.key, stream, message);
+        if self.circuits.switch.send(&leg, stream, &sealed) > MOST_QUEUED {
+            self.close_circuit(leg);
+        }
+    }
+
+    /// After the greetings, each end proves its key with an empty message. The end with the lower address goes second,
+    /// and only if it has no other circuit to that key. So of several circuits that open at once, both keep the same one.
+    fn hear_far_end(&mut self, leg: Leg, data: Data) -> Result<(), Broken> {
+        let (ours, now) = (self.cx.identity.key.public(), self.cx.clock.now());
+        let Some(end) = self.circuits.ends.get_mut(&leg) else { return Ok(()) };
+        match end.tunnel.hear(self.role.network(), &ours, data)? {
+            Heard::Part => {}
+            Heard::Greeting(theirs) if ours.address() > theirs.address() => self.seal_bytes(leg, Stream::Control, &[]),
+            Heard::Greeting(_) => {}
+            Heard::Message(bytes) => {
+                end.heard_at = now;
+                let theirs = *end.tunnel.far_key().expect("a message follows the greeting");
+                let peer = match end.peer {
+                    Some(peer) => peer,
+                    None => self.establish(leg, theirs)?,
+                };
+                if !bytes.is_empty() {
+                    self.receive(peer, &bytes, now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn establish(&mut self, leg: Leg, theirs: PublicKey) -> Result<Peer, Broken> {
+        let is_to_same_key = |end: &End| end.peer.is_some() && end.tunnel.far_key() == Some(&theirs);
+        let other = self.circuits.ends.iter().find(|(_, end)| is_to_same_key(end)).map(|(leg, _)| *leg);
+        let decides = self.cx.identity.address() < theirs.address();
+        if decides && (other.is_some() || self.peers().any(|key| *key == theirs)) {
+            return Err(Broken);
+        }
+        if decides {
+            self.seal_bytes(leg, Stream::Control, &[]);
+        }
+        if let Some(other) = other {
+            self.close_circuit(other);
+        }
+        self.circuits.next_peer += 1;
+        let peer = Peer(self.circuits.next_peer);
+        self.link_up(peer, theirs);
+        match self.circuits.ends.get_mut(&leg) {
+            Some(end) if self.cx.neighbours.contains_key(&peer) => Ok(*end.peer.insert(peer)),
+            _ => Err(Broken),
+        }
+    }
+}

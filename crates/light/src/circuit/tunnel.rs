@@ -1,0 +1,114 @@
+//! One end of a circuit. The relays can read all that crosses it, as any full node can, but can change nothing.
+//!
+//! Each end first sends its key and a fresh nonce. Every later message is signed together with both nonces, its stream
+//! and its number in that stream, so none can be forged, replayed, reordered or left out.
+
+use kestrel_lattice::{Domain, Enrolment, Hash, Network, PublicKey, SecretKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::{Data, Stream};
+
+/// The most bytes in a greeting, and in any later message.
+const GREETING_BYTES: usize = 1 << 10;
+const MESSAGE_BYTES: usize = 4 << 20;
+
+/// One end of a circuit.
+pub struct Tunnel {
+    nonce: [u8; 16],
+    theirs: Option<Greeting>,
+    /// How many signed messages each stream has had, and the part of the next that has come.
+    sent: [u64; 2],
+    received: [u64; 2],
+    partial: [Vec<u8>; 2],
+}
+
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    key: PublicKey,
+    /// The first ledger key has none.
+    enrolment: Option<Enrolment>,
+    nonce: [u8; 16],
+}
+
+/// What a cell has completed.
+pub enum Heard {
+    /// Nothing yet.
+    Part,
+    /// The far end claims to hold this enrolled key. Its first message will prove that.
+    Greeting(Box<PublicKey>),
+    /// The holder of that key has sent this.
+    Message(Vec<u8>),
+}
+
+/// The circuit has carried something that its far end did not send. That may be any relay's doing.
+#[derive(Debug)]
+pub struct Broken;
+
+impl Tunnel {
+    /// Returns the greeting to send first on the control stream. `nonce` must be fresh and unguessable.
+    pub fn new(key: PublicKey, enrolment: Option<Enrolment>, nonce: [u8; 16]) -> (Self, Vec<u8>) {
+        let greeting = postcard::to_stdvec(&Greeting { key, enrolment, nonce }).expect("plain data always serialises");
+        (Self { nonce, theirs: None, sent: [0; 2], received: [0; 2], partial: Default::default() }, greeting)
+    }
+
+    /// The key in the far end's greeting.
+    pub fn far_key(&self) -> Option<&PublicKey> {
+        Some(&self.theirs.as_ref()?.key)
+    }
+
+    /// Signs the next message of a stream. The far end's greeting must have come.
+    pub fn seal(&mut self, network: &Network, key: &SecretKey, stream: Stream, message: &[u8]) -> Vec<u8> {
+        let theirs = self.theirs.as_ref().expect("nothing is sent before the greeting has come");
+        let subject =
+            subject(network, [self.nonce, theirs.nonce], &theirs.key, stream, self.sent[stream as usize], message);
+        self.sent[stream as usize] += 1;
+        let signature =
+            postcard::to_stdvec(&key.sign(Domain::Circuit, &subject)).expect("plain data always serialises");
+        [&signature, message].concat()
+    }
+
+    /// Takes a cell. `ours` is this end's key.
+    pub fn hear(&mut self, network: &Network, ours: &PublicKey, data: Data) -> Result<Heard, Broken> {
+        let stream = data.stream as usize;
+        self.partial[stream].extend(data.bytes);
+        let is_proved = self.received != [0; 2];
+        if self.partial[stream].len() > if is_proved { MESSAGE_BYTES } else { GREETING_BYTES } {
+            return Err(Broken);
+        }
+        if !data.is_last {
+            return Ok(Heard::Part);
+        }
+        let bytes = std::mem::take(&mut self.partial[stream]);
+        let Some(theirs) = &self.theirs else { return self.hear_greeting(network, ours, &bytes) };
+
+        let (signature, message) = postcard::take_from_bytes::<Signature>(&bytes).map_err(|_| Broken)?;
+        let subject = subject(network, [theirs.nonce, self.nonce], ours, data.stream, self.received[stream], message);
+        if !theirs.key.signed(Domain::Circuit, &subject, &signature) {
+            return Err(Broken);
+        }
+        self.received[stream] += 1;
+        Ok(Heard::Message(message.to_vec()))
+    }
+
+    fn hear_greeting(&mut self, network: &Network, ours: &PublicKey, bytes: &[u8]) -> Result<Heard, Broken> {
+        let greeting: Greeting = postcard::from_bytes(bytes).map_err(|_| Broken)?;
+        let is_enrolled = greeting.enrolment.as_ref().is_some_and(|it| it.key == greeting.key && network.enrols(it));
+        if greeting.key == *ours || !is_enrolled && greeting.key != *network.ledger() {
+            return Err(Broken);
+        }
+        Ok(Heard::Greeting(Box::new(self.theirs.insert(greeting).key)))
+    }
+}
+
+/// `nonces` are the sender's and the receiver's.
+fn subject(
+    network: &Network,
+    nonces: [[u8; 16]; 2],
+    to: &PublicKey,
+    stream: Stream,
+    number: u64,
+    message: &[u8],
+) -> Hash {
+    let header = postcard::to_stdvec(&(nonces, to.address(), stream, number)).expect("plain data always serialises");
+    network.subject(&[&header, message].concat())
+}
