@@ -118,11 +118,7 @@ impl Run {
     }
 
     /// Checks the run. It needs no proof if its last block `is_trusted`: a checkpoint or an authentic block names it.
-    pub fn verify(
-        self,
-        keyring: &impl Keyring,
-        is_trusted: impl Fn(&BlockId) -> bool,
-    ) -> Result<VerifiedRun, BadRun> {
+    pub fn verify(self, keyring: &impl Keyring, is_trusted: impl Fn(&BlockId) -> bool) -> Result<VerifiedRun, BadRun> {
         Self::verify_all(keyring, vec![self], is_trusted).pop().expect("each run has a result")
     }
 

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::bounded::at_most;
 use kestrel_lattice::{
-    Address, BadRun, Block, BlockId, BlockStore, Enrolment, Hash, Keyring, Lattice, Network, Proof, PublicKey, Ref, Run,
-    VerifiedRun,
+    Address, BadRun, Block, BlockId, BlockStore, Enrolment, Hash, Keyring, Lattice, Network, Proof, PublicKey, Ref,
+    Run, VerifiedRun,
 };
 use serde::{Deserialize, Serialize};
 
@@ -176,7 +176,8 @@ impl Evidence {
     pub fn into_parts(self) -> Vec<Self> {
         let mut parts = Vec::new();
         for bases in self.bases.chunks(MOST_BASES) {
-            let is_named = |root: &&StateRoot| bases.iter().any(|it| matches!(it, Base::Leaf(_, p) if p.number == root.number));
+            let is_named =
+                |root: &&StateRoot| bases.iter().any(|it| matches!(it, Base::Leaf(_, p) if p.number == root.number));
             let roots = self.roots.iter().filter(is_named).copied().collect();
             parts.push(Self { roots, bases: bases.to_vec(), runs: Vec::new() });
         }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_lattice::{Acct, Address, Block, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, Proof, Ref, Run, Verdict};
+use kestrel_lattice::{
+    Acct, Address, Block, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, Proof, Ref, Run, Verdict,
+};
 
 use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
 

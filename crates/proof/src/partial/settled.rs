@@ -58,7 +58,9 @@ impl PartialLattice {
             Some(Judgement { verdict: Verdict::Applied, moved: amount.cents(), is_final: true })
         };
         let rejected = |it: Rejected| match it.verdict {
-            Verdict::Lost | Verdict::Unfunded => Some(Judgement { verdict: it.verdict, moved: it.moved, is_final: true }),
+            Verdict::Lost | Verdict::Unfunded => {
+                Some(Judgement { verdict: it.verdict, moved: it.moved, is_final: true })
+            }
             _ => None,
         };
         match self.anchored_at(send, |_| true).map(|anchored| anchored.rejected) {
@@ -88,7 +90,9 @@ impl PartialLattice {
         let since = self.covered_since(send).into_iter().chain(listed).min()?;
         let key = Leaf::key_of_send(send);
         let is_silent = |proof: &&AccountProof| {
-            proof.number >= since && proof.leaf.head.seq < claimed_at && proof.leaf.unclaimed.get(&key) == Lookup::Absent
+            proof.number >= since
+                && proof.leaf.head.seq < claimed_at
+                && proof.leaf.unclaimed.get(&key) == Lookup::Absent
         };
         self.leaves(payee).find(is_silent).map(|proof| proof.number)
     }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use super::checkpoints::MOST_CHECKPOINTS;
 use super::{BACKLOG, CompactRun, Name, WINDOW};
-use kestrel_lattice::bounded::at_most;
 use crate::{BadRun, Run};
+use kestrel_lattice::bounded::at_most;
 
 /// What peers say to each other.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -91,7 +91,9 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         let is_clean = || {
             let is_busy = |account: &Acct| lattice.height(*account) > lattice.anchored(*account);
             let mut busy = (0..lattice.store().addresses()).map(Acct).filter(is_busy);
-            lattice.waiting().len() == 0 && !lattice.cheats().any(|cheat| is_busy(&cheat)) && busy.all(|account| can_pass_on(lattice, account))
+            lattice.waiting().len() == 0
+                && !lattice.cheats().any(|cheat| is_busy(&cheat))
+                && busy.all(|account| can_pass_on(lattice, account))
         };
         self.horizon == Horizon::Checkpoint && *self.all_is_clean.get_or_init(is_clean)
     }

@@ -223,8 +223,16 @@ impl Funds {
 impl<S: Ord> Replay<S> {
     fn new(Opening { next_seq, settled, late }: Opening<S>) -> Self {
         let (spare, shortfall) = (BinaryHeap::new(), Origin::Untraced);
-        let mut replay =
-            Self { next_seq, settled, clean: settled, spare, was_short: false, has_waiting_receive: false, shortfall, proof_date: None };
+        let mut replay = Self {
+            next_seq,
+            settled,
+            clean: settled,
+            spare,
+            was_short: false,
+            has_waiting_receive: false,
+            shortfall,
+            proof_date: None,
+        };
         late.into_iter().for_each(|(seq, step)| replay.receive(seq, step));
         replay
     }
