@@ -11,8 +11,8 @@ use kestrel_lattice::{
     StoredProof, Verdict,
 };
 use kestrel_proof::{
-    Base, Builder, FullProver, Leaf, MerkleMap, PartialLattice, Prover, Rejected, State, StateRoot, Unclaimed, Waiting,
-    prove,
+    Base, Builder, FullProver, Leaf, MerkleMap, PartialLattice, Prover, Rejected, Sources, State, StateRoot, Unclaimed,
+    Waiting, prove,
 };
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
@@ -190,7 +190,7 @@ impl World {
         for leaf in leaves {
             let start = prover.newest(&leaf.head.account).unwrap();
             assert_eq!((start.number, start.head, start.balance), (number, leaf.head, leaf.balance));
-            let waiting: BTreeSet<BlockId> = leaf.waiting.items().map(|waiting| waiting.source).collect();
+            let waiting: BTreeSet<_> = leaf.waiting.items().map(|it| (it.source, leaf.lien_on(it))).collect();
             assert_eq!(BTreeSet::from_iter(start.waiting), waiting);
             let Some((Base::Leaf(_, proof), _)) = prover.base((leaf.head.account, number), &[], 1000) else {
                 panic!("no leaf for {:?}", leaf.head)
@@ -203,7 +203,7 @@ impl World {
         earlier_state.update(&earlier, usize::MAX).unwrap();
         let earlier_prover = FullProver::new(&earlier, Some((&earlier_state, root)));
         for (id, block, _) in &self.blocks[..self.delivered] {
-            let (judged, due) = (prover.judge(id), earlier_prover.judge(id));
+            let (judged, due) = (prover.judge(&id.account, id), earlier_prover.judge(&id.account, id));
             assert!(!judged.is_final || judged == due, "{block:?} was {due:?} by then, not {judged:?}");
             let start = |prover: &FullProver<_>| prover.start_before(id).map(|start| (start.number, start.head));
             assert_eq!(start(&prover), start(&earlier_prover));
@@ -214,8 +214,8 @@ impl World {
         }
 
         // A later checkpoint that forces a send or picks another winner gives a verdict that this root cannot prove.
-        let agrees = |id| {
-            let (judged, due) = (prover.judge(id), earlier_prover.judge(id));
+        let agrees = |id: &BlockId| {
+            let (judged, due) = (prover.judge(&id.account, id), earlier_prover.judge(&id.account, id));
             (judged.verdict, judged.moved) == (due.verdict, due.moved)
         };
         // And a source that is itself a rejected receive is not known to be final, so its proof has more blocks.
@@ -228,11 +228,11 @@ impl World {
             if is_undisturbed {
                 assert_eq!(prove(&prover, id, ANY_SIZE), prove(&earlier_prover, id, ANY_SIZE));
             }
-            let mut builder = Builder::new(&prover);
-            assert!(builder.add_payment(id, ANY_SIZE).is_ok() || !self.is_honest);
-            let mut wallet = PartialLattice::new(network.clone(), None);
+            let mut builder = Builder::new(&prover, ANY_SIZE);
+            assert!(builder.add_payment(&to, id, Sources::Fewest).is_ok() || !self.is_honest);
+            let mut wallet = PartialLattice::new(network.clone());
             wallet.insert(&wallet.verify(builder.finish()).unwrap());
-            let (judged, truth) = (wallet.judge_payment(&to, id), prover.judge(id));
+            let (judged, truth) = (wallet.judge_payment(&to, id), prover.judge(&id.account, id));
             assert!(!judged.is_final || (judged.verdict, judged.moved) == (truth.verdict, truth.moved));
         }
     }

@@ -15,7 +15,6 @@ use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
 
 const ACCOUNTS: usize = 6;
-/// A wallet relies on its own owner never to claim a send twice, so theirs are given no owner.
 const CHEATS: [usize; 3] = [0, 4, 5];
 const ANY_SIZE: usize = 1 << 20;
 
@@ -123,11 +122,8 @@ fn root_of(state: &mut State, lattice: &Lattice<impl BlockStore>) -> Hash {
     std::iter::repeat_with(|| state.update(lattice, 2)).flatten().next().unwrap()
 }
 
-fn wallet(account: usize) -> PartialLattice {
-    PartialLattice::new(
-        FIXTURE.0.network.clone(),
-        Some(FIXTURE.1[account].1.account).filter(|_| !CHEATS.contains(&account)),
-    )
+fn wallet() -> PartialLattice {
+    PartialLattice::new(FIXTURE.0.network.clone())
 }
 
 fn show(wallet: &mut PartialLattice, evidence: &Evidence) {
@@ -141,7 +137,7 @@ fn decided(judged: Judgement) -> (Verdict, u64) {
 
 /// Passes evidence about at random, and checks every verdict of whoever got it.
 fn run(seed: u64, cheating: f64) {
-    let (mut world, mut wallets) = (World::new(seed, cheating), Vec::from_iter((0..ACCOUNTS).map(wallet)));
+    let (mut world, mut wallets) = (World::new(seed, cheating), Vec::from_iter((0..ACCOUNTS).map(|_| wallet())));
     let mut said: BTreeMap<(usize, BlockId), Judgement> = BTreeMap::new();
     let settling = *[0.0, 0.05, 0.3].choose(&mut world.rng).unwrap();
     for _ in 0..100 {
@@ -156,7 +152,7 @@ fn run(seed: u64, cheating: f64) {
         let (is_relayed, full) = (world.rng.random(), world.prover());
         let (evidence, claimed) = match is_relayed {
             true => (prove(&wallets[from], &send, ANY_SIZE), wallets[from].judge_payment(&payee, &send)),
-            false => (prove(&full, &send, ANY_SIZE), full.judge(&send)),
+            false => (prove(&full, &send, ANY_SIZE), full.judge(&payee, &send)),
         };
         let Ok(evidence) = evidence else {
             assert!(is_relayed || cheating > 0.0, "a full node proves every honest payment");
@@ -166,7 +162,7 @@ fn run(seed: u64, cheating: f64) {
 
         // Whoever calls an unsettled payment applied can convince a stranger.
         if claimed.verdict == Verdict::Applied && !claimed.is_final && cheating == 0.0 {
-            let mut stranger = PartialLattice::new(FIXTURE.0.network.clone(), None);
+            let mut stranger = PartialLattice::new(FIXTURE.0.network.clone());
             show(&mut stranger, &evidence);
             assert_eq!(decided(stranger.judge_payment(&payee, &send)), decided(claimed));
         }
@@ -175,7 +171,7 @@ fn run(seed: u64, cheating: f64) {
             assert!(!judged.is_final || judged.moved == world.full.moved(at), "{id:?} did not move {}", judged.moved);
         }
         for (send, payee) in &sends {
-            let (judged, truth) = (wallets[to].judge_payment(payee, send), full.judge(send));
+            let (judged, truth) = (wallets[to].judge_payment(payee, send), full.judge(payee, send));
             assert!(!judged.is_final || decided(judged) == decided(truth), "{send:?} is {truth:?}, not {judged:?}");
             let before = said.insert((to, *send), judged).unwrap_or(Judgement::WAITING);
             if cheating == 0.0 {
@@ -230,12 +226,12 @@ fn nothing_that_a_liar_changes_in_a_proof_is_believed() {
         (|it| leaf(it).leaf.waiting = kestrel_proof::MerkleProof::Hidden(Hash::MAX), Forged::Base),
         (|it| leaf(it).path = vec![Hash::MAX; 300], Forged::Base),
         (|it| it.runs[0].bodies[0] = mint(1), Forged::Run),
-        (|it| it.runs[0].after.hash = Hash::MAX, Forged::Run),
+        (|it| it.runs[0].prev = Hash::MAX, Forged::Run),
     ];
-    assert!(wallet(1).verify(honest.clone()).is_ok());
+    assert!(wallet().verify(honest.clone()).is_ok());
     for (lie, finding) in lies {
         let mut evidence = honest.clone();
         lie(&mut evidence);
-        assert_eq!(wallet(1).verify(evidence).err(), Some(finding));
+        assert_eq!(wallet().verify(evidence).err(), Some(finding));
     }
 }
