@@ -6,7 +6,7 @@ use kestrel_lattice::{Checkpoint, Network, PublicKey, Ref};
 use serde::{Deserialize, Serialize};
 
 /// The version of the log, the archive and the wallet log. Raise it whenever a golden test of theirs changes.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// The message of a read that finds a bad parity byte.
 pub const CORRUPTED: &str = "the data folder was corrupted while in use; start again, and it is repaired";

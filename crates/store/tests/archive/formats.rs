@@ -64,6 +64,17 @@ fn a_folder_of_format_2_is_refused_and_left_as_it_was() {
 }
 
 #[test]
+fn a_folder_of_format_4_is_refused_and_left_as_it_was() {
+    let fixture = Fixture::new(1);
+    let mut disk = from_text(include_str!("../golden/format-4.txt"));
+    let before = files(&disk);
+    assert!(matches!(Log::open(&mut disk, &fixture.network), Err(Error::OtherFormat(4))));
+    assert!(matches!(Log::inspect(&mut disk), Err(Error::OtherFormat(4))));
+    assert!(matches!(WalletLog::open::<u64>(&mut disk, &fixture.address(1)), Err(Error::OtherFormat(4))));
+    assert!(files(&disk) == before);
+}
+
+#[test]
 fn an_archive_of_a_later_format_is_refused_and_left_as_it_was() {
     let fixture = Fixture::new(1);
     let mut disk = filled(&fixture, &history(&fixture, 1, STEPS));
