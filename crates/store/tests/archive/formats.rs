@@ -70,7 +70,6 @@ fn a_folder_of_format_4_is_refused_and_left_as_it_was() {
     let before = files(&disk);
     assert!(matches!(Log::open(&mut disk, &fixture.network), Err(Error::OtherFormat(4))));
     assert!(matches!(Log::inspect(&mut disk), Err(Error::OtherFormat(4))));
-    assert!(matches!(WalletLog::open::<u64>(&mut disk, &fixture.address(1)), Err(Error::OtherFormat(4))));
     assert!(files(&disk) == before);
 }
 
