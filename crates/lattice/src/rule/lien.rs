@@ -130,6 +130,12 @@ impl<S: BlockStore> Lattice<S> {
         self.liens.get(&account).map_or(0, |lien| lien.shortfall_of_first(lien.count_before(seq)))
     }
 
+    /// How much of an unsettled receive's money would get past the lien if no other late money came.
+    pub fn sure_credit(&self, receive: Ref) -> u64 {
+        let (fields, cents) = (self.fields(receive), self.moved(receive));
+        cents - self.would_withhold(fields.account, &[LateMoney { seq: fields.seq, cents }])
+    }
+
     /// What the lien kept from settled balances in the checkpoints after `from`, up to and including `to`.
     pub fn withheld_between(&self, from: u64, to: u64) -> impl Iterator<Item = (Acct, u64)> {
         let later = self.withheld.range((from + 1, Acct(0))..);

@@ -60,11 +60,15 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
         if self.horizon == Horizon::Agency {
             return Opening { next_seq: 0, settled: 0, late: Vec::new() };
         }
-        // A receive can be anchored before its source is, and then its money is provisional too.
+        // A receive can be anchored before its source is, and then its money is provisional too. Each counts as if it
+        // alone had to pay the lien, since the others' money may flip.
         let late = lattice.unsettled_receives(account).take(most).map(|at| {
             let (record, moved) = (lattice.record(at), lattice.moved(at));
             let source = if moved > 0 { lattice.source(at, &record) } else { None };
-            (record.seq, source.map_or_else(|| without_money(lattice, at), |source| Step::Receive(source, moved)))
+            match source {
+                Some(source) => (record.seq, Step::Receive(source, lattice.sure_credit(at))),
+                None => (record.seq, without_money(lattice, at)),
+            }
         });
         Opening { next_seq: lattice.anchored(account), settled: lattice.final_balance(account), late: late.collect() }
     }

@@ -98,7 +98,8 @@ pub enum Step<S> {
     Pay(S, u64),
     /// It brings money that cannot flip, or none.
     Settled(u64),
-    /// It brings the money of this send, which must be traced if it is needed.
+    /// It brings this much of the money of this send, which must be traced if it is needed. That is less than the send
+    /// moved if the lien may take the rest.
     Receive(S, u64),
     /// It is a receive that waits, though no evidence has been left out.
     Waiting,
@@ -183,9 +184,10 @@ impl<C: Chains> Search<C> {
         });
         match self.chains.step(start, replay.next_seq) {
             Step::Pay(send, moved) => {
-                if let Some(&(.., source)) = replay.spare.peek().filter(|_| replay.clean < moved) {
+                if let Some(&(cents, _, source)) = replay.spare.peek().filter(|_| replay.clean < moved) {
                     let Ok(funds) = self.known(source) else { return Some(source) };
-                    self.replays.entry(start).and_modify(|replay| replay.draw_on(funds));
+                    let (_, sent) = self.chains.terms(source);
+                    self.replays.entry(start).and_modify(|replay| replay.draw_on(funds, sent.saturating_sub(cents)));
                     return None;
                 }
                 replay.was_short |= replay.has_waiting_receive && replay.settled < moved;
@@ -248,10 +250,10 @@ impl<S: Ord> Replay<S> {
         }
     }
 
-    /// Takes in what the largest spare receive turned out to be worth.
-    fn draw_on(&mut self, funds: Funds) {
+    /// Takes in what the largest spare receive turned out to be worth. The lien takes its clean cents first.
+    fn draw_on(&mut self, funds: Funds, lien: u64) {
         self.spare.pop();
-        self.clean = self.clean.saturating_add(funds.clean);
+        self.clean = self.clean.saturating_add(funds.clean.saturating_sub(lien));
         self.shortfall = self.shortfall.max(funds.origin);
         self.proof_date = oldest(self.proof_date, funds.proof_date);
     }

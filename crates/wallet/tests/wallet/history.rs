@@ -1,44 +1,50 @@
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::town::Town;
 use kestrel_lattice::{Block, Body, Checkpoint, Domain, Handover, Successor};
-use kestrel_wallet::history::{Advice, AdviceContext, Check, Entry, FullHistory, History, Money, Stage};
+use kestrel_wallet::history::{Advice, AdviceContext, Entry, History, Money, Stage};
 use kestrel_wallet::provenance::Origin;
-use kestrel_wallet::{LogEntry, Receipt, Wallet};
+use kestrel_wallet::{Check, View};
 
 use crate::signing::order;
-use crate::{claim_all, record, wallet};
+use crate::{Wallet, claim_all, record, wallet};
 
-const CONTEXT: AdviceContext = AdviceContext { caught_up: true, equivocation: false, at_risk: 0, limit: 100 };
+const CONTEXT: AdviceContext =
+    AdviceContext { caught_up: true, may_have_claimed: false, equivocation: false, at_risk: 0, limit: 100 };
 
-/// Brings a history up to date, and returns its newest payment.
-fn look(town: &Town, history: &mut FullHistory, wallet: &Wallet, durable: u32) -> Entry {
-    while !history.scan(&town.lattice, 2) {}
-    history.review(&town.lattice, durable, wallet);
-    *history.history().entries().values().last().unwrap()
+/// Brings her history up to date, and returns its newest payment.
+fn look(town: &Town, wallet: &mut Wallet, is_durable: bool) -> Entry {
+    wallet.wait(town);
+    let mut is_complete = false;
+    while !is_complete {
+        let listing = wallet.account.list(&town.lattice, 2);
+        is_complete = listing.is_complete;
+        wallet.owner.review_history(&wallet.account.view(&town.lattice, true), listing, is_durable);
+    }
+    *wallet.owner.history().entries().values().last().unwrap()
 }
 
-/// What a page would show that is first opened now.
-fn money(town: &Town, wallet: &Wallet) -> Money {
-    let mut history = FullHistory::new(wallet.account());
-    look(town, &mut history, wallet, u32::MAX);
-    history.history().money()
+/// What her page would show if it were first opened after a restart.
+fn money(town: &Town, account: usize, old: &Wallet) -> Money {
+    let mut restarted = Wallet::start(town, account, old.log.clone());
+    look(town, &mut restarted, true);
+    restarted.owner.history().money()
 }
 
 #[test]
 fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
     let mut town = Town::new(&[0]);
-    let (mut history, mut stall) = (FullHistory::new(town.account(1)), wallet(&town, 1));
+    let mut stall = wallet(&town, 1);
     town.send(0, 1, 60);
-    let state = look(&town, &mut history, &stall, 0).state;
+    let state = look(&town, &mut stall, false).state;
     assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean, Check::Passed)), (Stage::Sending, Advice::Wait));
-    let state = look(&town, &mut history, &stall, u32::MAX).state;
+    let state = look(&town, &mut stall, true).state;
     assert_eq!((state.stage(), CONTEXT.advise(&state, Origin::Clean, Check::Passed)), (Stage::Saved, Advice::Accept));
-    assert_eq!(history.history().money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(stall.owner.history().money(), Money { unclaimed: 60, at_risk: 60, ..Money::default() });
 
     claim_all(&mut town, &mut stall);
-    let state = look(&town, &mut history, &stall, u32::MAX).state;
+    let state = look(&town, &mut stall, true).state;
     assert_eq!(state.stage(), Stage::Provisional);
-    assert_eq!(history.history().money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(stall.owner.history().money(), Money { balance: 60, provisional: 60, at_risk: 60, ..Money::default() });
     assert_eq!(AdviceContext { at_risk: 101, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed), Advice::Risky);
     assert_eq!(
         AdviceContext { caught_up: false, ..CONTEXT }.advise(&state, Origin::Clean, Check::Passed),
@@ -49,48 +55,50 @@ fn a_payment_to_the_owner_is_saved_only_once_it_is_on_her_own_disk() {
         [Advice::Risky; 2]
     );
 
-    let version = history.history().version();
-    look(&town, &mut history, &stall, u32::MAX);
-    assert_eq!(history.history().version(), version);
+    let version = stall.owner.history().version();
+    look(&town, &mut stall, true);
+    assert_eq!(stall.owner.history().version(), version);
 }
 
 #[test]
 fn the_owners_payment_is_sending_until_a_witness_has_it() {
     let mut town = Town::new(&[60, 0]);
-    let (mut history, mut owner) = (FullHistory::new(town.account(1)), wallet(&town, 1));
-    let signed = owner.pay(&town.lattice, &order(&town, 1, 2, 60)).unwrap();
+    let mut owner = wallet(&town, 1);
+    let signed = owner.pay(&town, &order(&town, 1, 2, 60)).unwrap();
     record(&mut town, &mut owner, signed);
-    assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Sending);
-    let signed =
-        LogEntry::Saved { witness: town.keys[2].public(), receipt: Receipt::sign(&town.keys[2], town.heads[1]) };
-    record(&mut town, &mut owner, signed);
-    assert_eq!(look(&town, &mut history, &owner, u32::MAX).state.stage(), Stage::Saved);
-    assert_eq!(look(&town, &mut FullHistory::new(town.account(1)), &wallet(&town, 1), u32::MAX).state.saved, None);
+    assert_eq!(look(&town, &mut owner, true).state.stage(), Stage::Sending);
+    let saved = owner.owner.saved_entry(&owner.view(&town), town.heads[1], town.heads[2].account).unwrap();
+    record(&mut town, &mut owner, saved);
+    assert_eq!(look(&town, &mut owner, true).state.stage(), Stage::Saved);
+    assert_eq!(look(&town, &mut wallet(&town, 1), true).state.saved, None);
 }
 
 #[test]
 fn a_fork_is_a_warning_and_losing_it_is_a_flip_that_counts_against_her_limit() {
     let mut town = Town::new(&[60, 0]);
-    let (mut history, stall) = (FullHistory::new(town.account(2)), wallet(&town, 2));
+    let mut stall = wallet(&town, 2);
     let paid = town.pay(1, 2, 60);
-    assert_eq!(look(&town, &mut history, &stall, u32::MAX).flipped, 0);
+    assert_eq!(look(&town, &mut stall, true).flipped, 0);
     town.fork(1, &paid, false);
-    let entry = look(&town, &mut history, &stall, u32::MAX);
+    let entry = look(&town, &mut stall, true);
     assert_eq!((CONTEXT.advise(&entry.state, Origin::Clean, Check::Passed), entry.flipped), (Advice::Risky, 0));
     town.fork(1, &paid, true);
-    let entry = look(&town, &mut history, &stall, u32::MAX);
+    let entry = look(&town, &mut stall, true);
     assert_eq!(
         (CONTEXT.advise(&entry.state, Origin::Clean, Check::Passed), entry.flipped),
-        (Advice::Refuse, history.history().version())
+        (Advice::Refuse, stall.owner.history().version())
     );
-    assert_eq!(history.history().money(), Money { lost: 60, at_risk: 60, ..Money::default() });
+    assert_eq!(stall.owner.history().money(), Money { lost: 60, at_risk: 60, ..Money::default() });
 
     town.anchor();
     for _ in 0..2 {
-        look(&town, &mut history, &stall, u32::MAX);
-        assert_eq!(history.history().money(), Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() });
+        look(&town, &mut stall, true);
+        assert_eq!(
+            stall.owner.history().money(),
+            Money { lost: 60, lost_for_good: 60, at_risk: 60, ..Money::default() }
+        );
     }
-    assert_eq!(money(&town, &stall), history.history().money());
+    assert_eq!(money(&town, 2, &stall), stall.owner.history().money());
 }
 
 #[test]
@@ -102,7 +110,7 @@ fn a_loss_is_net_of_what_was_recovered() {
     claim_all(&mut town, &mut stall);
     town.fork(1, &cent, true);
     let expected = Money { balance: 5000, provisional: 5000, lost: 1, at_risk: 5001, ..Money::default() };
-    assert_eq!(money(&town, &stall), expected);
+    assert_eq!(money(&town, 3, &stall), expected);
 }
 
 #[test]
@@ -113,9 +121,9 @@ fn a_payment_that_never_counted_cannot_use_up_her_limit() {
     let from_a_cheat = town.send(2, 3, 90);
     town.fork(2, &from_a_cheat, false);
     claim_all(&mut town, &mut stall);
-    assert_eq!(money(&town, &stall), Money { balance: 5, provisional: 5, at_risk: 5, ..Money::default() });
+    assert_eq!(money(&town, 3, &stall), Money { balance: 5, provisional: 5, at_risk: 5, ..Money::default() });
     town.fork(2, &from_a_cheat, true);
-    assert_eq!(money(&town, &stall).at_risk, 5);
+    assert_eq!(money(&town, 3, &stall).at_risk, 5);
 }
 
 #[test]
@@ -125,17 +133,17 @@ fn a_restored_phone_lists_payments_in_the_order_of_its_own_chain() {
     town.sign(1, Body::Receive { source: town.fixture.network.id(&grant) });
     town.send(1, 0, 5);
     town.sign(0, grant.body);
-    let mut history = FullHistory::new(town.account(1));
-    look(&town, &mut history, &wallet(&town, 1), u32::MAX);
-    let latest_first: Vec<u64> = history.history().before(History::END).map(|(_, entry)| entry.cents).collect();
+    let mut stall = wallet(&town, 1);
+    look(&town, &mut stall, true);
+    let latest_first: Vec<u64> = stall.owner.history().before(History::END).map(|(_, entry)| entry.cents).collect();
     assert_eq!(latest_first, [5, 60]);
 }
 
 #[test]
 fn a_history_that_is_begun_late_has_the_same_payments() {
     let mut town = Town::new(&[50, 50, 50]);
-    let (mut early, owner) = (FullHistory::new(town.account(1)), wallet(&town, 1));
-    look(&town, &mut early, &owner, u32::MAX);
+    let mut early = wallet(&town, 1);
+    look(&town, &mut early, true);
     for cents in 1..5 {
         town.pay(2, 1, cents);
         town.pay(1, 3, cents);
@@ -146,16 +154,11 @@ fn a_history_that_is_begun_late_has_the_same_payments() {
     town.pay(2, 1, 8);
     town.fork(3, &unclaimed, true);
     town.fork(1, &own, true);
-    let mut late = FullHistory::new(town.account(1));
-    let payments = [&mut early, &mut late].map(|history| {
-        look(&town, history, &owner, u32::MAX);
-        history
-            .history()
-            .entries()
-            .values()
-            .zip(history.sends())
-            .map(|(entry, send)| (*send, entry.turn, entry.state))
-            .collect::<Vec<_>>()
+    let mut late = wallet(&town, 1);
+    let payments = [&mut early, &mut late].map(|wallet| {
+        look(&town, wallet, true);
+        let (view, entries) = (wallet.view(&town), wallet.owner.history().entries());
+        entries.iter().map(|(number, entry)| (view.id_of(*number), entry.turn, entry.state)).collect::<Vec<_>>()
     });
     assert_eq!((payments[0].len(), &payments[0]), (13, &payments[1]));
 }
@@ -163,7 +166,7 @@ fn a_history_that_is_begun_late_has_the_same_payments() {
 #[test]
 fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again() {
     let mut town = Town::new(&[60, 0, 5]);
-    let (mut history, mut stall) = (FullHistory::new(town.account(2)), wallet(&town, 2));
+    let mut stall = wallet(&town, 2);
     let (after, prev) = town.lattice.last_checkpoint();
     town.send(3, 2, 5);
     claim_all(&mut town, &mut stall);
@@ -171,7 +174,7 @@ fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again
     claim_all(&mut town, &mut stall);
     town.anchor();
     claim_all(&mut town, &mut stall);
-    assert_eq!(look(&town, &mut history, &stall, u32::MAX).state.stage(), Stage::Final);
+    assert_eq!(look(&town, &mut stall, true).state.stage(), Stage::Final);
 
     // The other side of the equivocation has a rival of the payment, and one of her first claim.
     town.fork(1, &paid, true);
@@ -183,21 +186,23 @@ fn after_a_new_ledger_key_final_payments_and_anchored_claims_are_looked_at_again
     carrier.signature = key.sign(Domain::Checkpoint, &carrier.hash(network));
     town.lattice.insert_checkpoint(&carrier);
     town.lattice.update();
-    assert_eq!(look(&town, &mut history, &stall, u32::MAX).state.stage(), Stage::Rejected);
+    assert_eq!(look(&town, &mut stall, true).state.stage(), Stage::Rejected);
     assert_eq!((claim_all(&mut town, &mut stall), town.lattice.balance(town.account(2))), (1, 5));
 }
 
 #[test]
 fn a_payment_that_may_have_been_claimed_before_is_not_accepted_even_when_it_is_final() {
     let mut town = Town::new(&[0]);
-    let (mut history, stall) = (FullHistory::new(town.account(1)), wallet(&town, 1));
+    let mut stall = wallet(&town, 1);
     let mut advice = |town: &Town| {
-        let state = look(town, &mut history, &stall, u32::MAX).state;
-        let checks = [Check::Unchecked, Check::Pending, Check::Outdated, Check::MaybeClaimed];
+        let state = look(town, &mut stall, true).state;
+        let just_started = AdviceContext { may_have_claimed: true, ..CONTEXT };
+        assert_eq!(just_started.advise(&state, Origin::Clean, Check::Passed), Advice::Wait);
+        let checks = [Check::Unchecked, Check::Pending, Check::Outdated, Check::Failed, Check::MaybeClaimed];
         checks.map(|check| CONTEXT.advise(&state, Origin::Clean, check))
     };
     town.send(0, 1, 60);
-    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Risky, Advice::Risky]);
+    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Risky, Advice::Risky, Advice::Risky]);
     town.anchor();
-    assert_eq!(advice(&town), [Advice::Accept, Advice::Wait, Advice::Accept, Advice::Risky]);
+    assert_eq!(advice(&town), [Advice::Accept, Advice::Accept, Advice::Accept, Advice::Accept, Advice::Risky]);
 }

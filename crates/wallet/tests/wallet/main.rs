@@ -1,27 +1,112 @@
-//! A wallet's signing, history and advice, on lattices that are built by hand.
+//! An owner's signing, history and advice, on lattices that are built by hand.
 #![allow(clippy::unwrap_used)]
 
 mod history;
 mod provenance;
+mod readiness;
 mod signing;
+mod witness;
+
+use std::time::Duration;
 
 use kestrel_lattice::town::Town;
-use kestrel_wallet::{LogEntry, Wallet};
+use kestrel_lattice::{BlockId, MemoryStore};
+use kestrel_sync::{Clock, Peer};
+use kestrel_wallet::full::{FullAccount, FullView};
+use kestrel_wallet::{LogEntry, Order, Owner, Readiness, Refusal};
 
+/// Longer than any of an owner's timers.
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// An owner on a full node, driven as her device would drive her.
+struct Wallet {
+    owner: Owner,
+    account: FullAccount,
+    clock: Clock,
+    log: Vec<LogEntry>,
+}
+
+/// One with an empty wallet log, who has compared her chain with a neighbour's and may sign.
 fn wallet(town: &Town, account: usize) -> Wallet {
-    Wallet::new(town.keys[account].clone(), town.account(account))
+    let mut wallet = Wallet::start(town, account, Vec::new());
+    wallet.owner.link_up(Peer(0), town.heads[0].account);
+    wallet.hear(town, Peer(0), true, None);
+    wallet.wait(town);
+    wallet.owner.link_down(Peer(0));
+    assert_eq!(wallet.readiness(town), Readiness::Ready);
+    wallet
 }
 
-/// Lets a wallet record what it has proposed, as its device would.
-fn record(town: &mut Town, wallet: &mut Wallet, entry: LogEntry) {
-    wallet.record(&mut town.lattice, entry);
-    town.lattice.update();
-    let head = wallet.head(&town.lattice).unwrap();
-    *town.heads.iter_mut().find(|old| old.account == head.account).unwrap() = head;
+impl Wallet {
+    fn start(town: &Town, account: usize, log: Vec<LogEntry>) -> Self {
+        let owner = Owner::open(town.keys[account].clone(), &town.fixture.network, log.clone(), true, Duration::ZERO);
+        Self { owner, account: FullAccount::new(town.account(account)), clock: Clock::default(), log }
+    }
+
+    fn view<'a>(&'a self, town: &'a Town) -> FullView<'a, MemoryStore> {
+        self.account.view(&town.lattice, true)
+    }
+
+    fn poll(&mut self, town: &Town) {
+        let claimable = self.account.take_claimable(&town.lattice);
+        self.owner.poll(&self.clock, &self.account.view(&town.lattice, true), claimable);
+    }
+
+    /// Lets every timer run out.
+    fn wait(&mut self, town: &Town) {
+        self.clock.advance(self.clock.now() + HOUR);
+        self.poll(town);
+    }
+
+    /// Takes a neighbour's word for her highest block there. Returns the block that she would fetch.
+    fn hear(&mut self, town: &Town, peer: Peer, is_caught_up: bool, head: Option<BlockId>) -> Option<BlockId> {
+        let wanted = self.owner.hear_recalled(&self.account.view(&town.lattice, true), peer, is_caught_up, head);
+        self.poll(town);
+        wanted
+    }
+
+    fn readiness(&self, town: &Town) -> Readiness {
+        self.owner.readiness(&self.view(town))
+    }
+
+    fn pay(&self, town: &Town, order: &Order) -> Result<LogEntry, Refusal> {
+        self.owner.pay(&self.view(town), order)
+    }
+
+    fn maybe_paid(&mut self, town: &Town, order: &Order) -> Option<BlockId> {
+        self.owner.maybe_paid(&self.account.view(&town.lattice, true), order).unwrap()
+    }
+
+    /// Gives the lattice those of her blocks that follow blocks which it holds.
+    fn place(&mut self, town: &mut Town) {
+        self.owner.place(|run, _| {
+            let run = run.clone().verify(&town.lattice, |_| false).unwrap();
+            if run.missing_parent(&town.lattice).is_some() {
+                return false;
+            }
+            run.insert(&mut town.lattice);
+            true
+        });
+        town.lattice.update();
+        let head = town.lattice.id(town.lattice.winners(self.account.account()).last().unwrap());
+        *town.heads.iter_mut().find(|old| old.account == head.account).unwrap() = head;
+    }
 }
 
-/// Lets a wallet claim all that it will, and returns how many receives it signed.
+/// Lets an owner record what she has proposed. Returns the payments that this saves.
+fn record(town: &mut Town, wallet: &mut Wallet, entry: LogEntry) -> Vec<BlockId> {
+    wallet.log.push(entry.clone());
+    let saved = wallet.owner.record(&town.fixture.network, entry);
+    wallet.place(town);
+    saved
+}
+
+/// Lets an owner claim all that she will, and returns how many receives she signed.
 fn claim_all(town: &mut Town, wallet: &mut Wallet) -> usize {
-    let mut claim = || wallet.claim(&town.lattice, |_| true).map(|entry| record(town, wallet, entry));
+    let mut claim = || {
+        wallet.wait(town);
+        let entry = wallet.owner.claim_next(&wallet.clock, &wallet.account.view(&town.lattice, true))?;
+        Some(record(town, wallet, entry))
+    };
     (0..100).map_while(|_| claim()).count()
 }

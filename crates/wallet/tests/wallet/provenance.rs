@@ -15,13 +15,13 @@ fn a_cheats_money_is_recognised_after_any_number_of_hops_until_it_is_final() {
     (0..300).for_each(|hop| _ = town.pay(2 + hop % 2, 3 - hop % 2, 50));
     town.pay(2, 4, 50);
     let [covered, mixed] = [15, 30].map(|cents| town.send(4, 5, cents));
-    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, origin: Origin::Clean, unchecked: None });
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 30, origin: Origin::Clean, proof_date: None });
     assert_eq!(trace(&town, &mixed, 100).origin, Origin::Clean, "with no cheat known, there is nothing to find");
 
     town.fork(1, &first, false);
-    assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, origin: Origin::Untraced, unchecked: None });
-    assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, origin: Origin::Clean, unchecked: None });
-    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, origin: Origin::Cheat, unchecked: None });
+    assert_eq!(trace(&town, &mixed, 100), Funds { settled: 5, clean: 5, origin: Origin::Untraced, proof_date: None });
+    assert_eq!(trace(&town, &covered, 100), Funds { settled: 15, clean: 15, origin: Origin::Clean, proof_date: None });
+    assert_eq!(trace(&town, &mixed, 10_000), Funds { settled: 5, clean: 5, origin: Origin::Cheat, proof_date: None });
     town.anchor_only([1]);
     assert_eq!(trace(&town, &mixed, 10_000).origin, Origin::Clean);
 }
@@ -46,9 +46,57 @@ fn a_mule_cannot_hide_a_cheats_money_by_having_its_receive_anchored_first() {
     town.anchor();
     let source = town.sign(1, withheld.body);
     let paid = town.send(2, 3, 50);
-    assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, origin: Origin::Clean, unchecked: None });
+    assert_eq!(trace(&town, &paid, 100), Funds { settled: 0, clean: 50, origin: Origin::Clean, proof_date: None });
     town.fork(1, &source, false);
     assert_eq!(trace(&town, &paid, 100).origin, Origin::Cheat);
+}
+
+/// Account 3 claims these payments of account 1 before they are signed, and is forced to anchor a send of 30 cents with
+/// no money. Then the payments come, and 50 cents from account 2, who is a cheat.
+fn town_with_lien(late: &[u64]) -> Town {
+    let mut town = Town::new(&[100, 50, 0, 0]);
+    let (mut prev, payee) = (town.heads[1], town.heads[3].account);
+    for cents in late {
+        prev = town.fixture.network.id(&Block::after(&prev, send(payee, *cents)));
+        town.sign(3, Body::Receive { source: prev });
+    }
+    town.send(3, 0, 30);
+    town.anchor();
+    late.iter().for_each(|cents| _ = town.send(1, 3, *cents));
+    let from_a_cheat = town.pay(2, 3, 50);
+    town.fork(2, &from_a_cheat, false);
+    town
+}
+
+#[test]
+fn late_money_is_clean_only_as_far_as_it_gets_past_the_lien() {
+    // Each of several late payments must cover the lien by itself.
+    for (late, clean) in [(&[50][..], 20), (&[10, 40], 10), (&[45, 5], 15), (&[25, 25], 0)] {
+        let mut town = town_with_lien(late);
+        assert_eq!(town.lattice.balance(town.account(3)), 70);
+        let paid = town.send(3, 4, 40);
+        let funds = trace(&town, &paid, 100);
+        assert_eq!((funds.clean, funds.origin), (clean, Origin::Cheat), "{late:?}");
+    }
+}
+
+#[test]
+fn the_lien_takes_clean_money_if_the_cheats_money_that_paid_it_flips() {
+    let mut town = Town::new(&[30, 30, 0, 0]);
+    let payee = town.heads[3].account;
+    for payer in [1, 2] {
+        let source = town.fixture.network.id(&Block::after(&town.heads[payer], send(payee, 30)));
+        town.sign(3, Body::Receive { source });
+    }
+    town.send(3, 0, 30);
+    town.anchor();
+    let [from_a_cheat, _] = [1, 2].map(|payer| town.send(payer, 3, 30));
+    let paid = town.send(3, 4, 30);
+    town.fork(1, &from_a_cheat, false);
+    let funds = trace(&town, &paid, 100);
+    assert_eq!((town.lattice.moved(town.at(&paid)), funds.clean, funds.origin), (30, 0, Origin::Cheat));
+    town.fork(1, &from_a_cheat, true);
+    assert_eq!(town.lattice.moved(town.at(&paid)), 0);
 }
 
 #[test]

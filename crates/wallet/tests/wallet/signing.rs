@@ -46,12 +46,12 @@ fn a_waiting_receive_stops_nothing_and_a_waiting_send_stops_only_sends() {
     let mut town = Town::new(&[50, 50]);
     let mut owner = wallet(&town, 1);
     town.sign(1, Body::Receive { source: BlockId { seq: 9, ..town.heads[2] } });
-    assert_eq!(owner.pay(&town.lattice, &order(&town, 1, 2, 51)), Err(Refusal::TooLittle { balance: 50 }));
-    let entry = owner.pay(&town.lattice, &order(&town, 1, 2, 10)).unwrap();
+    assert_eq!(owner.pay(&town, &order(&town, 1, 2, 51)), Err(Refusal::TooLittle { balance: 50 }));
+    let entry = owner.pay(&town, &order(&town, 1, 2, 10)).unwrap();
     record(&mut town, &mut owner, entry);
 
     town.send(1, 2, 41);
-    assert_eq!(owner.pay(&town.lattice, &order(&town, 2, 2, 1)), Err(Refusal::Waiting));
+    assert_eq!(owner.pay(&town, &order(&town, 2, 2, 1)), Err(Refusal::Waiting));
     town.send(2, 1, 5);
     assert_eq!(claim_all(&mut town, &mut owner), 1);
 }
@@ -60,15 +60,14 @@ fn a_waiting_receive_stops_nothing_and_a_waiting_send_stops_only_sends() {
 fn only_a_winning_payment_that_the_wallet_has_not_logged_can_be_repeated_by_a_retry() {
     let mut town = Town::new(&[50, 0, 0]);
     let mut owner = wallet(&town, 1);
-    let entry = owner.pay(&town.lattice, &order(&town, 1, 2, 7)).unwrap();
+    let entry = owner.pay(&town, &order(&town, 1, 2, 7)).unwrap();
     record(&mut town, &mut owner, entry);
-    assert_eq!(owner.maybe_paid(&town.lattice, &order(&town, 2, 2, 7)), None);
+    assert_eq!(owner.maybe_paid(&town, &order(&town, 2, 2, 7)), None);
 
     // Its disk was put back to here, and peers have returned two more.
     let [first, second] = [(); 2].map(|()| town.send(1, 2, 7));
-    let found =
-        [(2, 7), (2, 8), (3, 7)].map(|(to, cents)| owner.maybe_paid(&town.lattice, &order(&town, 2, to, cents)));
+    let found = [(2, 7), (2, 8), (3, 7)].map(|(to, cents)| owner.maybe_paid(&town, &order(&town, 2, to, cents)));
     assert_eq!(found, [Some(second), None, None]);
     town.fork(1, &second, true);
-    assert_eq!(owner.maybe_paid(&town.lattice, &order(&town, 2, 2, 7)), Some(first));
+    assert_eq!(owner.maybe_paid(&town, &order(&town, 2, 2, 7)), Some(first));
 }

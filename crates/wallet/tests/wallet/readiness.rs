@@ -1,0 +1,109 @@
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, BlockId, Proof, Run};
+use kestrel_proof::Evidence;
+use kestrel_sync::Peer;
+use kestrel_wallet::{Readiness, Refusal};
+
+use crate::signing::order;
+use crate::{Wallet, record, wallet};
+
+/// The next blocks of account 1, which the lattice does not hold, each with its signature.
+fn lost_blocks(town: &Town, count: usize) -> Vec<(BlockId, Run)> {
+    let mut prev = town.heads[1];
+    let next = || {
+        let block = Block::after(&prev, send(town.heads[0].account, 1));
+        prev = town.fixture.network.id(&block);
+        (prev, Run::of_block(block, town.keys[1].sign_block(&prev)))
+    };
+    std::iter::repeat_with(next).take(count).collect()
+}
+
+/// A neighbour gives a run of hers back. It needs no proof if she awaits its last block.
+fn give_back(town: &mut Town, wallet: &mut Wallet, run: Run) {
+    let awaited = wallet.owner.awaited_block();
+    let evidence = Evidence::of_run(run).verify(&town.lattice, |id| Some(*id) == awaited).unwrap();
+    evidence.insert_into(&mut town.lattice, |_| true);
+    town.lattice.update();
+    wallet.owner.weigh(&wallet.account.view(&town.lattice, true), &evidence);
+    wallet.place(town);
+    wallet.wait(town);
+}
+
+#[test]
+fn she_signs_nothing_until_a_neighbour_that_has_caught_up_agrees() {
+    let town = Town::new(&[50, 0]);
+    let mut owner = Wallet::start(&town, 1, Vec::new());
+    owner.wait(&town);
+    owner.owner.link_up(Peer(1), town.heads[2].account);
+    owner.hear(&town, Peer(1), false, None);
+    owner.wait(&town);
+    assert_eq!(owner.readiness(&town), Readiness::Asking);
+    assert_eq!(owner.pay(&town, &order(&town, 1, 2, 5)), Err(Refusal::NotReady));
+    owner.hear(&town, Peer(1), true, Some(town.heads[1]));
+    assert_eq!(owner.readiness(&town), Readiness::Ready);
+}
+
+#[test]
+fn a_block_that_is_claimed_and_never_proved_holds_her_up_for_only_so_long() {
+    let town = Town::new(&[50, 0]);
+    let (mut owner, invented) = (Wallet::start(&town, 1, Vec::new()), BlockId { seq: 9, ..town.heads[1] });
+    [1, 2].into_iter().for_each(|peer| owner.owner.link_up(Peer(peer), town.heads[2].account));
+    assert_eq!(owner.hear(&town, Peer(1), true, Some(invented)), Some(invented));
+    owner.wait(&town);
+    assert_eq!(owner.readiness(&town), Readiness::Asking);
+    owner.hear(&town, Peer(2), true, None);
+    assert_eq!(owner.readiness(&town), Readiness::Listening);
+    owner.wait(&town);
+    assert_eq!(owner.readiness(&town), Readiness::Ready);
+}
+
+#[test]
+fn a_restart_need_not_wait_once_those_who_saw_her_last_payment_agree() {
+    let mut town = Town::new(&[50, 0]);
+    let mut owner = wallet(&town, 1);
+    [0, 2].into_iter().for_each(|at| owner.owner.link_up(Peer(at as _), town.heads[at].account));
+    let entry = owner.owner.neighbours_entry().unwrap();
+    record(&mut town, &mut owner, entry);
+    assert_eq!(owner.owner.neighbours_entry(), None);
+
+    let mut restarted = Wallet::start(&town, 1, owner.log);
+    let readiness = [0, 2].map(|at| {
+        restarted.owner.link_up(Peer(at as _), town.heads[at].account);
+        restarted.hear(&town, Peer(at as _), true, Some(town.heads[1]));
+        restarted.readiness(&town)
+    });
+    assert_eq!(readiness, [Readiness::Listening, Readiness::Ready]);
+}
+
+#[test]
+fn once_a_later_block_of_hers_is_proved_she_waits_until_she_has_all_before_it() {
+    let mut town = Town::new(&[50, 0]);
+    let (mut owner, lost) = (wallet(&town, 1), lost_blocks(&town, 3));
+    give_back(&mut town, &mut owner, lost[2].1.clone());
+    for (id, run) in lost[..2].iter().rev() {
+        assert_eq!((owner.readiness(&town), owner.owner.awaited_block()), (Readiness::MissingBlocks, Some(*id)));
+        give_back(&mut town, &mut owner, Run { proof: None, ..run.clone() });
+    }
+    assert_eq!((owner.readiness(&town), owner.owner.awaited_block()), (Readiness::Ready, None));
+    assert_eq!(town.heads[1], lost[2].0);
+    assert!(matches!(town.lattice.proof(town.at(&lost[0].0)), Some(Proof::Signed(_))));
+}
+
+#[test]
+fn a_logged_block_that_her_store_has_lost_is_put_back_before_she_signs() {
+    let (mut town, mut before_the_crash) = (Town::new(&[50, 0]), Town::new(&[50, 0]));
+    let (mut owner, first) = (wallet(&town, 1), order(&town, 1, 2, 5));
+    let entry = owner.pay(&town, &first).unwrap();
+    record(&mut before_the_crash, &mut owner, entry.clone());
+
+    let mut restarted = Wallet::start(&town, 1, vec![entry]);
+    restarted.owner.link_up(Peer(1), town.heads[2].account);
+    restarted.hear(&town, Peer(1), true, None);
+    restarted.wait(&town);
+    assert_eq!(restarted.pay(&town, &order(&town, 2, 2, 5)), Err(Refusal::NotReady));
+    restarted.place(&mut town);
+    assert_eq!(restarted.owner.already_paid(&first), Ok(Some(town.heads[1])));
+    assert_eq!(restarted.owner.already_paid(&order(&town, 1, 2, 6)), Err(Refusal::KeyReused));
+    assert_eq!(restarted.pay(&town, &order(&town, 2, 2, 46)), Err(Refusal::TooLittle { balance: 45 }));
+}
