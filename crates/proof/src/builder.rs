@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, Block, BlockId, Enrolment, Proof, Run};
 
-use crate::{Base, BaseId, Evidence, Prover};
+use crate::{Base, BaseId, Evidence, Prover, Start};
 
 /// At most the bytes of a block, of a run's header and signature, and of each key under an aggregate signature.
 pub(crate) const BLOCK_BYTES: usize = 72;
@@ -35,8 +35,8 @@ pub struct Builder<'a, P> {
     blocks: BTreeMap<BlockId, Block>,
     /// The blocks at which runs end. One that a leaf anchors needs no proof.
     ends: BTreeMap<BlockId, Option<(Proof, Vec<Enrolment>)>>,
-    /// The blocks that are shown with all before them, from some sequence number on.
-    chains: BTreeSet<(BlockId, u32)>,
+    /// The blocks that are shown with all before them, from some sequence number on, and the block before those.
+    chains: BTreeMap<(BlockId, u32), BlockId>,
     /// The sends whose funds the reader holds already.
     pub(crate) known_funds: Option<&'a BTreeSet<BlockId>>,
     /// The sends whose funds are shown.
@@ -54,6 +54,7 @@ struct Shown {
 
 enum Added {
     Base(BaseId),
+    Item(BaseId, BlockId),
     Block(BlockId),
     End(BlockId),
     Chain(BlockId, u32),
@@ -72,7 +73,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             bases: BTreeMap::new(),
             blocks: BTreeMap::new(),
             ends: BTreeMap::new(),
-            chains: BTreeSet::new(),
+            chains: BTreeMap::new(),
             known_funds: None,
             proved: BTreeSet::new(),
             added: Vec::new(),
@@ -125,6 +126,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             for added in self.added.split_off(count) {
                 match added {
                     Added::Base(id) => _ = self.bases.remove(&id),
+                    Added::Item(id, send) => _ = self.bases.get_mut(&id).map(|shown| shown.sends.remove(&send)),
                     Added::Block(id) => _ = self.blocks.remove(&id),
                     Added::End(id) => _ = self.ends.remove(&id),
                     Added::Chain(id, first) => _ = self.chains.remove(&(id, first)),
@@ -142,10 +144,11 @@ impl<'a, P: Prover> Builder<'a, P> {
             self.bases.insert(id, Shown::default());
             self.added.push(Added::Base(id));
         }
-        let new = sends.iter().filter(|send| !self.bases[&id].sends.contains(send)).count();
-        self.spend(ITEM_BYTES * new)?;
+        let new: BTreeSet<&BlockId> = sends.iter().filter(|send| !self.bases[&id].sends.contains(send)).collect();
+        self.spend(ITEM_BYTES * new.len())?;
+        self.added.extend(new.iter().map(|send| Added::Item(id, **send)));
         let shown = self.bases.get_mut(&id).expect("it was just added");
-        shown.sends.extend(sends);
+        shown.sends.extend(new);
         shown.others = shown.others.max(others).max(SHOWN);
         Ok(())
     }
@@ -155,12 +158,17 @@ impl<'a, P: Prover> Builder<'a, P> {
         if id.seq == 0 {
             return self.add_base((id.account, 0), &[], 0);
         }
-        let reached = self.add_signed(self.first_unanchored(id)?, id)?;
+        let first = self.first_unanchored(id)?;
+        let reached = self.add_signed(first, id)?;
         if (self.is_known)(&reached) {
             return Ok(());
         }
-        match self.prover.start_before(id) {
-            Some(start) => self.add_base(start.id(), &[], 0),
+        if let Some(start) = self.prover.start_before(id).filter(|start| start.head.seq + 1 == first) {
+            return self.add_base(start.id(), &[], 0);
+        }
+        let leaf = self.prover.first_anchor(&reached).filter(|leaf| leaf.head == reached);
+        match leaf {
+            Some(leaf) => self.add_base(leaf.id(), &[], 0),
             None => {
                 // A full node takes a dead branch without this, so it is left out if the fork was long ago.
                 let rival = self.prover.rival(id).ok_or(TooLarge)?;
@@ -170,15 +178,20 @@ impl<'a, P: Prover> Builder<'a, P> {
         }
     }
 
+    /// The same back to this base, though a newer one may lie between.
+    pub(crate) fn add_chain_from(&mut self, start: &Start, id: &BlockId) -> Result<(), TooLarge> {
+        self.add_signed(start.head.seq + 1, id)?;
+        self.add_base(start.id(), &[], 0)
+    }
+
     /// Adds the first page that the reader lacks of [`Builder::add_chain`]. Returns the last block of that page.
     pub fn add_chain_page(&mut self, id: &BlockId) -> Result<BlockId, TooLarge> {
         let first = if id.seq == 0 { 0 } else { self.first_unanchored(id)? };
-        let lineage = std::iter::successors(Some(*id), |id| self.prover.block(id)?.prev_id());
-        let lacking = lineage.take_while(|id| id.seq >= first && !(self.is_known)(id));
+        let lacking = self.lineage(*id).take_while(|id| id.seq >= first && !(self.is_known)(id));
         let lacking: Vec<BlockId> = lacking.take(LONGEST_CHAIN).collect();
         let page = &lacking[lacking.len().saturating_sub(Run::PAGE as usize)..];
         let last = match page.first() {
-            Some(last) if last != id => *page.iter().find(|id| self.prover.proof(id).is_some()).ok_or(TooLarge)?,
+            Some(last) if last != id => self.end_of_page(page).ok_or(TooLarge)?,
             _ => *id,
         };
         self.add_chain(&last)?;
@@ -187,13 +200,17 @@ impl<'a, P: Prover> Builder<'a, P> {
 
     /// Adds a leaf, and the blocks from an anchored one up to that leaf's head, or nothing. They need no signature.
     pub fn add_links(&mut self, anchored: &BlockId) -> Result<(), TooLarge> {
-        let leaf = self.prover.first_anchor(anchored).ok_or(TooLarge)?;
+        self.add_links_to(&self.prover.first_anchor(anchored).ok_or(TooLarge)?, anchored)
+    }
+
+    fn add_links_to(&mut self, leaf: &Start, anchored: &BlockId) -> Result<(), TooLarge> {
         self.whole(usize::MAX, |builder| {
             builder.spend_ahead((leaf.head.seq + 1 - anchored.seq) as usize)?;
             builder.add_base(leaf.id(), &[*anchored], 0)?;
-            builder.add_end(leaf.head, None)?;
+            // A block that is not held may be known to be anchored all the same, since the next one names it.
+            let first = anchored.seq + u32::from(builder.prover.block(anchored).is_none());
             let mut next = leaf.head;
-            while next.seq >= anchored.seq.max(1) {
+            while next.seq >= first {
                 if (leaf.head.seq - next.seq) % Run::PAGE == 0 {
                     builder.add_end(next, None)?;
                 }
@@ -256,7 +273,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             }
             bases.push(base);
         }
-        bases.extend(signers.into_values().map(|enrolment| Base::Open(Box::new(enrolment))));
+        bases.extend(signers.into_values().map(|enrolment| Base::Signer(Box::new(enrolment))));
         Evidence { roots: roots.into_values().collect(), bases, runs }
     }
 
@@ -266,52 +283,84 @@ impl<'a, P: Prover> Builder<'a, P> {
         }
     }
 
+    /// A block and those before it, as far back as the prover's blocks name them.
+    fn lineage(&self, id: BlockId) -> impl Iterator<Item = BlockId> {
+        std::iter::successors(Some(id), |id| self.prover.block(id)?.prev_id())
+    }
+
     /// The sequence number at which a block's branch leaves its base, or the anchored chain.
     fn first_unanchored(&self, id: &BlockId) -> Result<u32, TooLarge> {
-        match self.prover.start_before(id) {
-            Some(start) => Ok(start.head.seq + 1),
-            None => Ok(self.prover.rival(id).ok_or(TooLarge)?.seq),
+        let Some(start) = self.prover.start_before(id) else { return Ok(self.prover.rival(id).ok_or(TooLarge)?.seq) };
+        let is_anchored = |id: &BlockId| self.prover.first_anchor(id).is_some();
+        let has_newer_leaf = self.prover.newest(&id.account).is_some_and(|newest| newest.head.seq > start.head.seq);
+        let mut last_anchored = start.head;
+        if has_newer_leaf && !is_anchored(id) {
+            last_anchored = self.lineage(*id).find(|id| *id == start.head || is_anchored(id)).unwrap_or(start.head);
         }
+        Ok(last_anchored.seq + 1)
+    }
+
+    /// The highest of these blocks, which are listed from the top down, that one run can bring to a reader.
+    fn end_of_page(&self, page: &[BlockId]) -> Option<BlockId> {
+        if let Some(signed) = page.iter().find(|id| self.prover.proof(id).is_some()) {
+            return Some(*signed);
+        }
+        // Then the lowest came with the proof of a block on another branch.
+        let signed = self.prover.proved_descendant(page.last()?)?;
+        let branch: BTreeSet<BlockId> = self.lineage(signed).take(Run::PAGE as usize).collect();
+        page.iter().find(|id| branch.contains(id)).copied()
     }
 
     /// Adds the blocks from sequence number `first` to `id` that the reader lacks, and on to the next proof. No page goes
     /// without a proof. Returns the block before those.
     fn add_signed(&mut self, first: u32, id: &BlockId) -> Result<BlockId, TooLarge> {
-        if (self.is_known)(id) {
-            return Ok(*id);
+        let mut next = *id;
+        while self.lacks(first, &next) {
+            next = match self.prover.proved_descendant(&next) {
+                Some(last) => self.add_run(first, &next, &last)?,
+                None => self.add_anchored(first, &next)?,
+            };
         }
-        let Some(last) = self.prover.proved_descendant(id) else {
-            // Anchored blocks travel without their signatures.
-            let mut lineage = std::iter::successors(Some(*id), |id| self.prover.block(id)?.prev_id());
-            let lowest = lineage.find(|id| id.seq <= first).ok_or(TooLarge)?;
-            self.prover.first_anchor(id).ok_or(TooLarge)?;
-            self.add_links(&lowest)?;
-            return self.add_block(&lowest);
-        };
-        self.add_end(last, self.prover.proof(&last))?;
-        let (mut next, mut end, mut lowest_signed) = (last, last, last);
-        while next.seq >= first && !(self.is_known)(&next) {
-            if next.seq <= id.seq && self.chains.contains(&(next, first)) {
-                break;
-            }
-            if self.ends.get(&next).is_some_and(Option::is_some) {
-                (end, lowest_signed) = (next, next);
-            } else if self.prover.proof(&next).is_some() {
-                lowest_signed = next;
-            }
-            if lowest_signed != end && (self.keeps_signatures || end.seq - next.seq == Run::PAGE) {
-                end = lowest_signed;
-                self.add_end(end, self.prover.proof(&end))?;
-            }
-            if end.seq - next.seq == Run::PAGE {
-                return Err(TooLarge);
-            }
-            next = self.add_block(&next)?;
+        if let Some(reached) = self.chains.get(&(next, first)) {
+            next = *reached;
         }
-        if self.chains.insert((*id, first)) {
+        if !(self.is_known)(id) && self.chains.insert((*id, first), next).is_none() {
             self.added.push(Added::Chain(*id, first));
         }
         Ok(next)
+    }
+
+    /// Whether a chain that is shown from sequence number `first` on has yet to take in this block.
+    fn lacks(&self, first: u32, id: &BlockId) -> bool {
+        id.seq >= first && !(self.is_known)(id) && !self.chains.contains_key(&(*id, first))
+    }
+
+    /// Adds up to a page of blocks under the proof of `last`, and `id` among them. Returns the block before those.
+    fn add_run(&mut self, first: u32, id: &BlockId, last: &BlockId) -> Result<BlockId, TooLarge> {
+        self.add_end(*last, self.prover.proof(last))?;
+        let mut next = *last;
+        while next.seq >= id.seq {
+            next = self.add_block(&next)?;
+        }
+        while last.seq - next.seq < Run::PAGE && self.lacks(first, &next) {
+            if self.keeps_signatures && self.prover.proof(&next).is_some() {
+                break;
+            }
+            next = self.add_block(&next)?;
+        }
+        Ok(next)
+    }
+
+    /// Adds anchored blocks that have no signatures, with the leaf that vouches for them. Returns the block before them.
+    fn add_anchored(&mut self, first: u32, id: &BlockId) -> Result<BlockId, TooLarge> {
+        let leaf = self.prover.first_anchor(id).ok_or(TooLarge)?;
+        let mut lowest = *id;
+        for earlier in self.lineage(*id).take_while(|earlier| earlier.seq >= first).take(self.most_bytes / BLOCK_BYTES)
+        {
+            lowest = earlier;
+        }
+        self.add_links_to(&leaf, &lowest)?;
+        self.add_block(&lowest)
     }
 
     /// Returns the block before it.

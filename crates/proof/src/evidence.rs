@@ -41,6 +41,8 @@ pub enum Base {
     Open(Box<Enrolment>),
     /// Its leaf.
     Leaf(Box<PublicKey>, Box<AccountProof>),
+    /// Its `open`, shown only because its key is under an aggregate signature. A light wallet keeps it with that.
+    Signer(Box<Enrolment>),
 }
 
 /// Why evidence was refused.
@@ -92,8 +94,16 @@ impl Base {
     /// The account's key.
     pub fn key(&self) -> &PublicKey {
         match self {
-            Self::Open(enrolment) => &enrolment.key,
+            Self::Open(enrolment) | Self::Signer(enrolment) => &enrolment.key,
             Self::Leaf(key, _) => key,
+        }
+    }
+
+    /// The account's `open`, unless this is a leaf.
+    pub fn enrolment(&self) -> Option<&Enrolment> {
+        match self {
+            Self::Open(enrolment) | Self::Signer(enrolment) => Some(enrolment),
+            Self::Leaf(..) => None,
         }
     }
 }
@@ -132,7 +142,7 @@ impl Evidence {
     /// Leaves out what a full node has no use for: leaves, and the anchored blocks that lead up to them.
     pub fn for_full_node(mut self) -> Self {
         self.roots.clear();
-        self.bases.retain(|base| matches!(base, Base::Open(_)));
+        self.bases.retain(|base| base.enrolment().is_some());
         self.runs.retain(|run| run.proof.is_some());
         self
     }
@@ -149,8 +159,7 @@ impl Evidence {
         verify_bases(reader.network(), &roots, &bases)?;
 
         // Whoever holds an aggregate must be able to pass it on to a full node that has never heard of its signers.
-        let opens = bases.iter().filter(|base| matches!(base, Base::Open(_)));
-        let opened: BTreeSet<Address> = opens.map(|base| base.key().address()).collect();
+        let opened: BTreeSet<Address> = bases.iter().filter_map(Base::enrolment).map(|it| it.key.address()).collect();
         runs.retain(|run| run.seq > 0 && signers(run).all(|signer| opened.contains(&signer)));
 
         let vouched = vouched_for(reader.network(), &bases, &runs, is_authentic);
@@ -172,7 +181,7 @@ impl Evidence {
         Verified { roots: self.roots, bases: self.bases, runs }
     }
 
-    /// Cuts it into pieces that can be read back. In order, they show what it does.
+    /// Cuts it into pieces that can be read back. They must be joined again with [`Evidence::append`] before any use.
     pub fn into_parts(self) -> Vec<Self> {
         let mut parts = Vec::new();
         for bases in self.bases.chunks(MOST_BASES) {
@@ -219,13 +228,11 @@ impl Verified {
     /// `admits` allows. Returns the last block of each that was new.
     pub fn insert_into(&self, lattice: &mut Lattice<impl BlockStore>, admits: impl Fn(&Address) -> bool) -> Vec<Ref> {
         let (known, mut heads) = (lattice.len(), Vec::new());
-        for base in &self.bases {
-            if let Base::Open(enrolment) = base {
-                let open = Block::open((**enrolment).clone());
-                let id = lattice.network().id(&open);
-                if lattice.find(&id).is_none() {
-                    heads.push(lattice.insert(&id, &open, None));
-                }
+        for enrolment in self.bases.iter().filter_map(Base::enrolment) {
+            let open = Block::open(enrolment.clone());
+            let id = lattice.network().id(&open);
+            if lattice.find(&id).is_none() {
+                heads.push(lattice.insert(&id, &open, None));
             }
         }
         for run in &self.runs {
@@ -254,7 +261,7 @@ fn verify_bases(network: &Network, roots: &[StateRoot], bases: &[Base]) -> Resul
     }
     for base in bases {
         let is_true = match base {
-            Base::Open(enrolment) => network.enrols(enrolment),
+            Base::Open(enrolment) | Base::Signer(enrolment) => network.enrols(enrolment),
             Base::Leaf(key, proof) => {
                 let root = proof.root();
                 proof.account() == key.address() && root.is_some() && root.as_ref() == hashes.get(&proof.number)
@@ -280,10 +287,14 @@ fn vouched_for(
             vouched.insert(proof.leaf.head);
         }
     }
-    for run in runs.iter().rev().filter(|run| run.proof.is_none()) {
-        let Ok(last) = run.last_id(network) else { continue };
-        if vouched.contains(&last) || is_authentic(&last) {
-            vouched.insert(last);
+    if runs.iter().all(|run| run.proof.is_some()) {
+        return vouched;
+    }
+    // The way from a run to a leaf may lead through a signed run, or through the first blocks of a dead branch.
+    for run in runs.iter().rev() {
+        let ids: Vec<BlockId> = run.blocks(network).map(|(id, _)| id).collect();
+        if let Some(highest) = ids.iter().rposition(|id| vouched.contains(id) || is_authentic(id)) {
+            vouched.extend(&ids[..=highest]);
             vouched.extend(run.prev_id());
         }
     }

@@ -90,6 +90,12 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
         id.seq < state.height(account)
     }
 
+    /// For a block that has lost, the start of its branch.
+    fn first_lost(&self, id: &BlockId) -> Option<Ref> {
+        let lattice = self.lattice;
+        lattice.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost).last()
+    }
+
     /// The lowest place where an account has two blocks, or else two of its receives that name one send.
     fn proof_of_cheating(&self, account: Acct) -> Option<[Ref; 2]> {
         let lattice = self.lattice;
@@ -151,6 +157,10 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         Judgement { verdict: status.verdict, moved: self.lattice.moved(at), is_final: self.is_final(at) }
     }
 
+    fn received(&self, receive: &BlockId) -> u64 {
+        self.lattice.find(receive).map_or(0, |at| self.lattice.moved(at))
+    }
+
     fn is_settled(&self, _: &Address, send: &BlockId) -> bool {
         self.start_before(send).is_none()
     }
@@ -179,6 +189,16 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         leaves
     }
 
+    fn links_about(&self, _: &Address, send: &BlockId) -> Vec<BlockId> {
+        let account = self.lattice.account(&send.account).filter(|_| self.is_covered(send));
+        Vec::from_iter(account.and_then(|account| self.lattice.winner(account, send.seq)).map(|at| self.lattice.id(at)))
+    }
+
+    fn first_dead(&self, id: &BlockId) -> Option<BlockId> {
+        let first = self.first_lost(id)?;
+        if self.is_final(first) { Some(self.lattice.id(first)) } else { None }
+    }
+
     fn newest(&self, account: &Address) -> Option<Start> {
         self.start(self.lattice.account(account)?)
     }
@@ -193,8 +213,7 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
 
     fn rival(&self, id: &BlockId) -> Option<BlockId> {
         let lattice = self.lattice;
-        let branch = lattice.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost);
-        let first = lattice.record(branch.last()?);
+        let first = lattice.record(self.first_lost(id)?);
         lattice.winner(first.account, first.seq).map(|winner| lattice.id(winner))
     }
 

@@ -25,7 +25,7 @@ pub enum Sources<'a> {
 
 /// A proof of funds for one send, whole or not at all.
 pub fn prove(prover: &impl Prover, send: &BlockId, most_bytes: usize) -> Result<Evidence, TooLarge> {
-    let Some(Body::Send { to, .. }) = prover.block(send).map(|block| block.body) else { return Err(TooLarge) };
+    let to = payee_of(prover, send).ok_or(TooLarge)?;
     let mut builder = Builder::new(prover, most_bytes);
     builder.add_payment(&to, send, Sources::Fewest)?;
     Ok(builder.finish())
@@ -39,23 +39,32 @@ struct Candidate {
     cents: u64,
 }
 
+/// How an account has claimed a source.
+#[derive(Clone, Copy)]
+enum Claim {
+    /// Before its leaf. The lien may take this much of the money.
+    Late(u128),
+    /// By this receive, after its base.
+    Receive(BlockId),
+}
+
 impl<P: Prover> Builder<'_, P> {
     /// Adds what lets a reader judge a send to `payee`, or the last block of the account `payee`.
     pub fn add_payment(&mut self, payee: &Address, send: &BlockId, sources: Sources) -> Result<(), TooLarge> {
-        let mut needed = vec![(*payee, *send)];
+        let (mut needed, mut seen) = (vec![(*payee, *send)], BTreeSet::new());
         while let Some((payee, next)) = needed.pop() {
-            if next != *send && self.known_funds.is_some_and(|known| known.contains(&next)) {
+            let is_known = next != *send && self.known_funds.is_some_and(|known| known.contains(&next));
+            let is_new = seen.insert((payee, next));
+            if is_known || !is_new {
                 continue;
             }
+            needed.extend(grounds(self.prover, &payee, &next));
             self.add_leaves_about(&payee, &next)?;
-            if self.proved.contains(&next) {
-                continue;
-            }
-            let start = self.prover.start_before(&next);
-            match start {
+            match self.prover.start_before(&next) {
                 Some(start) if !self.prover.is_settled(&payee, &next) => {
-                    let chosen = self.add_unsettled(&start, &next, sources)?;
-                    needed.extend(chosen.into_iter().map(|source| (next.account, source)));
+                    if !self.proved.contains(&next) {
+                        needed.extend(self.add_unsettled(&start, &next, sources)?);
+                    }
                 }
                 _ => self.add_settled(&payee, &next),
             }
@@ -74,21 +83,22 @@ impl<P: Prover> Builder<'_, P> {
         if self.prover.listed_at(payee, send).is_some() {
             return;
         }
-        _ = self.whole(usize::MAX, |builder| match builder.prover.rival(send) {
-            Some(rival) => {
-                builder.add_links(&rival)?;
-                _ = builder.whole(usize::MAX, |builder| builder.add_chain(send));
-                Ok(())
-            }
-            None if builder.prover.first_anchor(send).is_some() => builder.add_links(send),
-            // No such block is held. All that can be shown is what has its sequence number.
-            None => builder.add_chain(send),
-        });
+        for anchored in self.prover.links_about(payee, send) {
+            _ = self.add_links(&anchored);
+        }
+        if self.prover.first_anchor(send).is_none() {
+            _ = self.whole(usize::MAX, |builder| builder.add_chain(send));
+        }
     }
 
-    /// Adds a send's own chain. Returns the sources that must be shown too.
-    fn add_unsettled(&mut self, start: &Start, send: &BlockId, sources: Sources) -> Result<Vec<BlockId>, TooLarge> {
-        self.add_chain(send)?;
+    /// Adds a send's own chain. Returns the sends that must be shown too, each after its payee.
+    fn add_unsettled(
+        &mut self,
+        start: &Start,
+        send: &BlockId,
+        sources: Sources,
+    ) -> Result<Vec<(Address, BlockId)>, TooLarge> {
+        self.add_chain_from(start, send)?;
         if let Some(rival) = self.prover.rival(send) {
             self.add_chain(&rival)?;
             return Ok(Vec::new());
@@ -105,36 +115,52 @@ impl<P: Prover> Builder<'_, P> {
                 late.chain(received).filter(|source| kept.contains(source)).collect()
             }
         };
-        self.add_base(start.id(), &[], 0)?;
         for (source, _) in start.waiting.iter().filter(|(source, _)| chosen.contains(source)) {
             self.add_base(start.id(), &[*source], 0)?;
         }
-        // The same sources decide the sends before it.
-        for (id, body) in chain {
-            if matches!(body, Body::Send { .. }) {
-                self.mark_proved(id);
-            }
-        }
         // The last of one payer's sends is taken first, and its chain is read once for them all.
         chosen.sort_by_key(|source| source.seq);
-        Ok(chosen)
+        let mut needed: Vec<_> = chosen.into_iter().map(|source| (send.account, source)).collect();
+        // The same sources decide the sends before it, except for those that leaves have settled.
+        for (id, body) in chain {
+            match body {
+                Body::Send { to, .. } if self.prover.is_settled(&to, &id) => needed.push((to, id)),
+                Body::Send { .. } => self.mark_proved(id),
+                _ => {}
+            }
+        }
+        Ok(needed)
     }
+}
+
+/// What else decides an id that `payee` has named: its true payee's leaves, if it pays another, and the start of its
+/// branch, if that is dead. Each id comes after the account whose leaves speak of it.
+fn grounds(prover: &impl Prover, payee: &Address, id: &BlockId) -> Vec<(Address, BlockId)> {
+    let mut grounds = Vec::new();
+    if let Some(to) = payee_of(prover, id).filter(|to| to != payee) {
+        grounds.push((to, *id));
+    }
+    if let Some(first) = prover.first_dead(id).filter(|first| first != id) {
+        grounds.push((payee_of(prover, &first).unwrap_or(first.account), first));
+    }
+    grounds
 }
 
 /// Replays a chain, and draws on the cheapest receives whenever a send is short of money.
 fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]) -> Vec<BlockId> {
     let account = start.head.account;
     let (mut balance, mut chosen) = (start.balance, Vec::new());
-    let (mut unranked, mut candidates) = (start.waiting.clone(), BinaryHeap::new());
+    let mut unranked: Vec<_> = start.waiting.iter().map(|(source, lien)| (*source, Claim::Late(*lien))).collect();
+    let mut candidates = BinaryHeap::new();
     for (id, body) in chain {
         match body {
-            Body::Receive { source } => unranked.push((*source, 0)),
+            Body::Receive { source } => unranked.push((*source, Claim::Receive(*id))),
             Body::Mint { amount } => balance = balance.saturating_add(amount.cents()),
             Body::Send { to, amount, .. } => {
                 // A reader calls a send unfunded only if none of the receives before it is waiting.
                 let needs_all = prover.judge(to, id).verdict != Verdict::Applied;
                 while needs_all || balance < amount.cents() {
-                    candidates.extend(unranked.drain(..).map(|(source, lien)| rank(prover, &account, source, lien)));
+                    candidates.extend(unranked.drain(..).map(|(source, claim)| rank(prover, &account, source, claim)));
                     let Some(Candidate { source, cents, .. }) = candidates.pop() else { break };
                     balance = balance.saturating_add(cents);
                     chosen.push(source);
@@ -147,9 +173,8 @@ fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]
     chosen
 }
 
-/// `lien` is the most of the source's money that may be forfeited.
-fn rank(prover: &impl Prover, payee: &Address, source: BlockId, lien: u128) -> Candidate {
-    let is_hers = matches!(prover.block(&source).map(|it| it.body), Some(Body::Send { to, .. }) if to == *payee);
+fn rank(prover: &impl Prover, payee: &Address, source: BlockId, claim: Claim) -> Candidate {
+    let is_hers = payee_of(prover, &source) == Some(*payee);
     let bytes = if prover.listed_at(payee, &source).is_some() {
         ITEM_BYTES
     } else if !is_hers {
@@ -161,13 +186,20 @@ fn rank(prover: &impl Prover, payee: &Address, source: BlockId, lien: u128) -> C
     } else {
         LEAF_BYTES + BLOCK_BYTES * Run::PAGE as usize
     };
-    let cents = u128::from(prover.judge(payee, &source).moved).saturating_sub(lien);
+    let cents = match claim {
+        Claim::Late(lien) => u128::from(prover.judge(payee, &source).moved).saturating_sub(lien),
+        Claim::Receive(receive) => prover.received(&receive).into(),
+    };
     Candidate { rank: (cents << 32) / bytes as u128, source, cents: cents as u64 }
 }
 
 fn spent(chain: &[(BlockId, Body)]) -> u128 {
     let cents = |(_, body): &(BlockId, Body)| if let Body::Send { amount, .. } = body { amount.cents() } else { 0 };
     chain.iter().map(|block| u128::from(cents(block))).sum()
+}
+
+fn payee_of(prover: &impl Prover, send: &BlockId) -> Option<Address> {
+    if let Body::Send { to, .. } = prover.block(send)?.body { Some(to) } else { None }
 }
 
 fn source_of(body: &Body) -> Option<BlockId> {

@@ -44,6 +44,9 @@ pub trait Prover {
     /// The rule's verdict on a send. One that is not held may be known from the leaf of `payee`.
     fn judge(&self, payee: &Address, send: &BlockId) -> Judgement;
 
+    /// The cents that a held receive brings. That is nothing if it repeats an earlier one, whatever its source moved.
+    fn received(&self, receive: &BlockId) -> u64;
+
     /// Whether leaves decide a send, so that its payer's chain need not be replayed.
     fn is_settled(&self, payee: &Address, send: &BlockId) -> bool;
 
@@ -66,6 +69,12 @@ pub trait Prover {
 
     /// The leaves that say what has become of a send whose sequence number is anchored, to it or to a rival.
     fn leaves_about(&self, payee: &Address, send: &BlockId) -> Vec<BaseId>;
+
+    /// The anchored blocks whose way to a leaf says the same: the one with its sequence number, or the payee's receive.
+    fn links_about(&self, payee: &Address, send: &BlockId) -> Vec<BlockId>;
+
+    /// For a block that has lost for good, the first of its branch of which that is known.
+    fn first_dead(&self, id: &BlockId) -> Option<BlockId>;
 
     /// For a block that has lost, the rival that beat the start of its branch.
     fn rival(&self, id: &BlockId) -> Option<BlockId>;

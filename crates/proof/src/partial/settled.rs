@@ -53,29 +53,35 @@ impl PartialLattice {
         if let Some((_, item)) = self.listed(payee, send) {
             return Some(Judgement::of(Outcome::of_send(item.amount, item.moved.into()), true));
         }
-        let applied = || {
-            let amount = self.terms(payee, send)?.amount;
-            Some(Judgement { verdict: Verdict::Applied, moved: amount.cents(), is_final: true })
-        };
-        let rejected = |it: Rejected| match it.verdict {
-            Verdict::Lost | Verdict::Unfunded => {
-                Some(Judgement { verdict: it.verdict, moved: it.moved, is_final: true })
-            }
-            _ => None,
-        };
-        match self.anchored_at(send, |_| true).map(|anchored| anchored.rejected) {
-            Some(Some(item)) if item.hash != send.hash => return Some(Judgement::DEAD),
-            Some(Some(item)) if item.verdict == Verdict::Unfunded => return rejected(item),
-            Some(None) if self.is_anchored(send) => return applied(),
-            _ => {}
+        if let Some(settled) = self.settled_by_payer(payee, send) {
+            return Some(settled);
         }
-        let claim = self.anchored_claim(payee, send)?;
+        let (_, claim) = self.anchored_claim(payee, send)?;
         match claim.rejected {
+            Some(Rejected { verdict: verdict @ (Verdict::Lost | Verdict::Unfunded), moved, .. }) => {
+                Some(Judgement { verdict, moved, is_final: true })
+            }
             // A second receive is listed with its send's verdict, which may be `applied`.
-            Some(item) if item.verdict == Verdict::Applied => applied(),
-            Some(item) => rejected(item),
-            None => applied(),
+            Some(Rejected { verdict: Verdict::Applied, .. }) | None => self.applied_for_good(payee, send),
+            Some(_) => None,
         }
+    }
+
+    /// The same by its payer's leaves alone.
+    fn settled_by_payer(&self, payee: &Address, send: &BlockId) -> Option<Judgement> {
+        match self.anchored_at(send, |_| true)?.rejected {
+            Some(item) if item.hash != send.hash => Some(Judgement::DEAD),
+            Some(Rejected { verdict: verdict @ Verdict::Unfunded, moved, .. }) => {
+                Some(Judgement { verdict, moved, is_final: true })
+            }
+            None if self.is_anchored(send) => self.applied_for_good(payee, send),
+            _ => None,
+        }
+    }
+
+    fn applied_for_good(&self, payee: &Address, send: &BlockId) -> Option<Judgement> {
+        let amount = self.terms(payee, send)?.amount;
+        Some(Judgement { verdict: Verdict::Applied, moved: amount.cents(), is_final: true })
     }
 
     /// Whether a leaf shows that this anchored receive got its money.
@@ -97,11 +103,20 @@ impl PartialLattice {
         self.leaves(payee).find(is_silent).map(|proof| proof.number)
     }
 
+    /// The anchored blocks that the functions above need to know as such for this send, or for any other id.
+    pub(super) fn links_read_for(&self, payee: &Address, send: &BlockId) -> Vec<BlockId> {
+        let mut links = Vec::from_iter(self.anchor(&send.account, send.seq).map(|hash| BlockId { hash, ..*send }));
+        if self.settled_by_payer(payee, send).is_none() {
+            links.extend(self.anchored_claim(payee, send).map(|(claim, _)| claim));
+        }
+        links
+    }
+
     /// The leaves that the functions above read for this send.
     pub(super) fn leaves_read_for(&self, payee: &Address, send: &BlockId) -> Vec<BaseId> {
         let claimed_at = self.claims(*payee, *send).last().map_or(u32::MAX, |claim| claim.seq);
         let listed = self.listed(payee, send).map(|(number, _)| number);
-        let claimed = self.anchored_claim(payee, send).map(|anchored| anchored.number);
+        let claimed = self.anchored_claim(payee, send).map(|(_, anchored)| anchored.number);
         let of_payee = [listed, self.unlisted_at(payee, send, claimed_at), claimed];
         let mut leaves: Vec<BaseId> = of_payee.into_iter().flatten().map(|number| (*payee, number)).collect();
         if listed.is_none() {
@@ -111,10 +126,10 @@ impl PartialLattice {
         leaves
     }
 
-    /// What a leaf says of the payee's anchored receive of a send, once that receive is final.
-    fn anchored_claim(&self, payee: &Address, send: &BlockId) -> Option<Anchored> {
+    /// The payee's anchored receive of a send, once that receive is final, and what a leaf says of it.
+    fn anchored_claim(&self, payee: &Address, send: &BlockId) -> Option<(BlockId, Anchored)> {
         let claim = self.claims(*payee, *send).find(|claim| self.is_anchored(claim))?;
-        self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))
+        Some((claim, self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))?))
     }
 
     /// What the newest fit leaf that covers this id's sequence number, and does not hide it, says.
