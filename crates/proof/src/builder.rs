@@ -190,8 +190,12 @@ impl<'a, P: Prover> Builder<'a, P> {
         let lacking = self.lineage(*id).take_while(|id| id.seq >= first && !(self.is_known)(id));
         let lacking: Vec<BlockId> = lacking.take(LONGEST_CHAIN).collect();
         let page = &lacking[lacking.len().saturating_sub(Run::PAGE as usize)..];
-        let last = match page.first() {
-            Some(last) if last != id => self.end_of_page(page).ok_or(TooLarge)?,
+        let last = match page {
+            [highest, ..] if highest != id => self.end_of_page(page).ok_or(TooLarge)?,
+            // The proof that covers `id` may be too far on to cover the start of the page as well.
+            [_, .., lowest] if self.prover.proved_descendant(id).is_some_and(|it| it.seq - lowest.seq >= Run::PAGE) => {
+                self.end_of_page(page).unwrap_or(*id)
+            }
             _ => *id,
         };
         self.add_chain(&last)?;
@@ -211,7 +215,7 @@ impl<'a, P: Prover> Builder<'a, P> {
             let first = anchored.seq + u32::from(builder.prover.block(anchored).is_none());
             let mut next = leaf.head;
             while next.seq >= first {
-                if (leaf.head.seq - next.seq) % Run::PAGE == 0 {
+                if (leaf.head.seq - next.seq).is_multiple_of(Run::PAGE) {
                     builder.add_end(next, None)?;
                 }
                 next = builder.add_block(&next)?;

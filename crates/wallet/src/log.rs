@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 /// One entry of the wallet log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all entries are of the large kind")]
 pub enum LogEntry {
     /// She signed a block.
     Signed {

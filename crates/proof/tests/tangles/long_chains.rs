@@ -1,8 +1,8 @@
 //! Chains of more than a page, with as few signatures as a light wallet accepts.
 
 use kestrel_lattice::fixture::{mint, send};
-use kestrel_lattice::{Block, BlockId, Body, Keyring, Run, Verdict};
-use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, Sources, TooLarge, prove};
+use kestrel_lattice::{Block, BlockId, Body, Hash, Keyring, Run, Verdict};
+use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, Sources, StateRoot, TooLarge, prove};
 
 use crate::mesh::Wallet;
 use crate::properties::hand_over;
@@ -82,6 +82,23 @@ fn a_chain_whose_pages_were_signed_only_on_other_branches_can_be_passed_on() {
     let paid = world.add(Block::after(&prev, send(address(1), 5)), true);
     wallet.show(&run_of(&world, &[paid]));
     check_kept(&world, &wallet.held, &paid);
+}
+
+#[test]
+fn a_block_in_the_middle_of_a_run_goes_in_pages_that_have_one_proof_each() {
+    let (mut world, head, mut wallet) = start();
+    let first = extend(&mut world, head, PAGE - 100, 1);
+    let second = extend(&mut world, first[first.len() - 1], PAGE, 1);
+    [&first, &second].into_iter().for_each(|ids| _ = wallet.show(&run_of(&world, ids)));
+    assert_eq!(hand_over(&wallet.held, &second[0], &mut empty_node()), Ok(2));
+}
+
+#[test]
+fn roots_that_come_without_a_leaf_are_not_kept() {
+    let (_, _, mut wallet) = start();
+    let roots = vec![StateRoot::sign(network(), &FIXTURE.ledger, 1, Hash::MAX, 0)];
+    wallet.show(&Evidence { roots, ..Evidence::default() });
+    assert_eq!(wallet.held.root(1), None);
 }
 
 #[test]

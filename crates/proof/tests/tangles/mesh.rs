@@ -1,5 +1,7 @@
 //! Light wallets that pass evidence of every kind and age to each other, in any order, and compact now and then.
 
+use std::collections::BTreeSet;
+
 use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::{Builder, Changes, Evidence, PartialLattice, Prover, Sources, Verified};
 use rand::prelude::*;
@@ -13,11 +15,14 @@ pub struct Wallet {
     pub held: PartialLattice,
     /// All that it has taken in since it last compacted.
     pub log: Vec<Verified>,
+    /// The payments that it has bound itself to keep since then, each after its payee, and the sends that prove them.
+    pub pledged: Vec<(Address, BlockId)>,
+    pub proved: BTreeSet<BlockId>,
 }
 
 impl Wallet {
     pub fn new() -> Self {
-        Self { held: empty_wallet(), log: Vec::new() }
+        Self { held: empty_wallet(), log: Vec::new(), pledged: Vec::new(), proved: BTreeSet::new() }
     }
 
     /// A wallet that has just compacted, and has kept this.

@@ -84,22 +84,21 @@ fn check_proof(world: &World, held: &PartialLattice, payee: &Address, send: &Blo
     assert_eq!(judged[0], judged[1], "{}{}", name(send), report(world, &[held, &reader]));
 }
 
-/// The sends whose proofs a wallet keeps for these payments.
-fn choose_sources(held: &PartialLattice, payments: &[(Address, BlockId)]) -> BTreeSet<BlockId> {
-    let mut proved = BTreeSet::new();
+/// Adds to `proved` the sends whose proofs a wallet keeps for these payments.
+fn choose_sources(held: &PartialLattice, payments: &[(Address, BlockId)], proved: &mut BTreeSet<BlockId>) {
     for (payee, send) in payments {
         let mut builder = Builder::new(held, usize::MAX).keeping_signatures();
-        builder.skip_funds(&proved);
+        builder.skip_funds(proved);
         builder.add_payment(payee, send, Sources::Fewest).unwrap();
         let more = builder.proved().clone();
         drop(builder);
         proved.extend(more);
     }
-    proved
 }
 
 fn check_compaction(world: &World, held: &PartialLattice, payments: &[(Address, BlockId)]) {
-    let (mut proved, mut rebuilt) = (choose_sources(held, payments), None::<Wallet>);
+    let (mut proved, mut rebuilt) = (BTreeSet::new(), None::<Wallet>);
+    choose_sources(held, payments, &mut proved);
     for _ in 0..2 {
         let from = rebuilt.as_ref().map_or(held, |wallet| &wallet.held);
         let mut builder = Builder::new(from, usize::MAX).keeping_signatures();
@@ -114,6 +113,19 @@ fn check_compaction(world: &World, held: &PartialLattice, payments: &[(Address, 
             check_proof(world, &next.held, payee, send);
         }
         rebuilt = Some(next);
+    }
+}
+
+fn check_pledges(world: &World, wallet: &Wallet) {
+    let (held, disturbed) = (&wallet.held, world.disturbed());
+    let mut builder = Builder::new(held, usize::MAX).keeping_signatures();
+    for (payee, send) in &wallet.pledged {
+        builder.add_payment(payee, send, Sources::Among(&wallet.proved)).unwrap();
+    }
+    let rebuilt = Wallet::rebuilt(builder.finish()).held;
+    for (payee, send) in wallet.pledged.iter().filter(|(_, send)| !disturbed.contains(send)) {
+        let judged = [held, &rebuilt].map(|held| held.judge_payment(payee, send));
+        assert_eq!(judged[0], judged[1], "{}{}", name(send), report(world, &[held, &rebuilt]));
     }
 }
 
@@ -239,6 +251,19 @@ proptest! {
             if rng.random_bool(0.15) {
                 let payments: Vec<_> = decided(world, &wallet.held).choose_multiple(rng, 3).copied().collect();
                 check_compaction(world, &wallet.held, &payments);
+            }
+        });
+    }
+
+    #[test]
+    fn the_sources_that_were_chosen_still_prove_a_payment_after_more_evidence(seed: u64) {
+        run(seed, |world, wallet, evidence, rng| {
+            wallet.show(evidence);
+            if rng.random_bool(0.3) {
+                check_pledges(world, wallet);
+                let payments = Vec::from_iter(decided(world, &wallet.held).choose(rng).copied());
+                choose_sources(&wallet.held, &payments, &mut wallet.proved);
+                wallet.pledged.extend(payments);
             }
         });
     }
