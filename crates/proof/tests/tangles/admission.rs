@@ -2,7 +2,8 @@
 //! full node's gossip does.
 //!
 //! A light wallet asks two things more of a message, whoever signed it: a run has at most a page of blocks, and an
-//! aggregate comes with its signers' enrolments. Evidence without those it must refuse.
+//! aggregate comes with its signers' enrolments. Evidence without those it must refuse, and so too a message with a
+//! forged leaf, which a full node has no use for.
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -12,7 +13,7 @@ use kestrel_lattice::{
     Address, Aggregate, Block, BlockId, BlsSignature, Body, Domain, Enrolment, Hash, Keyring, Proof, Run, SecretKey,
     Signature, Signed,
 };
-use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover};
+use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, StateRoot};
 use proptest::prelude::proptest;
 use rand::prelude::*;
 
@@ -33,6 +34,9 @@ struct Past {
     evidence: Evidence,
     /// The blocks that a run may follow.
     ids: Vec<BlockId>,
+    leaf: Option<(Base, Option<StateRoot>)>,
+    /// An honest run, beside which another is checked in a batch.
+    companion: Run,
 }
 
 static PAST: LazyLock<Past> = LazyLock::new(|| {
@@ -55,7 +59,9 @@ static PAST: LazyLock<Past> = LazyLock::new(|| {
         ids.push(*id);
     }
     node.update();
-    Past { node, evidence: builder.finish(), ids }
+    let block = Block::after(&heads[2], send(address(0), 77));
+    let companion = Run::of_block(block.clone(), key_of(&block.account).sign_block(&network().id(&block)));
+    Past { node, evidence: builder.finish(), ids, leaf: prover.base((address(0), 1), &[], 0), companion }
 });
 
 /// Every key that may sign: the accounts', and last one that nobody has enrolled.
@@ -72,6 +78,7 @@ fn signer(account: &Address) -> &'static (SecretKey, Enrolment) {
 /// A run with its bases. Its owner can sign it again after any change, so mutations get past the signature too.
 struct Case {
     rng: StdRng,
+    roots: Vec<StateRoot>,
     bases: Vec<Base>,
     run: Run,
     /// The other heads under its aggregate, if it has one.
@@ -84,7 +91,7 @@ impl Case {
         let newcomer = network().open_id(address(3));
         let prev = if rng.random_bool(0.25) { newcomer } else { *PAST.ids.choose(&mut rng).unwrap() };
         let run = Run { account: prev.account, seq: prev.seq + 1, prev: prev.hash, bodies: Vec::new(), proof: None };
-        let mut case = Self { rng, bases: Vec::new(), run, others: None };
+        let mut case = Self { rng, roots: Vec::new(), bases: Vec::new(), run, others: None };
         for _ in 0..case.rng.random_range(1..4) {
             let body = match case.rng.random() {
                 true => send(address(case.rng.random_range(0..ACCOUNTS)), case.rng.random_range(1..4)),
@@ -140,10 +147,11 @@ impl Case {
     }
 
     fn mutate(&mut self) {
-        match self.rng.random_range(0..10) {
+        match self.rng.random_range(0..11) {
             0..3 => self.mutate_blocks(),
             3..5 => self.mutate_signers(),
             5..7 => return self.mutate_bases(),
+            7 => return self.forge_leaf(),
             _ => return self.mutate_proof(),
         }
         if self.rng.random_bool(0.8) {
@@ -192,7 +200,8 @@ impl Case {
 
     fn mutate_bases(&mut self) {
         let rng = &mut self.rng;
-        let Some(at) = (0..self.bases.len()).choose(rng) else { return };
+        let opens = (0..self.bases.len()).filter(|at| self.bases[*at].enrolment().is_some());
+        let Some(at) = opens.choose(rng) else { return };
         let mut enrolment = self.bases.remove(at).enrolment().unwrap().clone();
         let (kiosk, key) = (&SIGNERS[ACCOUNTS].0, enrolment.key);
         match rng.random_range(0..8) {
@@ -206,6 +215,24 @@ impl Case {
             _ => enrolment = SIGNERS.choose(rng).unwrap().1.clone(),
         }
         self.bases.push(Base::Open(Box::new(enrolment)));
+    }
+
+    /// A leaf that would vouch for the run's key, or stand in for its signature.
+    fn forge_leaf(&mut self) {
+        let Some((Base::Leaf(mut key, mut proof), Some(mut root))) = PAST.leaf.clone() else { unreachable!() };
+        let choice = self.rng.random_range(0..3);
+        if choice == 0 {
+            *key = SIGNERS[ACCOUNTS].0.public();
+        } else {
+            (*key, proof.leaf.head) = (signer(&self.run.account).0.public(), self.last());
+            proof.leaf.balance += 1;
+            self.run.proof = None;
+        }
+        if choice == 2 {
+            root = StateRoot::sign(network(), &SIGNERS[0].0, root.number, proof.root().unwrap(), 0);
+        }
+        self.roots = vec![root];
+        self.bases.push(Base::Leaf(key, proof));
     }
 
     fn mutate_proof(&mut self) {
@@ -240,7 +267,7 @@ impl Case {
         }
     }
 
-    /// Whether it has the two things more that a light wallet asks for, and says of each `open` what it is there for.
+    /// Whether it has all that a light wallet asks for, and no forged leaf. A new account's `open` must come as a base.
     fn is_fit_for_a_wallet(&self) -> bool {
         let shown: BTreeSet<Address> = self.bases.iter().map(|base| base.key().address()).collect();
         let has_signers = match &self.run.proof {
@@ -249,7 +276,7 @@ impl Case {
         };
         let is_own_open = |base: &Base| matches!(base, Base::Open(it) if it.key.address() == self.run.account);
         let has_base = PAST.node.key_of(&self.run.account).is_some() || self.bases.iter().any(is_own_open);
-        self.run.bodies.len() <= Run::PAGE as usize && has_signers && has_base
+        self.roots.is_empty() && self.run.bodies.len() <= Run::PAGE as usize && has_signers && has_base
     }
 }
 
@@ -298,7 +325,10 @@ fn compare(seed: u64, admit: Admit) -> Result<bool, String> {
     let mut case = Case::honest(seed);
     let mutations = case.rng.random_range(0..4);
     (0..mutations).for_each(|_| case.mutate());
-    let evidence = Evidence { roots: Vec::new(), bases: case.bases.clone(), runs: vec![case.run.clone()] };
+    let mut evidence = Evidence { roots: case.roots.clone(), bases: case.bases.clone(), runs: vec![case.run.clone()] };
+    if case.rng.random() {
+        evidence.runs.push(PAST.companion.clone());
+    }
 
     let mut held = Wallet::rebuilt(PAST.evidence.clone()).held;
     if let Ok(evidence) = postcard::from_bytes(&postcard::to_stdvec(&evidence).unwrap()) {

@@ -104,16 +104,22 @@ fn roots_that_come_without_a_leaf_are_not_kept() {
 #[test]
 fn a_chain_that_is_judged_from_an_older_base_is_handed_over_from_its_newest_leaf() {
     let (mut world, mut head, mut wallet) = start();
-    // A leaf with a lien on late money shows less than the chain before it does.
-    let source = BlockId { seq: 9, ..network().open_id(address(2)) };
-    head = world.add(Block::after(&head, Body::Receive { source }), false);
-    head = world.add(Block::after(&head, send(address(2), 301)), false);
-    let mut ids = extend(&mut world, head, PAGE + 100, 1);
-    world.anchor(vec![ids[ids.len() - 1]]);
+    head = world.add(Block::after(&head, send(address(2), 100)), true);
+    let mut source = world.add(Block::after(&world.blocks[2].0, Body::Receive { source: head }), true);
+    for _ in 0..2 {
+        source = world.add(Block::after(&source, send(address(0), 25)), true);
+        head = world.add(Block::after(&head, Body::Receive { source }), true);
+    }
+    show_from_full(&world, &mut wallet, |builder| builder.add_payment(&address(0), &source, Sources::Fewest));
+    // The leaf lets the lien take up to 30 cents of each late payment, and the chain before it shows that 20 are left.
+    head = world.add(Block::after(&head, send(address(3), 230)), false);
+    head = *extend(&mut world, head, PAGE + 100, 1).last().unwrap();
+    world.anchor(vec![head]);
     show_from_full(&world, &mut wallet, |builder| builder.add_links(&world.blocks[ACCOUNTS].0));
-    ids = vec![world.add(Block::after(&ids[ids.len() - 1], send(address(1), 5)), true)];
-    wallet.show(&run_of(&world, &ids));
-    check_kept(&world, &wallet.held, &ids[0]);
+    let paid = world.add(Block::after(&head, send(address(1), PAGE as u64 + 120)), true);
+    wallet.show(&run_of(&world, &[paid]));
+    assert_eq!(wallet.held.start_before(&paid).unwrap().number, 0);
+    check_kept(&world, &wallet.held, &paid);
 }
 
 #[test]

@@ -236,12 +236,7 @@ proptest! {
 
     #[test]
     fn a_wallets_proof_gives_an_empty_reader_its_verdict(seed: u64) {
-        run(seed, |world, wallet, evidence, rng| {
-            wallet.show(evidence);
-            for (payee, send) in decided(world, &wallet.held).choose_multiple(rng, 2) {
-                check_proof(world, &wallet.held, payee, send);
-            }
-        });
+        check_wallets_proofs(seed);
     }
 
     #[test]
@@ -277,6 +272,20 @@ proptest! {
             }
         });
     }
+}
+
+#[test]
+fn a_receive_on_the_branch_of_a_settled_send_does_not_repeat_one_on_its_rivals() {
+    check_wallets_proofs(3796832796094677681);
+}
+
+fn check_wallets_proofs(seed: u64) {
+    run(seed, |world, wallet, evidence, rng| {
+        wallet.show(evidence);
+        for (payee, send) in decided(world, &wallet.held).choose_multiple(rng, 2) {
+            check_proof(world, &wallet.held, payee, send);
+        }
+    });
 }
 
 /// The payments that a wallet has a verdict on.
