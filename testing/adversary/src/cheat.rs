@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredProof};
-use kestrel_light::{Hello, Position, Purpose, Update};
+use kestrel_light::{Hello, cheats_digest};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
 use kestrel_proof::{Evidence, FullProver, State};
@@ -12,6 +12,7 @@ use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer};
 use kestrel_sync::transfer::Sketch;
 use kestrel_sync::{Peer, Run};
+use kestrel_wallet::Keep;
 
 use crate::cluster::{Cluster, Member, PATIENCE, Process};
 
@@ -33,11 +34,14 @@ pub fn minute() -> u32 {
     (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() / 60) as u32
 }
 
-/// What a light wallet says first, and then an update.
-pub fn as_light_wallet(purpose: Purpose, evidence: Evidence, positions: Vec<Position>) -> [Message; 2] {
-    let hello = Hello { is_light: true, distance: None, salt: 0, cheats: [0; 16] };
-    let update = Update { purpose, evidence, positions };
-    [kestrel_light::Message::Hello(hello), kestrel_light::Message::Update(update.into())].map(Message::Light)
+/// What a light wallet that knows of no cheats says first.
+pub fn hello() -> Message {
+    kestrel_light::Message::Hello(Hello { is_light: true, cheats: cheats_digest([]) }).into()
+}
+
+/// A request to witness a block, with this evidence.
+pub fn keep(id: BlockId, evidence: Evidence) -> Message {
+    kestrel_wallet::Message::Keep(Keep { id, evidence }).into()
 }
 
 impl Cheat {
@@ -79,18 +83,18 @@ impl Cheat {
         pair
     }
 
-    /// Gives a node runs of this account, each of at most 4,096 blocks, and waits for its receipt for each.
+    /// Gives a node runs of this account, each of at most [`Run::PAGE`] blocks, and waits for its receipt for each.
     /// The node must hold the block before each run. Whatever else it asks for is withheld.
     pub fn give(&self, node: &Process, runs: impl IntoIterator<Item = Run>) {
         on_link(&self.member, node, async |links, link, _, events| {
             for run in runs {
                 let id = run.last_id(&self.member.network).unwrap();
-                transmit(links, link, &Message::Keep(run));
+                transmit(links, link, &keep(id, Evidence::of_run(run)));
                 loop {
                     let event = events.recv().await.unwrap();
                     let Event::Message { bytes, .. } = event else { panic!("the node hung up:\n{}", node.log()) };
                     match Message::decode(&bytes) {
-                        Some(Message::Receipt(receipt)) if receipt.id == id => break,
+                        Some(Message::Owner(kestrel_wallet::Message::Receipt(receipt))) if receipt.id == id => break,
                         Some(Message::Gossip(gossip::Message::Want(wants))) => {
                             let withheld = wants.iter().map(|want| (want.name, Answer::Nothing)).collect();
                             transmit(links, link, &Message::Gossip(gossip::Message::Runs(withheld)));

@@ -11,12 +11,14 @@ use kestrel_lattice::{
     Address, Aggregate, Block, BlockId, BlsSignature, Body, Domain, Hash, Proof, Signed, StoredProof,
 };
 use kestrel_link::{Event, LinkId, Links};
-use kestrel_node::{Action, Device, Evidence, Message};
+use kestrel_node::{Action, Device, Message};
+use kestrel_proof::{Base, Evidence};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_sync::{Peer, Run};
-use kestrel_wallet::Identity;
+use kestrel_wallet::{Identity, Recalled};
 
+use crate::cheat::keep;
 use crate::cluster::Member;
 
 /// What the cheat sends.
@@ -178,7 +180,10 @@ impl Cheat {
         let Some(head) = self.head else { return Vec::new() };
         match self.flood {
             Flood::Nothing | Flood::Reconnects => Vec::new(),
-            Flood::Dust | Flood::Orphans => [1, 1, 1, 1, 200].map(|length| Message::Keep(self.run(length))).into(),
+            Flood::Dust | Flood::Orphans => {
+                let runs = [1, 1, 1, 1, 200].map(|length| self.run(length));
+                runs.map(|run| self.keep(run, Vec::new())).into()
+            }
             Flood::Forks | Flood::RelayedDust | Flood::RelayedOrphans => {
                 let length = if self.flood == Flood::Forks { 1 } else { 64 };
                 let news = NOBODY;
@@ -186,9 +191,13 @@ impl Cheat {
                 vec![Message::Gossip(gossip::Message::Runs(runs))]
             }
             Flood::Forgeries => {
-                vec![Message::Keep(Run { proof: Some(Proof::Signed(Signed::default())), ..self.run(4000) })]
+                let run = Run { proof: Some(Proof::Signed(Signed::default())), ..self.run(Run::PAGE as usize) };
+                vec![self.keep(run, Vec::new())]
             }
-            Flood::Unproved => vec![Message::Keep(Run { proof: None, ..self.run(4000) })],
+            Flood::Unproved => {
+                let run = Run { proof: None, ..self.run(Run::PAGE as usize) };
+                vec![self.keep(run, Vec::new())]
+            }
             Flood::Aggregates => vec![self.aggregate(head)],
             Flood::TrueAggregates => vec![self.true_aggregate()],
             Flood::Requests => self.requests(),
@@ -234,6 +243,17 @@ impl Cheat {
         Run { account, seq, prev, bodies, proof: Some(Proof::Signed(signed)) }
     }
 
+    fn keep(&self, run: Run, bases: Vec<Base>) -> Message {
+        keep(run.last_id(self.device.network()).unwrap(), Evidence { bases, ..Evidence::of_run(run) })
+    }
+
+    /// The `open` blocks of the accounts under an aggregate, without which a reader does not check it.
+    fn opens(&self, heads: &[BlockId]) -> Vec<Base> {
+        let lattice = self.device.lattice();
+        let enrolment = |id: &BlockId| lattice.enrolment(lattice.account(&id.account).unwrap()).unwrap();
+        heads.iter().map(|id| Base::Open(enrolment(id).clone().into())).collect()
+    }
+
     /// Adds to its own lattice now and then, and leaves the rest to its device. The first stockpile is within its budget.
     fn stockpile(&mut self, now: Duration, blocks: u32, run: usize) -> Vec<Message> {
         if now < self.stockpile_at || self.serial > MOST_BLOCKS {
@@ -263,14 +283,15 @@ impl Cheat {
         let mut heads: Vec<_> =
             others.filter(|id| id.account != victim).take(Aggregate::MOST_HEADS - 1).chain([claimed]).collect();
         heads.sort();
-        let key = |id: &BlockId| lattice.enrolment(lattice.account(&id.account).unwrap()).unwrap().key;
-        let keys = heads.iter().map(key).collect();
+        let bases = self.opens(&heads);
         let proof = Some(Proof::Aggregated(Aggregate {
             heads,
             sum: self.device.identity().key.sign_block(&head).bls.unwrap(),
         }));
         let run = Run { account: victim, seq: claimed.seq, prev: head.hash, bodies: vec![body], proof };
-        Message::Recalled { caught_up: true, head: None, evidence: Some(Evidence::Aggregated(run, keys).into()) }
+        let evidence = Evidence { bases, ..Evidence::of_run(run) };
+        let recalled = Recalled { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
+        kestrel_wallet::Message::Recalled(recalled).into()
     }
 
     /// Other people's shares are public, so anybody can aggregate a block of its own together with 127 of theirs.
@@ -285,12 +306,11 @@ impl Cheat {
             lattice.accounts_in(0..=u64::MAX).filter_map(shared).take(Aggregate::MOST_HEADS - 1).collect();
         shares.push((own, self.signer.key.sign_block(&own).bls.unwrap()));
         shares.sort_by_key(|(id, _)| *id);
-        let (heads, shares): (_, Vec<_>) = shares.into_iter().unzip();
+        let (heads, shares): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
         assert_eq!(shares.len(), Aggregate::MOST_HEADS, "it must know that many shares");
-        Message::Keep(Run {
-            proof: Some(Proof::Aggregated(Aggregate { heads, sum: BlsSignature::sum(shares).unwrap() })),
-            ..run
-        })
+        let bases = self.opens(&heads);
+        let proof = Some(Proof::Aggregated(Aggregate { heads, sum: BlsSignature::sum(shares).unwrap() }));
+        self.keep(Run { proof, ..run }, bases)
     }
 
     fn requests(&mut self) -> Vec<Message> {
@@ -308,7 +328,7 @@ impl Cheat {
             Message::Gossip(gossip::Message::Want(vec![longest; 16])),
             Message::Gossip(have(rumours.collect())),
             Message::Gossip(gossip::Message::Tip { number: u64::MAX, hash: [0; 4] }),
-            Message::Recall(0),
+            kestrel_wallet::Message::Recall(0).into(),
             Message::Gossip(gossip::Message::WantCheckpoints { from: 1, most_heads: u32::MAX }),
         ]
     }

@@ -97,6 +97,10 @@ impl World {
         Ok(device)
     }
 
+    pub fn open_light(&self, who: usize, disk: MemoryDisk) -> Result<Device<MemoryDisk>, kestrel_store::Error> {
+        Device::open_light(disk, &self.fixture.network, self.people[who].clone(), [who as u8; 32])
+    }
+
     pub fn device(&self, who: usize, disk: MemoryDisk, blocks: usize) -> Device<MemoryDisk> {
         let mut device = self.open_device(who, disk).unwrap();
         device.admit(|lattice| {

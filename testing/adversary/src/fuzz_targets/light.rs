@@ -1,7 +1,7 @@
 //! What a light wallet reads: evidence, a full node's messages, and its own log.
 
-use kestrel_lattice::{BlockId, Body, Lattice, MemoryStore};
-use kestrel_proof::{Evidence, FullProver, PartialLattice, Prover, prove};
+use kestrel_lattice::{Address, BlockId, Body, Lattice, MemoryStore};
+use kestrel_proof::{Builder, Evidence, FullProver, PartialLattice, Prover, Sources, prove};
 use kestrel_store::MemoryDisk;
 
 use super::peer::Pair;
@@ -25,9 +25,10 @@ thread_local! {
     };
 }
 
-fn sends(blocks: usize) -> impl Iterator<Item = BlockId> {
+/// The sends among the first so many blocks, each after its payee.
+fn sends(blocks: usize) -> impl Iterator<Item = (Address, BlockId)> {
     let blocks = WORLD.blocks.iter().take(blocks);
-    blocks.filter(|(_, block, _)| matches!(block.body, Body::Send { .. })).map(|(id, ..)| *id)
+    blocks.filter_map(|(id, block, _)| if let Body::Send { to, .. } = block.body { Some((to, *id)) } else { None })
 }
 
 /// Proofs of funds from before any checkpoint, from between the two, and from the end.
@@ -36,7 +37,7 @@ fn proofs() -> Vec<Evidence> {
         let lattice = WORLD.lattice(blocks);
         let (state, root) = WORLD.tree(&lattice);
         let prover = FullProver::new(&lattice, (root.number > 0).then_some((&state, root)));
-        Vec::from_iter(sends(blocks).step_by(3).filter_map(|send| prove(&prover, &send, 1 << 20).ok()))
+        Vec::from_iter(sends(blocks).step_by(3).filter_map(|(_, send)| prove(&prover, &send, 1 << 20).ok()))
     };
     [WORLD.shared - 1, WORLD.checkpoints[1].0 - 1, usize::MAX].into_iter().flat_map(at).collect()
 }
@@ -48,8 +49,8 @@ fn check(held: &PartialLattice, signers: &[usize]) {
         for account in held.addresses().filter(|account| !signers.contains(account)) {
             assert!(held.blocks_of(account).all(|(id, _)| all.find(&id).is_some()), "a block of {account} is forged");
         }
-        for send in sends(usize::MAX).filter(|send| held.judge(send).is_final) {
-            assert_eq!(held.judge(&send), FullProver::new(all, None).judge(&send), "{send}");
+        for (to, send) in sends(usize::MAX).filter(|(to, send)| held.judge(to, send).is_final) {
+            assert_eq!(held.judge(&to, &send), FullProver::new(all, None).judge(&to, &send), "{send}");
         }
     });
 }
@@ -58,15 +59,18 @@ fn check(held: &PartialLattice, signers: &[usize]) {
 pub fn evidence(bytes: &[u8]) {
     PROOFS.with(|proofs| {
         let Ok((evidence, choices)) = postcard::take_from_bytes::<Evidence>(bytes) else { return };
-        let mut held = PartialLattice::new(WORLD.fixture.network.clone(), Some(WORLD.people[VICTIM].address()));
+        let mut held = PartialLattice::new(WORLD.fixture.network.clone());
         let others = choices.iter().take(8).map(|choice| proofs[usize::from(*choice) % proofs.len()].clone());
         for evidence in others.chain([evidence]) {
             held.verify(evidence).into_iter().for_each(|verified| _ = held.insert(&verified));
         }
         check(&held, &[]);
-        let mut stranger = PartialLattice::new(WORLD.fixture.network.clone(), None);
-        let passed_on = held.extract(|builder| sends(usize::MAX).for_each(|it| _ = builder.add_payment(&it, 1 << 20)));
-        stranger.insert(&stranger.verify(passed_on.evidence().clone()).unwrap());
+        let mut stranger = PartialLattice::new(WORLD.fixture.network.clone());
+        let mut passed_on = Builder::new(&held, Evidence::MOST_BYTES);
+        for (to, send) in sends(usize::MAX) {
+            _ = passed_on.whole(usize::MAX, |builder| builder.add_payment(&to, &send, Sources::Fewest));
+        }
+        stranger.insert(&stranger.verify(passed_on.finish()).unwrap());
         check(&stranger, &[]);
     });
 }
@@ -83,7 +87,7 @@ pub fn liar(bytes: &[u8]) {
     pair.run(4);
     let held = pair.devices[0].light_wallet().unwrap().held();
     check(held, &[VICTIM, CHEAT]);
-    assert!(!held.is_cheat(&WORLD.people[VICTIM].address()), "it has led an honest wallet to cheat");
+    assert!(held.cheating(&WORLD.people[VICTIM].address()).is_none(), "it has led an honest wallet to cheat");
 }
 
 /// A light wallet starts from a damaged folder, and holds nothing that was not written there.
@@ -94,11 +98,10 @@ pub fn log(bytes: &[u8]) {
             (1..input.below(3)).filter(|_| name.starts_with("light")).for_each(|_| input.mutate(file))
         });
     }
-    let mut device = WORLD.open_device(VICTIM, disk).unwrap();
-    if device.become_light([2; 32]).is_ok() {
+    if let Ok(mut device) = WORLD.open_light(VICTIM, disk) {
         device.flush(std::time::Duration::ZERO).unwrap();
         let held = device.light_wallet().unwrap().held();
         check(held, &[VICTIM]);
-        assert!(!held.is_cheat(&WORLD.people[VICTIM].address()));
+        assert!(held.cheating(&WORLD.people[VICTIM].address()).is_none());
     }
 }

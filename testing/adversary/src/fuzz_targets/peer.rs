@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, Proof, Ref, StoredProof};
+use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, NodeCertificate, Proof, Ref, StoredProof};
 use kestrel_node::{Action, Device, Message};
+use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_sync::{Peer, Run, session};
 use kestrel_wallet::Order;
 
+use crate::cheat::keep;
 use crate::input::Input;
 use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
 
@@ -33,11 +35,12 @@ impl Pair {
         pair
     }
 
-    /// The victim is a light wallet, and its neighbour has the ledger's last root.
+    /// The victim is a light wallet, and its neighbour is certified and has the ledger's last root.
     pub fn light(disk: MemoryDisk, neighbour: usize) -> Self {
-        let mut victim = WORLD.open_device(VICTIM, disk).unwrap();
-        victim.become_light([1; 32]).unwrap();
-        let devices = [victim, WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
+        let victim = WORLD.open_light(VICTIM, disk).unwrap();
+        let mut devices = [victim, WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
+        let (Fixture { network, .. }, node) = (&WORLD.fixture, WORLD.people[neighbour].address());
+        devices[1].certify(NodeCertificate::sign(network, &WORLD.people[0].key, &node, u32::MAX));
         let mut pair = Self { devices, link: Peer(0), now: Duration::from_secs(12), heard: Vec::new() };
         pair.relink();
         let root = kestrel_light::Message::Root(WORLD.tree(pair.devices[1].lattice()).1);
@@ -130,10 +133,8 @@ impl Pair {
         self.devices[1].admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(signed))));
         if input.below(2) == 1 {
             let proof = Some(Proof::Signed(signed));
-            self.tell(
-                Message::Keep(Run { account: id.account, seq: id.seq, prev: prev.hash, bodies: vec![body], proof })
-                    .encode(),
-            );
+            let run = Run { account: id.account, seq: id.seq, prev: prev.hash, bodies: vec![body], proof };
+            self.tell(keep(id, Evidence::of_run(run)).encode());
         }
     }
 }
