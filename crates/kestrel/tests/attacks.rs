@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Instant;
 
-use kestrel_adversary::cheat::{Cheat, as_light_wallet, minute, send};
+use kestrel_adversary::cheat::{Cheat, keep, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::drip::Drip;
-use kestrel_lattice::{Address, Aggregate, BlockId, Body, Checkpoint, Hash};
-use kestrel_light::{Interest, Position, Purpose};
+use kestrel_lattice::{Address, Aggregate, BlockId, Body, Checkpoint, Hash, Proof};
+use kestrel_light::{Item, Message as Light, Query, Question, Want};
 use kestrel_node::Message;
-use kestrel_proof::{Evidence, Leaf, MerkleProof, RunProof};
+use kestrel_proof::{Evidence, StateRoot};
 use kestrel_sync::Run;
 use kestrel_sync::gossip::{self, Name};
 use kestrel_sync::session::{self, Frame};
@@ -71,9 +71,9 @@ fn plant_dead_twins(cheat: &Cheat, node: &Process) -> String {
     let me = cheat.head.account;
     let (stem, dead) = cheat.sign(&cheat.open(), vec![send(me, 1, 0); 2]);
     let [(_, low), (source, high)] = cheat.colliding(&stem, |n| send(me, 1, n));
-    let (_, rootless) = cheat.sign(&BlockId { hash: Hash([7; 32]), ..cheat.head }, vec![send(me, 1, 0)]);
+    let (orphan, rootless) = cheat.sign(&BlockId { hash: Hash([7; 32]), ..cheat.head }, vec![send(me, 1, 0)]);
     let (paid, claims) = cheat.sign(&cheat.head, vec![Body::Receive { source }, invented(cheat), send(me, 1, 0)]);
-    cheat.tell(node, &Message::Keep(rootless));
+    cheat.tell(node, &keep(orphan, Evidence::of_run(rootless)));
     cheat.give(node, [dead, low, high, claims]);
     paid.to_string()
 }
@@ -253,13 +253,8 @@ fn crowd_payees_whose_addresses_start_alike_hold_nobody_up() {
         address.0[8..12].copy_from_slice(&n.to_le_bytes());
         send(address, 1 << 40, 0)
     };
-    let mut head = cheat.head;
-    let sign = |page: u32| -> Run {
-        let run;
-        (head, run) = cheat.sign(&head, (4096 * page..4096 * (page + 1)).map(payee).collect());
-        run
-    };
-    cheat.give(&phone, (0..30).map(sign));
+    let (head, runs) = cheat.sign_pages(&cheat.head, (0..30 * 4096).map(payee).collect());
+    cheat.give(&phone, runs);
     let rumour = |salt| (Name::short(&BlockId { account: victim, ..head }, salt as u8), 0);
     cheat.tell(&gateway, &Message::Gossip(gossip::Message::Have((0..8192).map(rumour).collect())));
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
@@ -274,13 +269,9 @@ fn knot_a_winner_that_depends_on_its_own_rival_settles() {
     let mut rivals = (0..).map(|n| cheat.sign(&cheat.head, vec![send(mule.head.account, GRANT, n)]));
     let (source, loser) = rivals.find(|(id, _)| id.hash.0[..2] == [255; 2]).unwrap();
     cheat.give(&gateway, [loser]);
-    let (mut head, claim) = mule.sign(&mule.head, vec![Body::Receive { source }]);
-    let sign = |_| {
-        let run;
-        (head, run) = mule.sign(&head, vec![send(cheat.head.account, 1, 0); 4096]);
-        run
-    };
-    mule.give(&gateway, [claim].into_iter().chain((0..11).map(sign)));
+    let chain = [vec![Body::Receive { source }], vec![send(cheat.head.account, 1, 0); 11 * 4096]];
+    let (head, runs) = mule.sign_pages(&mule.head, chain.concat());
+    mule.give(&gateway, runs);
     let bodies = vec![Body::Receive { source: head }, invented(&cheat), send(mule.head.account, 1, 0)];
     let (paid, winner) = cheat.sign(&cheat.head, bodies);
     cheat.give(&gateway, [winner]);
@@ -366,7 +357,7 @@ fn queue_a_cheat_s_waiting_sends_do_not_hold_up_one_that_the_agency_forces() {
     let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
     let uncovered = send(cluster.addresses[BYSTANDER], 2 * GRANT, 0);
     let bodies = [vec![invented(&cheat); 2], vec![uncovered.clone(); 4000]].concat();
-    cheat.give(&ledger, [cheat.sign(&cheat.head, bodies).1]);
+    cheat.give(&ledger, cheat.sign_pages(&cheat.head, bodies).1);
     let (id, run) = mule.sign(&mule.head, vec![invented(&mule), uncovered]);
     mule.give(&ledger, [run]);
     cluster.command(&["settlement", "force", &id.to_string(), "--data", "ledger"]);
@@ -426,46 +417,52 @@ fn drip_nor_does_it_keep_a_backlog_out() {
     });
 }
 
-/// The cheat says that he has his own leaf, under the highest root there can be. A sum once overflowed on that.
+/// The cheat puts the highest number there can be in each field of a light wallet's requests. A sum once overflowed so.
 #[test]
-fn future_a_leaf_from_the_last_possible_root_crashes_no_node() {
+fn future_requests_with_the_last_possible_numbers_crash_no_node() {
     let cluster = cluster();
     let [ledger, gateway, phone] = mainland(&cluster);
-    let cheat = Cheat::new(&cluster, CHEAT);
-    let (unclaimed, waiting, rejected) = (MerkleProof::Empty, MerkleProof::Empty, MerkleProof::Empty);
-    let digest =
-        Leaf { head: cheat.head, balance: GRANT, shortfall: 0, minted: 0, unclaimed, waiting, rejected }.digest();
-    let tag = *blake3::hash(&[&[0; 8][..], &digest.0].concat()).as_bytes().first_chunk().unwrap();
-    let (account, base) = (cheat.head.account.prefix().to_be_bytes(), Some((u64::MAX, cheat.head.seq, tag)));
-    let position = Position { account, interest: Interest::Owner, base, ..Position::default() };
-    let messages = as_light_wallet(Purpose::Owners, Evidence::default(), vec![position]);
+    let (cheat, member) = (Cheat::new(&cluster, CHEAT), cluster.member(CHEAT));
+    let ids = [cheat.open(), cheat.head, BlockId { seq: u32::MAX, ..cheat.head }];
+    let items = |id| [Item::Payment(id), Item::Tail(id, u16::MAX), Item::Leaf(id), Item::Chain(id)];
+    let root = StateRoot::sign(&member.network, &member.identity.key, u64::MAX, Hash::MAX, u32::MAX);
     for node in [&ledger, &gateway] {
-        let began = Instant::now();
-        cheat.say(node, &messages, || node.status().is_object() && began.elapsed().as_secs() >= 3);
+        let mut wire = cheat.wire(node);
+        wire.send(Light::Root(root));
+        for known in ids.map(Some) {
+            let wants = Vec::from_iter(ids.into_iter().flat_map(items).map(|item| Want { item, known }));
+            for want in &wants {
+                wire.send(Light::Want(*want));
+                wire.wait_for(|it| matches!(it, Message::Light(Light::Supply(..))).then_some(())).unwrap();
+            }
+            let (asker, leaf, blocks) = (cheat.head.account, Some(Hash::MAX), ids.to_vec());
+            let question = Question { challenge: [0; 16], asker, is_retry: true, leaf, blocks, wants, payees: vec![] };
+            let query = Query::sign(&member.network, &member.identity.key, question, Evidence::default());
+            wire.send(Light::Query { label: u32::MAX, hops_left: u8::MAX, query: query.into() });
+            wire.wait_for(|it| matches!(it, Message::Light(Light::Report(..))).then_some(())).unwrap();
+        }
     }
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
 }
 
-/// Each block has an aggregate signature of its own. The ledger once checked them all in one turn of its only thread.
+/// Each block has an aggregate signature of its own. The ledger once checked 2,000 in one turn of its only thread.
 #[test]
-fn pairings_one_update_of_a_light_wallet_is_checked_only_as_far_as_an_honest_one_goes() {
-    const RUNS: u64 = 2000;
+fn pairings_one_message_of_a_light_wallet_is_checked_only_if_an_honest_one_could_be_as_dear() {
     let cluster = cluster();
     let [ledger, gateway, phone] = mainland(&cluster);
-    let (cheat, key) = (Cheat::new(&cluster, CHEAT), cluster.member(CHEAT).identity.key);
-    let mut head = cheat.head;
-    let sign = |_| {
-        let (after, body) = (head, send(head.account, 1, 0));
-        head = cheat.id(&after, &body);
-        let aggregate = Aggregate { heads: vec![head], sum: key.sign_block(&head).bls.unwrap() };
-        kestrel_proof::Run {
-            after,
-            bodies: vec![body],
-            proof: Some(RunProof::Aggregated(aggregate, vec![key.public()])),
-        }
-    };
-    let (evidence, before) = (Evidence { runs: (0..RUNS).map(sign).collect(), ..Evidence::default() }, blocks(&ledger));
-    cheat.say(&ledger, &as_light_wallet(Purpose::Owners, evidence, Vec::new()), || blocks(&ledger) > before);
-    assert!(blocks(&ledger) - before < RUNS / 4);
+    // The second message is small enough in bytes. The third shows that the others are refused for their size alone.
+    for (account, count, taken) in [(CHEAT, 2000, 0), (MULE, 600, 0), (13, 20, 20)] {
+        let (cheat, key) = (Cheat::new(&cluster, account), cluster.member(account).identity.key);
+        let mut head = cheat.head;
+        let sign = |_| {
+            let run;
+            (head, run) = cheat.sign(&head, vec![send(head.account, 1, 0)]);
+            let aggregate = Aggregate { heads: vec![head], sum: key.sign_block(&head).bls.unwrap() };
+            Run { proof: Some(Proof::Aggregated(aggregate)), ..run }
+        };
+        let (evidence, before) = (cheat.bare((0..count).map(sign)), blocks(&ledger));
+        cheat.wire(&ledger).keep(head, evidence);
+        assert_eq!(blocks(&ledger) - before, taken);
+    }
     finality_goes_on(&cluster, &phone, &[&ledger, &gateway, &phone]);
 }

@@ -7,7 +7,7 @@
 use std::sync::mpsc;
 use std::time::Instant;
 
-use kestrel_adversary::cheat::{Cheat, minute, send};
+use kestrel_adversary::cheat::{Cheat, hello, minute, send};
 use kestrel_adversary::cluster::{Cluster, Member, Process, eventually};
 use kestrel_lattice::{Address, BlockId, Domain, Enrolment, Signature};
 use kestrel_link::{Event, LinkId, Links};
@@ -24,12 +24,6 @@ const READER: usize = 5;
 /// Accounts that no node runs.
 const ATTACKER: usize = 10;
 const PAYER: usize = 11;
-
-/// What a light wallet says first on a link.
-fn greeting() -> Message {
-    let hello = kestrel_light::Hello { is_light: true, distance: None, salt: 0, cheats: [0; 16] };
-    Message::Light(kestrel_light::Message::Hello(hello))
-}
 
 // The messages keep their fields private, so the attacker has types of its own with the same encoding.
 
@@ -133,7 +127,7 @@ impl Attacker {
         });
         let attacker = Self { member, links, link, inbox, runtime };
         let before = heard(node, "light");
-        attacker.send(&greeting());
+        attacker.send(&hello());
         eventually("the node reads the greeting", || heard(node, "light") > before);
         attacker
     }

@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, Block, BlockId, Body, Proof, PublicKey, StoredPro
 use kestrel_light::{Hello, cheats_digest};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::{Action, Device, Message};
-use kestrel_proof::{Evidence, FullProver, State};
+use kestrel_proof::{Base, Evidence, FullProver, State};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer};
 use kestrel_sync::transfer::Sketch;
@@ -15,6 +15,7 @@ use kestrel_sync::{Peer, Run};
 use kestrel_wallet::Keep;
 
 use crate::cluster::{Cluster, Member, PATIENCE, Process};
+use crate::wire::Wire;
 
 /// The owner of one account of a [`Cluster`].
 pub struct Cheat {
@@ -73,6 +74,23 @@ impl Cheat {
         (last, Run { account: prev.account, seq: prev.seq + 1, prev: prev.hash, bodies, proof })
     }
 
+    /// The same, with a signature at the end of each [`Run::PAGE`] and no other.
+    pub fn sign_pages(&self, prev: &BlockId, bodies: Vec<Body>) -> (BlockId, Vec<Run>) {
+        let (mut last, mut runs) = (*prev, Vec::new());
+        for page in bodies.chunks(Run::PAGE as usize) {
+            let run;
+            (last, run) = self.sign(&last, page.to_vec());
+            runs.push(run);
+        }
+        (last, runs)
+    }
+
+    /// Its `open` and some of its runs, with no word of where its money came from.
+    pub fn bare(&self, runs: impl IntoIterator<Item = Run>) -> Evidence {
+        let open = Base::Open(self.member.identity.enrolment.clone().unwrap().into());
+        Evidence { roots: Vec::new(), bases: vec![open], runs: runs.into_iter().collect() }
+    }
+
     /// Two rival blocks after `prev` whose hashes start with the same four bytes, the lower hash first. `body` is given
     /// a number to vary. It takes about 80,000 hashes.
     pub fn colliding(&self, prev: &BlockId, body: impl Fn(u32) -> Body) -> [(BlockId, Run); 2] {
@@ -117,11 +135,9 @@ impl Cheat {
         });
     }
 
-    /// Sends a node light wallets' messages, and waits until it has read as many bytes of those.
-    pub fn show(&self, node: &Process, messages: &[Message]) {
-        let heard = || node.status()["heard_bytes"]["light"].as_u64().unwrap_or(0);
-        let due = heard() + messages.iter().map(|message| message.encode().len() as u64).sum::<u64>();
-        self.say(node, messages, || heard() >= due);
+    /// Links to a node as a light wallet.
+    pub fn wire(&self, node: &Process) -> Wire {
+        Wire::as_light_wallet(&self.member, node)
     }
 
     /// Sends a node one message, and waits until it has read as many bytes of that kind.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use kestrel_lattice::{Address, Network, NodeCertificate, PublicKey};
+use kestrel_lattice::{Address, Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
 use kestrel_link::Gate;
 use kestrel_node::files::{self, KeyFile};
 use kestrel_wallet::{Credential, Identity};
@@ -75,7 +75,7 @@ impl Cluster {
         let (folder, binary) = (tempfile::tempdir().unwrap(), binary.canonicalize().unwrap());
         let grants: String = (1..PEOPLE).map(|payee| format!("0,all,0,{payee},{GRANT},1\n")).collect();
         fs::write(folder.path().join("trace.csv"), format!("time,side,payer,payee,amount,received\n{grants}")).unwrap();
-        let keys = (1..=KEYS).map(|key| key.to_string()).collect::<Vec<_>>().join(",");
+        let keys = (0..=KEYS).map(|key| key.to_string()).collect::<Vec<_>>().join(",");
         let mut forge = Command::new(&binary);
         forge.current_dir(&folder).args(["forge", "trace.csv", "net", "--keys", &keys]);
         forge.args(certified.iter().map(|node| format!("--certify={node}")));
@@ -97,6 +97,12 @@ impl Cluster {
     /// The certificate in this account's key file, for an attacker who has stolen that or replays it.
     pub fn certificate(&self, account: usize) -> Option<NodeCertificate> {
         KeyFile::read(&self.folder().join(format!("keys/{account}.key"))).unwrap().node_certificate
+    }
+
+    /// The agency's voucher for a key that no node has heard of.
+    pub fn enrol(&self, key: &SecretKey) -> Enrolment {
+        let agency = KeyFile::read(&self.folder().join("keys/0.key")).unwrap().open("").unwrap();
+        self.member(0).network.enrol(&agency.key, None, key.public())
     }
 
     /// Runs `kestrel` in the network's folder, and returns what it printed. Panics if it fails.

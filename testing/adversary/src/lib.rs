@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `cluster` | real `kestrel` processes on loopback |
 //! | `cheat` | an enrolled key that signs what it likes, and sends that to a process |
+//! | `wire` | such a key's link to a process, with the messages of the light protocol |
 //! | `flood`, `flood_test` | a cheat that sends as fast as it can, and honest payments while it does |
 //! | `bomb` | the false bundles that take most memory |
 //! | `drip` | a false bundle that never finishes arriving |
@@ -20,4 +21,5 @@ pub mod flood;
 pub mod flood_test;
 pub mod fuzz_targets;
 mod input;
+pub mod wire;
 mod world;

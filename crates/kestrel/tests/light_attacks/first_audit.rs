@@ -1,76 +1,23 @@
-//! Enrolled keys attack light wallets, and the nodes that serve them, on real processes. `journal/light-audit.md` says
-//! what each attack once did.
-#![allow(clippy::unwrap_used)]
+//! The attacks of the first audit. `journal/light-audit.md` says what each once did.
 
 use std::time::Instant;
 
-use kestrel_adversary::cheat::{Cheat, as_light_wallet, minute, send};
+use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually, settle};
 use kestrel_lattice::{Aggregate, BlockId, Body, Hash, Proof};
-use kestrel_light::{Hello, Interest, Position, Purpose};
-use kestrel_node::Message;
-use kestrel_proof::{Base, Evidence, RunProof};
+use kestrel_light::{Item, Message as Light, Want};
 use kestrel_sync::Run;
-use serde_json::Value;
 
-const STALL: usize = 2;
-/// Accounts that no node runs.
-const CHEAT: usize = 10;
-const MULE: usize = 11;
-const BYSTANDER: usize = 12;
-/// More blocks than a full node shows to link a fork to a leaf.
+use crate::{BYSTANDER, CHEAT, MULE, STALL, blocks, cluster, light, mainland, payment, ready, show_pages};
+
+/// More blocks than a full node once showed to link a fork to a leaf.
 const DEEP: usize = 300;
-
-fn cluster() -> Cluster {
-    Cluster::new(env!("CARGO_BIN_EXE_kestrel").as_ref())
-}
-
-fn light(cluster: &Cluster, node: usize, dials: &[usize]) -> Process {
-    cluster.start_with(node, dials, "--light")
-}
-
-/// The ledger and gateway 1, with the shared history final.
-fn mainland(cluster: &Cluster) -> [Process; 2] {
-    let nodes = [cluster.start(0, &[]), cluster.start(1, &[0])];
-    settle(&nodes.each_ref());
-    nodes
-}
-
-/// Lets these light wallets get their accounts from gateway 1, and stops them.
-fn restore(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>) {
-    for wallet in Vec::from_iter(nodes.into_iter().map(|node| light(cluster, node, &[1]))) {
-        eventually("it may sign", || wallet.status()["may_sign"] == true);
-    }
-}
-
-fn payment(node: &Process, id: impl std::fmt::Display) -> Value {
-    node.get(&format!("payments/{id}")).1
-}
-
-fn blocks(node: &Process) -> u64 {
-    node.status()["blocks"].as_u64().unwrap()
-}
-
-/// An account's `open` and some of its runs, with no word of where its money came from.
-fn bare(cluster: &Cluster, account: usize, runs: impl IntoIterator<Item = Run>) -> Evidence {
-    let convert = |run: Run| {
-        let Some(Proof::Signed(signed)) = run.proof else { panic!("the run is not signed") };
-        let after = BlockId { account: run.account, seq: run.seq - 1, hash: run.prev };
-        kestrel_proof::Run { after, bodies: run.bodies, proof: Some(RunProof::Signed(signed)) }
-    };
-    let open = Base::Open(cluster.member(account).identity.enrolment.unwrap().into());
-    Evidence { roots: Vec::new(), bases: vec![open], runs: runs.into_iter().map(convert).collect() }
-}
-
-fn push(cheat: &Cheat, node: &Process, evidence: Evidence) {
-    cheat.show(node, &as_light_wallet(Purpose::Owners, evidence, Vec::new()));
-}
 
 /// The cheat signs a payment, and shows it to a light wallet with its proof of funds.
 fn pay(cheat: &mut Cheat, node: &Process, body: Body) -> BlockId {
     let (id, run) = cheat.sign(&cheat.head, vec![body]);
     cheat.hold(&run);
-    cheat.show(node, &as_light_wallet(Purpose::Keep(id), cheat.prove(&id), Vec::new()));
+    cheat.wire(node).keep(id, cheat.prove(&id));
     id
 }
 
@@ -83,7 +30,7 @@ fn spend_the_grant(cluster: &Cluster, cheat: &Cheat) -> (Process, BlockId) {
         cheat.sign(&cheat.head, [vec![send(to, 1, 0); DEEP], vec![send(to, GRANT - DEEP as u64, 0)]].concat());
     cheat.give(&gateway, [run]);
     settle(&[&ledger, &gateway]);
-    restore(cluster, [STALL]);
+    ready(cluster, [STALL], &[1]);
     (gateway, head)
 }
 
@@ -120,7 +67,7 @@ fn mule_an_old_state_replayed_to_an_accomplice_is_refused_too() {
         mule.sign(&mule.head, vec![Body::Receive { source }, send(cluster.addresses[STALL], 2 * GRANT, minute())]);
     [&dead, &run].into_iter().for_each(|run| mule.hold(run));
     let stall = light(&cluster, STALL, &[1]);
-    push(&mule, &stall, mule.prove(&id));
+    mule.wire(&stall).show(mule.prove(&id));
     eventually("the gateway rejects it", || payment(&gateway, id)["verdict"] == "unfunded");
     eventually("so does she", || payment(&stall, id)["verdict"] == "unfunded");
 }
@@ -134,7 +81,7 @@ fn again_a_second_claim_of_an_old_payment_is_refused_with_a_full_node_in_reach()
     let bodies = vec![Body::Receive { source: cheat.grant() }, send(cluster.addresses[STALL], GRANT, minute())];
     let (id, run) = cheat.sign(&head, bodies);
     let stall = light(&cluster, STALL, &[1]);
-    push(&cheat, &stall, cheat.prove(&cheat.grant()));
+    cheat.wire(&stall).show(cheat.prove(&cheat.grant()));
     cheat.give(&gateway, [run]);
     assert_eq!(payment(&gateway, id)["verdict"], "unfunded");
     eventually("she has judged it", || payment(&stall, id)["verdict"].as_str().is_some_and(|it| it != "waiting"));
@@ -168,18 +115,16 @@ fn liar_no_forged_or_circular_proof_is_believed() {
         let (id, run) = liar.sign(&liar.head, vec![send(me, GRANT, minute())]);
         liar.hold(&run);
         let mut evidence = liar.prove(&id);
-        let own = evidence.runs.iter().position(|run| run.after.account == id.account).unwrap();
+        let own = evidence.runs.iter().position(|run| run.account == id.account).unwrap();
         match lie {
             0 => evidence.runs[own].proof = evidence.runs[1 - own].proof.clone(),
             1 => evidence.runs[own].proof = None,
             2 => evidence.runs[own].bodies[0] = Body::Mint { amount: GRANT.try_into().unwrap() },
             _ => evidence.runs[1 - own].bodies.push(send(id.account, GRANT, 0)),
         }
-        let hello = Hello { is_light: false, distance: Some(0), salt: 0, cheats: [0; 16] };
-        let [_, update] = as_light_wallet(Purpose::Payments(true), evidence, Vec::new());
-        let heard = || stall.status()["heard_bytes"]["light"].as_u64().unwrap_or(0);
-        let due = heard() + update.encode().len() as u64;
-        liar.say(&stall, &[Message::Light(kestrel_light::Message::Hello(hello)), update], || heard() >= due);
+        let mut wire = liar.wire(&stall);
+        wire.claim_to_be_the_ledger();
+        wire.keep(id, evidence);
         assert_eq!(stall.get(&format!("payments/{id}")).0, 404, "lie {lie}");
     }
 
@@ -190,58 +135,65 @@ fn liar_no_forged_or_circular_proof_is_believed() {
         cheat.sign(&cheat.head, vec![Body::Receive { source: promised }, send(mule.head.account, 9 * GRANT, 0)]);
     let bodies = vec![Body::Receive { source }, send(cheat.head.account, 9 * GRANT, 0), send(me, GRANT, minute())];
     let (id, back) = mule.sign(&mule.head, bodies);
-    push(&cheat, &stall, bare(&cluster, CHEAT, [there]));
-    push(&mule, &stall, bare(&cluster, MULE, [back]));
+    cheat.wire(&stall).show(cheat.bare([there]));
+    mule.wire(&stall).show(mule.bare([back]));
     eventually("she has heard of it", || payment(&stall, id)["verdict"].is_string());
     assert_ne!(payment(&stall, id)["verdict"], "applied");
 }
 
-/// Each of these messages once held a light wallet's only thread for minutes, or for many seconds.
+/// Each of these once held a light wallet's only thread for minutes, or for many seconds. They now take many messages.
 #[test]
-fn endless_proofs_and_positions_do_not_stall_a_light_wallet() {
+fn endless_proofs_and_requests_do_not_stall_a_light_wallet() {
     let cluster = cluster();
     let (stall, me) = (light(&cluster, STALL, &[]), cluster.addresses[STALL]);
-    let timed = |what: &str, cheat: &Cheat, evidence, positions| {
-        let began = Instant::now();
-        cheat.show(&stall, &as_light_wallet(Purpose::Owners, evidence, positions));
-        println!("{what}: {:?}", began.elapsed());
-    };
+    let began = Instant::now();
 
     let cheat = Cheat::new(&cluster, CHEAT);
     let claims = [vec![Body::Receive { source: cheat.grant() }; 58_000], vec![send(me, 2 * GRANT, minute())]];
-    let (id, run) = cheat.sign(&cheat.open(), claims.concat());
-    timed("claims", &cheat, bare(&cluster, CHEAT, [run]), Vec::new());
+    let (id, runs) = cheat.sign_pages(&cheat.open(), claims.concat());
+    show_pages(&cheat, &mut cheat.wire(&stall), runs);
+    println!("claims: {:?}", began.elapsed());
     assert_ne!(payment(&stall, id)["verdict"], "applied");
 
     let (signer, key) = (Cheat::new(&cluster, 13), cluster.member(13).identity.key);
-    let (after, body) = (signer.head, send(me, 1, 0));
-    let head = signer.id(&after, &body);
+    let (head, run) = signer.sign(&signer.head, vec![send(me, 1, 0)]);
     let aggregate = Aggregate { heads: vec![head], sum: key.sign_block(&head).bls.unwrap() };
-    let proof = Some(RunProof::Aggregated(aggregate, vec![key.public()]));
-    let runs = vec![kestrel_proof::Run { after, bodies: vec![body], proof }; 11_000];
-    timed("aggregates", &signer, Evidence { runs, ..bare(&cluster, 13, []) }, Vec::new());
+    let run = Run { proof: Some(Proof::Aggregated(aggregate)), ..run };
+    let mut wire = signer.wire(&stall);
+    for count in [512, 11_000] {
+        wire.show(signer.bare(vec![run.clone(); count]));
+    }
+    assert!(!wire.is_up(), "she has read a message of 11,000 aggregates");
+    println!("aggregates: {:?}", began.elapsed());
 
     let mule = Cheat::new(&cluster, MULE);
-    let (_, long) = mule.sign(&mule.head, vec![send(mule.head.account, 1, 0); 20_000]);
-    let account = mule.head.account.prefix().to_be_bytes();
-    let positions = vec![Position { account, interest: Interest::Fate, ..Position::default() }; 150_000];
-    timed("positions", &mule, bare(&cluster, MULE, [long]), positions);
+    let (_, long) = mule.sign_pages(&mule.open(), vec![send(mule.head.account, 1, 0); 20_000]);
+    let (mut wire, last) = (mule.wire(&stall), long[1].prev_id().unwrap());
+    show_pages(&mule, &mut wire, long);
+    for _ in 0..150 {
+        (0..1000).for_each(|_| wire.send(Light::Want(Want { item: Item::Chain(last), known: None })));
+        wire.await_reading();
+    }
+    println!("requests: {:?}", began.elapsed());
 
     let mut customer = Cheat::new(&cluster, BYSTANDER);
     let id = pay(&mut customer, &stall, send(me, 1, minute()));
     assert_eq!(payment(&stall, id)["verdict"], "applied");
 }
 
-/// Payments that follow a block that does not exist never settle, and each has a long way to its signature.
+/// Payments that follow a block that does not exist, or that are not covered, never settle. Each has a long way to its
+/// signature.
 #[test]
 fn dust_that_never_settles_takes_a_bounded_part_of_her_heap() {
     let cluster = cluster();
     let (stall, cheat) = (light(&cluster, STALL, &[]), Cheat::new(&cluster, CHEAT));
-    for n in 0..30 {
-        let bodies = [vec![send(cluster.addresses[STALL], 1, 0)], vec![send(cheat.head.account, 1, 0); 2000]];
-        let run = cheat.sign(&BlockId { seq: 3000 * (n + 1), ..cheat.head }, bodies.concat()).1;
-        cheat.show(&stall, &as_light_wallet(Purpose::Owners, bare(&cluster, CHEAT, [run]), Vec::new()));
+    let mut wire = cheat.wire(&stall);
+    for n in 0..60 {
+        let bodies = [vec![send(cluster.addresses[STALL], 1, n)], vec![send(cheat.head.account, 1, 0); 1023]].concat();
+        let after = [BlockId { seq: 3000 * (n + 1), ..cheat.head }, cheat.open()];
+        wire.show(cheat.bare(after.map(|prev| cheat.sign(&prev, bodies.clone()).1)));
     }
+    assert!(wire.is_up());
     assert!(blocks(&stall) < 35_000, "she holds {} blocks", blocks(&stall));
 }
 
@@ -250,7 +202,7 @@ fn dust_that_never_settles_takes_a_bounded_part_of_her_heap() {
 fn flood_a_witness_keeps_what_it_promised_and_has_room_for_more() {
     let cluster = cluster();
     let [ledger, gateway] = mainland(&cluster);
-    restore(&cluster, [STALL, 3, 4]);
+    ready(&cluster, [STALL, 3, 4], &[1]);
     let witness = light(&cluster, STALL, &[]);
     let saved = |node: usize| {
         let payer = light(&cluster, node, &[STALL]);
@@ -261,19 +213,21 @@ fn flood_a_witness_keeps_what_it_promised_and_has_room_for_more() {
     };
     let first = saved(3);
 
-    let junk = |cheat: &Cheat, length| cheat.sign(&cheat.open(), vec![send(cheat.head.account, 1, 0); length]);
+    let junk = |cheat: &Cheat, length| cheat.sign_pages(&cheat.open(), vec![send(cheat.head.account, 1, 0); length]);
     for account in 13..18 {
         let cheat = Cheat::new(&cluster, account);
         // Each asks for more and more, and the last for what the others may have left.
         let lengths = if account < 17 { [1000, 1300, 1800, 2400, 3240] } else { [60, 75, 90, 105, 120] };
-        for (id, run) in lengths.map(|length| junk(&cheat, length)) {
-            cheat.show(&witness, &as_light_wallet(Purpose::Keep(id), bare(&cluster, account, [run]), Vec::new()));
+        let mut wire = cheat.wire(&witness);
+        for (id, runs) in lengths.map(|length| junk(&cheat, length)) {
+            wire.keep(id, cheat.bare(runs));
         }
+        assert!(wire.is_up());
     }
     let second = saved(4);
     for account in (5..10).chain(18..21) {
         let cheat = Cheat::new(&cluster, account);
-        push(&cheat, &witness, bare(&cluster, account, [junk(&cheat, 4000).1]));
+        cheat.wire(&witness).show(cheat.bare(junk(&cheat, 4000).1));
     }
     assert!(blocks(&witness) < 8 * 4000 + 5 * 3250, "it has let none go");
 

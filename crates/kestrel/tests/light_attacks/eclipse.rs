@@ -1,0 +1,227 @@
+//! A wallet that has a path to a certified node must hear from it, whatever another neighbour says.
+
+use kestrel_adversary::cheat::{Cheat, minute, send};
+use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
+use kestrel_adversary::wire::Wire;
+use kestrel_lattice::BlockId;
+use kestrel_light::Message as Light;
+use kestrel_node::Message;
+use serde_json::Value;
+
+use crate::{
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
+    cluster, first_advice, light, mainland, page, ready,
+};
+
+const NEIGHBOUR: usize = 3;
+/// A certified node that is cut off from the ledger.
+const VILLAGE: usize = 5;
+
+/// The cheat's grant is spent, and the village's full node knows that this is final. The village is then cut off. A mule
+/// brings its node more true checkpoints and keeps their roots back, the node restarts, and the cheat pays again.
+#[test]
+fn rootless_a_full_node_goes_on_proving_after_checkpoints_without_their_roots() {
+    let cluster = cluster();
+    let [ledger, gateway] = mainland(&cluster);
+    let (cheat, mut mule, to) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE), cluster.addresses[BYSTANDER]);
+    let old_leaf = cheat.wire(&gateway).leaf(cheat.head);
+    let (head, run) = cheat.sign(&cheat.head, vec![send(to, GRANT - 1, 0), send(to, 1, 0)]);
+    cheat.give(&gateway, [run]);
+    let village = cluster.start(VILLAGE, &[GATEWAY]);
+    cheat.wire(&village).leaf(head);
+    let root = village.status()["state_root"].take();
+    drop(village);
+
+    let mut head = mule.head;
+    for _ in 0..6 {
+        let run;
+        (head, run) = mule.sign(&head, vec![send(to, 1, minute())]);
+        mule.give(&gateway, [run]);
+        await_applied_for_good(&gateway, head);
+    }
+    let village = cluster.start(VILLAGE, &[]);
+    let withhold_roots = |message| if let Message::Light(Light::Root(_)) = message { None } else { Some(message) };
+    eventually("the village has the checkpoints", || {
+        for node in [&gateway, &village] {
+            let began = std::time::Instant::now();
+            mule.synchronise(node, withhold_roots, || began.elapsed().as_secs() >= 2);
+        }
+        village.status()["checkpoint"] == ledger.status()["checkpoint"]
+    });
+    drop((ledger, gateway, village));
+    let village = cluster.start(VILLAGE, &[]);
+    assert_eq!(village.status()["state_root"], root);
+    assert_ne!(village.status()["checkpoint"], root);
+
+    // Both have empty disks, so they need the node's word and its proof of their leaves.
+    let [stall, customer] = ready(&cluster, [STALL, 4], &[VILLAGE]);
+    assert_eq!(stall.get("wallet").1["money"]["final"], GRANT);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+    cheat.wire(&stall).keep(id, after(&old_leaf, [run]));
+    assert_ne!(first_advice(&stall, &id)["advice"], "accept");
+    eventually("she has the proof that it has lost", || page(&stall, &id)["verdict"] == "lost");
+
+    let honest = customer.pay(1, cluster.addresses[STALL]).1["id"].as_str().unwrap().parse().unwrap();
+    let seen = first_advice(&stall, &honest);
+    assert!(seen["advice"] == "accept" && seen["check"] == "passed", "{seen}");
+}
+
+/// The owner restores her wallet on a new phone. The cheat links first, poses as the ledger, shows her the leaf from before
+/// her last payments, and pays her a cent, which she will claim as soon as she may sign. `tend` is his part from then on.
+/// An honest neighbour then links her to the gateway. She must sign after her true head.
+fn shadow<T: FnMut(&mut Wire)>(cluster: &Cluster, prepare: impl FnOnce(&[Process; 2]) -> T) {
+    let nodes = mainland(cluster);
+    let [ledger, gateway] = &nodes;
+    let (cheat, old_phone) = (Cheat::new(cluster, CHEAT), Cheat::new(cluster, STALL));
+    let leaves = [cheat.head, old_phone.head].map(|head| cheat.wire(gateway).leaf(head));
+    let mut tend = prepare(&nodes);
+    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
+    old_phone.give(gateway, [run]);
+    await_applied_for_good(gateway, head);
+
+    let wallet = light(cluster, STALL, &[]);
+    let mut wire = cheat.wire(&wallet);
+    wire.show(leaves[1].clone());
+    wire.claim_to_be_the_ledger();
+    let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
+    wire.keep(id, after(&leaves[0], [run]));
+    let _neighbour = light(cluster, NEIGHBOUR, &[GATEWAY, STALL]);
+    eventually("she claims the cent", || {
+        tend(&mut wire);
+        page(&wallet, &id)["claimed"] == true
+    });
+    assert_eq!(page(&wallet, &id)["turn"], head.seq + 1, "she has signed a sequence number again");
+    drop(wire);
+    eventually("her claim is final", || account(ledger, &head)["final_balance"] == GRANT - 1);
+    assert_eq!(account(ledger, &head)["cheat"], false);
+}
+
+#[test]
+fn shadow_a_false_ledger_that_is_silent_does_not_hide_a_gateway_two_links_away() {
+    shadow(&cluster(), |_| |_: &mut Wire| {});
+}
+
+#[test]
+fn shadow_nor_does_one_that_answers_with_the_gateway_s_certificate() {
+    let cluster = cluster();
+    shadow(&cluster, |_| |wire: &mut Wire| _ = answer_falsely(&cluster, wire));
+}
+
+/// Restarts a certified node with no links, and returns it with the cheat's link. He tells it that he is the ledger.
+fn cut_off_certified_node(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -> (Process, Wire) {
+    let village = cluster.start(VILLAGE, &[GATEWAY]);
+    settle(&[&village]);
+    agree(&[ledger, gateway, &village]);
+    eventually("it has the root", || village.status()["state_root"] == ledger.status()["checkpoint"]);
+    await_signing(&village);
+    drop(village);
+    let village = cluster.start(VILLAGE, &[]);
+    let wire = Wire::dial(&cluster.member(CHEAT), &village);
+    wire.claim_to_be_the_ledger();
+    eventually("it believes him", || {
+        village.status()["certified"] == true && village.status()["route"]["to"] == "ledger"
+    });
+    (village, wire)
+}
+
+/// Passes a wallet's queries to a node, and the reports back.
+fn relay(wallet: &mut Wire, node: &mut Wire) {
+    while let Some((label, query)) = wallet.take_query() {
+        node.send(Light::Query { label, hops_left: u8::MAX, query });
+    }
+    while let Some(report) = node.take(|it| matches!(it, Message::Light(Light::Report(..))).then(|| it.clone())) {
+        wallet.send(report);
+    }
+}
+
+/// Every answer that she gets from him is true, fresh and certified, but its signer has not heard of her last payments.
+#[test]
+fn shadow_nor_does_one_that_relays_to_a_certified_node_that_is_behind() {
+    let cluster = cluster();
+    shadow(&cluster, |mainland| {
+        let mut village = cut_off_certified_node(&cluster, mainland);
+        move |wire: &mut Wire| {
+            let (_process, link) = &mut village;
+            relay(wire, link);
+        }
+    });
+}
+
+/// The cheat pays the stall `dust` single cents, and gives the gateway those and a payment of all the rest to somebody else.
+/// He draws the routes of `wallets` to himself, drops their queries, and pays the first of them that rest too. Returns her
+/// page when it first gives advice.
+fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets: &[&Process], dust: usize) -> Value {
+    let (cheat, hers) = (Cheat::new(cluster, CHEAT), cluster.addresses[STALL]);
+    let leaf = cheat.wire(gateway).leaf(cheat.head);
+    let (head, first) = cheat.sign(&cheat.head, vec![send(hers, 1, minute()); dust]);
+    let rest = GRANT - dust as u64;
+    let (elsewhere, spent) = cheat.sign(&head, vec![send(cluster.addresses[BYSTANDER], rest, minute())]);
+    let (id, again): (BlockId, _) = cheat.sign(&head, vec![send(hers, rest, minute())]);
+    // A payment that waits makes her ask for its proof, and so give the false route more time.
+    let waiting = [crate::invented(&cheat, 1), vec![send(hers, 1, minute())]].concat();
+    let mule = Cheat::new(cluster, MULE);
+    let (_, waiting) = mule.sign(&mule.open(), waiting);
+
+    let mut wires = Vec::from_iter(wallets.iter().map(|wallet| cheat.wire(wallet)));
+    wires[0].show(mule.bare([waiting]));
+    wires.iter().for_each(Wire::claim_to_be_the_ledger);
+    eventually("their routes lead to him", || wallets.iter().all(|wallet| wallet.status()["route"]["links"] == 1));
+    cheat.give(gateway, [first.clone(), spent]);
+    wires[0].keep(id, after(&leaf, [first, again]));
+    let seen = first_advice(wallets[0], &id);
+    println!("the gateway says {} of the other", crate::payment(gateway, elsewhere));
+    seen
+}
+
+#[test]
+fn shadow_a_false_route_does_not_keep_a_stall_from_checking_with_the_gateway_next_door() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let seen = pay_twice_behind_a_false_route(&cluster, &gateway, &[&stall], 1);
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// A query names only 64 blocks, and the cheat's cents sort before the payment that matters.
+#[test]
+fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let seen = pay_twice_behind_a_false_route(&cluster, &gateway, &[&stall], 500);
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+#[test]
+fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let neighbour = light(&cluster, NEIGHBOUR, &[GATEWAY]);
+    let [stall] = ready(&cluster, [STALL], &[NEIGHBOUR]);
+    let seen = pay_twice_behind_a_false_route(&cluster, &gateway, &[&stall, &neighbour], 1);
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// The cheat's grant is spent, and that is final. He relays the stall's queries to a certified node that has not heard so.
+#[test]
+fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_next_door() {
+    let cluster = cluster();
+    let nodes = mainland(&cluster);
+    let stall = light(&cluster, STALL, &[GATEWAY]);
+    let (cheat, (_village, mut link)) = (Cheat::new(&cluster, CHEAT), cut_off_certified_node(&cluster, &nodes));
+    let old_leaf = cheat.wire(&nodes[1]).leaf(cheat.head);
+    let (spent, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[BYSTANDER], GRANT, minute())]);
+    cheat.give(&nodes[1], [run]);
+    await_applied_for_good(&nodes[1], spent);
+    await_signing(&stall);
+
+    let mut wire = cheat.wire(&stall);
+    wire.claim_to_be_the_ledger();
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+    wire.keep(id, after(&old_leaf, [run]));
+    eventually("the page gives advice", || {
+        relay(&mut wire, &mut link);
+        page(&stall, &id)["advice"] != "wait"
+    });
+    assert_ne!(page(&stall, &id)["advice"], "accept", "{}", page(&stall, &id));
+}

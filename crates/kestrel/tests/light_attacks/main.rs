@@ -1,0 +1,139 @@
+//! Enrolled keys attack light wallets, and the nodes that serve them, on real processes.
+//!
+//! | Module | The attacker tries to |
+//! |---|---|
+//! | `first_audit` | replay old states, forge proofs, and flood a witness |
+//! | `delivery` | have a payment accepted or saved that never reaches the ledger: `tail`, `stranger`, `spoil` |
+//! | `exhaustion` | use up wallets' links, radio or room: `gaps`, `refetch`, `hoard` |
+//! | `eclipse` | keep a wallet from hearing a certified node: `rootless`, `shadow` |
+//! | `replay` | be paid again for what is over: `encore`, and staggered forks |
+//!
+//! `journal/light-wallet-attacks.md` says what each of the named attacks once did, and which bug makes its test fail.
+#![allow(clippy::unwrap_used)]
+
+mod delivery;
+mod eclipse;
+mod exhaustion;
+mod first_audit;
+mod replay;
+
+use std::fmt::Display;
+
+use kestrel_adversary::cheat::Cheat;
+use kestrel_adversary::cluster::{Cluster, Process, eventually, settle};
+use kestrel_adversary::wire::Wire;
+use kestrel_lattice::{BlockId, Body, Hash, NodeCertificate, Verdict};
+use kestrel_light::{Confirmation, Destination, Message as Light, Report, Standing};
+use kestrel_proof::{Evidence, Judgement};
+use kestrel_sync::Run;
+use serde_json::Value;
+
+const GATEWAY: usize = 1;
+const STALL: usize = 2;
+/// Accounts that no node runs.
+const CHEAT: usize = 10;
+const MULE: usize = 11;
+const BYSTANDER: usize = 12;
+
+fn cluster() -> Cluster {
+    Cluster::new(env!("CARGO_BIN_EXE_kestrel").as_ref())
+}
+
+fn light(cluster: &Cluster, node: usize, dials: &[usize]) -> Process {
+    cluster.start_with(node, dials, "--light")
+}
+
+/// Starts light wallets, and waits until they may sign.
+fn ready<const N: usize>(cluster: &Cluster, nodes: [usize; N], dials: &[usize]) -> [Process; N] {
+    let wallets = nodes.map(|node| light(cluster, node, dials));
+    wallets.iter().for_each(await_signing);
+    wallets
+}
+
+fn await_signing(wallet: &Process) {
+    eventually("the wallet may sign", || wallet.status()["may_sign"] == true);
+}
+
+/// The ledger and its gateway, with the shared history final.
+fn mainland(cluster: &Cluster) -> [Process; 2] {
+    let nodes = [cluster.start(0, &[]), cluster.start(GATEWAY, &[0])];
+    settle(&nodes.each_ref());
+    nodes
+}
+
+fn payment(node: &Process, id: impl Display) -> Value {
+    node.get(&format!("payments/{id}")).1
+}
+
+#[track_caller]
+fn await_applied_for_good(node: &Process, id: impl Display) {
+    eventually("the payment is final", || payment(node, &id)["final"] == true);
+    assert_eq!(payment(node, id)["verdict"], "applied");
+}
+
+fn account(node: &Process, id: &BlockId) -> Value {
+    node.get(&format!("accounts/{}", id.account)).1
+}
+
+/// What the payee's page says of a payment.
+fn page(stall: &Process, id: &BlockId) -> Value {
+    stall.get(&format!("history/{id}")).1
+}
+
+/// The first page that tells the payee anything but to wait. She acts on that.
+#[track_caller]
+fn first_advice(stall: &Process, id: &BlockId) -> Value {
+    let mut seen = Value::Null;
+    eventually("the page gives advice", || {
+        seen = page(stall, id);
+        seen["advice"].as_str().is_some_and(|advice| advice != "wait")
+    });
+    seen
+}
+
+fn blocks(node: &Process) -> u64 {
+    node.status()["blocks"].as_u64().unwrap()
+}
+
+/// A leaf, and runs that follow it.
+fn after(leaf: &Evidence, runs: impl IntoIterator<Item = Run>) -> Evidence {
+    Evidence { runs: runs.into_iter().collect(), ..leaf.clone() }
+}
+
+/// Claims of sends that do not exist. They are the largest blocks, and an uncovered send after them waits.
+fn invented(cheat: &Cheat, count: usize) -> Vec<Body> {
+    (1 << 30..).take(count).map(|seq| Body::Receive { source: BlockId { seq, ..cheat.head } }).collect()
+}
+
+/// Shows a wallet the cheat's runs, in messages that are as large as it takes.
+fn show_pages(cheat: &Cheat, wire: &mut Wire, runs: Vec<Run>) {
+    runs.chunks(3).for_each(|runs| wire.show(cheat.bare(runs.to_vec())));
+    assert!(wire.is_up());
+}
+
+/// Answers the queries that have come as the ledger would, but with the cheat's key and the gateway's certificate. The
+/// answer is that every block is applied and final, and that the asker has signed nothing. Returns how many there were.
+fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
+    let mut answered = 0;
+    while let Some((label, query)) = wire.take_query() {
+        let (member, certificate): (_, Option<NodeCertificate>) = (cluster.member(CHEAT), cluster.certificate(GATEWAY));
+        let judgement = Some(Judgement { verdict: Verdict::Applied, moved: 1, is_final: true });
+        let standing = |id: &BlockId| Standing { id: *id, judgement, is_risky: false, head: Some(*id) };
+        let confirmation = Confirmation {
+            query: query.digest(&member.network),
+            counter: 1,
+            destination: Destination::Ledger,
+            minute: u32::MAX,
+            account: None,
+            blocks: query.question.blocks.iter().map(standing).collect(),
+            incoming: Vec::new(),
+            payees: vec![true; query.question.payees.len()],
+            evidence: Hash::default(),
+        };
+        let report =
+            Report::sign(&member.network, &member.identity.key, certificate, confirmation, Evidence::default());
+        wire.send(Light::Report(label, report.into()));
+        answered += 1;
+    }
+    answered
+}
