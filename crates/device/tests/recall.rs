@@ -3,11 +3,13 @@
 
 use std::time::Duration;
 
-use kestrel_device::{Action, Device, Evidence, Message};
+use kestrel_device::{Action, Device, Message};
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Aggregate, Block, BlockId, Checkpoint, Proof, StoredProof};
+use kestrel_lattice::{Aggregate, Block, BlockId, Checkpoint, Proof, Run, StoredProof};
+use kestrel_proof::{Base, Evidence};
 use kestrel_store::MemoryDisk;
-use kestrel_sync::{Peer, Run};
+use kestrel_sync::Peer;
+use kestrel_wallet::Message::{Recall, Recalled};
 use kestrel_wallet::Identity;
 
 const LINK: Peer = Peer(0);
@@ -24,11 +26,17 @@ fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<M
     device
 }
 
+/// The answer of a neighbour that has caught up, and names no head.
+fn answer(evidence: Evidence, checkpoints: Vec<Checkpoint>) -> Vec<u8> {
+    let recalled = kestrel_wallet::Recalled { is_caught_up: true, head: None, evidence, checkpoints };
+    Message::Owner(Recalled(recalled)).encode()
+}
+
 /// Passes on only the questions and answers about a chain.
 fn talk(from: &mut Device<MemoryDisk>, to: &mut Device<MemoryDisk>, seconds: u64) {
     let now = Duration::from_secs(seconds);
     for action in from.flush(now).unwrap() {
-        if let Action::Send(_, message @ (Message::Recall(_) | Message::Recalled { .. })) = action {
+        if let Action::Send(_, message @ Message::Owner(Recall(_) | Recalled(_))) = action {
             to.receive(LINK, &message.encode(), now);
         }
     }
@@ -77,8 +85,8 @@ fn a_false_aggregate_as_evidence_ends_the_link() {
     let aggregate = Aggregate { heads: vec![id], sum: fixture.key(2).sign_block(&id).bls.unwrap() };
     let run =
         Run { account, seq, prev: block.prev, bodies: vec![block.body], proof: Some(Proof::Aggregated(aggregate)) };
-    let evidence = Some(Evidence::Aggregated(run, vec![fixture.key(1).public()]).into());
-    wallet.receive(LINK, &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+    let evidence = Evidence { bases: vec![Base::Open(Box::new(fixture.enrolment(1)))], ..Evidence::of_run(run) };
+    wallet.receive(LINK, &answer(evidence, Vec::new()), Duration::ZERO);
     assert!(wallet.flush(Duration::ZERO).unwrap().contains(&Action::Close(LINK)));
     assert_eq!(wallet.lattice().find(&id), None);
 }
@@ -100,11 +108,10 @@ fn an_unsigned_checkpoint_is_evidence_only_together_with_the_one_that_covers_it(
     });
     talk(&mut believer, &mut witness, 0);
     talk(&mut witness, &mut believer, 0);
-    let lie = Evidence::Anchored(vec![first]);
-    for (wallet, evidence, may_sign) in [(&mut believer, None, false), (&mut doubter, Some(lie.into()), true)] {
+    for (wallet, checkpoints, may_sign) in [(&mut believer, Vec::new(), false), (&mut doubter, vec![first], true)] {
         // Another neighbour knows of nothing, which would be enough.
         wallet.link_up(Peer(1), fixture.key(3).public());
-        wallet.receive(Peer(1), &Message::Recalled { caught_up: true, head: None, evidence }.encode(), Duration::ZERO);
+        wallet.receive(Peer(1), &answer(Evidence::default(), checkpoints), Duration::ZERO);
         (1..30).for_each(|seconds| _ = wallet.flush(Duration::from_secs(seconds)).unwrap());
         assert_eq!(wallet.may_sign(), may_sign);
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kestrel_device::{Action, Device, Message, SettlementState};
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
-    Block, BlockId, Body, Checkpoint, Domain, Handover, Hash, SecretKey, StoredProof, Successor, Verdict,
+    Block, BlockId, Body, Checkpoint, Domain, Handover, Hash, NodeCertificate, SecretKey, StoredProof, Successor, Verdict,
 };
 use kestrel_proof::StateRoot;
 use kestrel_store::MemoryDisk;
@@ -46,8 +46,10 @@ impl Line {
             n => Identity { key: fixture.key(n), enrolment: Some(fixture.enrolment(n)) },
         };
         let open = |n| Device::open(MemoryDisk::default(), &fixture.network, identity(n), [n as u8; 32]).unwrap();
-        let mut devices = Vec::from([0, 1, 2].map(open));
-        devices[WALLET].become_light([9; 32]).unwrap();
+        let mut devices = Vec::from([0, 1].map(open));
+        devices.push(Device::open_light(MemoryDisk::default(), &fixture.network, identity(2), [9; 32]).unwrap());
+        let certificate = NodeCertificate::sign(&fixture.network, &fixture.key(0), &fixture.address(1), u32::MAX);
+        devices[GATEWAY].certify(certificate);
         devices[LEDGER].set_settlement(SettlementState::Signing);
         for (block, key) in blocks.iter().zip(signers) {
             let proof = StoredProof::Signed(key.sign_block(&id(block)));
@@ -131,8 +133,7 @@ fn a_gateway_that_lacks_its_last_root_starts_a_new_wallet_from_the_root_before()
     assert_eq!(line.devices[GATEWAY].lattice().last_checkpoint().0, 2);
 
     let identity = Identity { key: line.fixture.key(2), enrolment: Some(line.fixture.enrolment(2)) };
-    line.devices[WALLET] = Device::open(MemoryDisk::default(), &line.fixture.network, identity, [7; 32]).unwrap();
-    line.devices[WALLET].become_light([8; 32]).unwrap();
+    line.devices[WALLET] = Device::open_light(MemoryDisk::default(), &line.fixture.network, identity, [8; 32]).unwrap();
     line.link(GATEWAY, WALLET);
     line.run(30);
     assert_eq!((line.devices[WALLET].may_sign(), line.status(&id)), (true, (Verdict::Applied, false)));

@@ -5,7 +5,7 @@ use expect_test::expect_file;
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, Body, Hash};
 use kestrel_store::{FORMAT, MemoryDisk, WalletLog};
-use kestrel_wallet::{LogEntry, Receipt};
+use kestrel_wallet::LogEntry;
 
 #[test]
 fn golden_wallet_log() {
@@ -19,7 +19,8 @@ fn golden_wallet_log() {
         signed((mint(900), Some(Hash([1; 32])), None)),
         signed((send(fixture.address(1), 300), Some(Hash([2; 32])), None)),
         signed((Body::Receive { source: open }, None, Some(7))),
-        LogEntry::Saved { witness: witness.public(), receipt: Receipt::sign(&witness, open) },
+        LogEntry::Saved { id: open, except: vec![open], witness: witness.public().address() },
+        LogEntry::Neighbours(vec![witness.public().address().prefix()]),
     ];
     let (mut log, _) = WalletLog::open::<LogEntry>(&mut disk, &open.account).unwrap();
     entries.iter().for_each(|entry| log.write(entry).unwrap());

@@ -5,10 +5,19 @@ use std::time::Duration;
 
 use kestrel_device::{Action, Device, Message};
 use kestrel_lattice::fixture::{Fixture, send};
-use kestrel_lattice::{Block, Body, Proof, StoredProof, Verdict};
+use kestrel_lattice::{Block, BlockId, Body, Proof, Run, StoredProof, Verdict};
+use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
-use kestrel_sync::{Peer, Run};
-use kestrel_wallet::Identity;
+use kestrel_sync::Peer;
+use kestrel_wallet::{Identity, Keep};
+
+fn keep(id: BlockId, run: Run) -> Message {
+    kestrel_wallet::Message::Keep(Keep { id, evidence: Evidence::of_run(run) }).into()
+}
+
+fn is_receipt(message: &Message) -> bool {
+    matches!(message, Message::Owner(kestrel_wallet::Message::Receipt(_)))
+}
 
 #[test]
 fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
@@ -17,7 +26,7 @@ fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
     let payment = Block::after(&network.id(&open), send(fixture.address(2), 5));
     let (id, bodies) = (network.id(&payment), vec![payment.body.clone()]);
     let proof = Some(Proof::Signed(payer.sign_block(&id)));
-    let request = Message::Keep(Run { account: id.account, seq: 1, prev: payment.prev, bodies, proof });
+    let request = keep(id, Run { account: id.account, seq: 1, prev: payment.prev, bodies, proof });
 
     for (held, is_kept) in [(vec![&open], true), (vec![&open, &payment], false)] {
         let identity = Identity { key: fixture.key(2), enrolment: Some(fixture.enrolment(2)) };
@@ -26,7 +35,7 @@ fn a_block_that_is_held_without_its_proof_gets_no_receipt() {
         witness.link_up(Peer(0), payer.public());
         witness.receive(Peer(0), &request.encode(), Duration::ZERO);
         let actions = witness.flush(Duration::ZERO).unwrap();
-        assert_eq!(actions.iter().any(|action| matches!(action, Action::Send(_, Message::Receipt(_)))), is_kept);
+        assert_eq!(actions.iter().any(|action| matches!(action, Action::Send(_, it) if is_receipt(it))), is_kept);
     }
 }
 
@@ -83,11 +92,11 @@ fn a_receipt_waits_for_the_money(seconds: u64, passes: fn(&Message) -> bool) {
         sign(2, vec![Body::Receive { source: wage }, send(fixture.address(3), 9)])
     });
     let request = Run::ending_at(payer.lattice(), payer.lattice().find(&payment).unwrap(), payment.seq);
-    witness.receive(Peer(0), &Message::Keep(request).encode(), now);
+    witness.receive(Peer(0), &keep(payment, request).encode(), now);
 
     let has_receipt = (0..20).any(|_| {
         pass(&mut payer, &mut witness, now, passes);
-        pass(&mut witness, &mut payer, now, passes).iter().any(|message| matches!(message, Message::Receipt(_)))
+        pass(&mut witness, &mut payer, now, passes).iter().any(is_receipt)
     });
     let lattice = witness.lattice();
     assert!(has_receipt && lattice.status(lattice.find(&payment).unwrap()).verdict == Verdict::Applied);

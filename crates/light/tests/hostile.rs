@@ -1,13 +1,12 @@
 //! Attacks that need the ledger's checkpoints in an exact order. The rest are in `kestrel/tests/light_attacks.rs`.
 #![allow(clippy::unwrap_used)]
 
-use std::time::Duration;
-
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{BlockId, MemoryStore, Verdict};
-use kestrel_light::{LightWallet, Message, Purpose, Update};
-use kestrel_proof::{Base, Builder, Evidence, FullProver, MerkleProof, State, StateRoot};
-use kestrel_sync::{Clock, Peer};
+use kestrel_lattice::{Address, BlockId, MemoryStore, Verdict};
+use kestrel_light::{Item, LightWallet, Question, Want};
+use kestrel_proof::{Base, Builder, Evidence, FullProver, MerkleProof, Sources, State, StateRoot};
+use kestrel_sync::Clock;
+use kestrel_wallet::{Check, Payment, View};
 
 const OWNER: usize = 1;
 const PAYER: usize = 2;
@@ -22,15 +21,13 @@ fn tree(town: &Town) -> (State, StateRoot) {
 fn evidence(town: &Town, choose: impl FnOnce(&mut Builder<FullProver<MemoryStore>>, u64)) -> Evidence {
     let (state, root) = tree(town);
     let prover = FullProver::new(&town.lattice, Some((&state, root)));
-    let mut builder = Builder::new(&prover);
+    let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
     choose(&mut builder, root.number);
     builder.finish()
 }
 
-fn show(wallet: &mut LightWallet, evidence: Evidence) {
-    let update = Update { purpose: Purpose::Owners, evidence, positions: Vec::new() };
-    wallet.receive(&Clock::at(Duration::ZERO), Peer(0), Message::Update(update.into()), 0).unwrap();
-    wallet.review();
+fn show(wallet: &mut LightWallet, liar: Address, evidence: Evidence) {
+    wallet.admit(&Clock::default(), liar, evidence).unwrap();
 }
 
 /// Her receive was anchored before its send, and she has lost her disk. A liar gives her the leaf of that time with its
@@ -39,40 +36,51 @@ fn show(wallet: &mut LightWallet, evidence: Evidence) {
 fn a_restored_wallet_does_not_claim_again_what_her_first_leaf_was_waiting_for() {
     let mut town = Town::new(&[100, 100]);
     let (me, paid) = (town.heads[OWNER].account, town.pay(PAYER, OWNER, 10));
+    // A restored wallet gets back its last 64 blocks, and the receive is not among them.
+    (0..70).for_each(|_| _ = town.send(OWNER, PAYER, 1));
     town.anchor_only([OWNER]);
-    let mut first = evidence(&town, |builder, number| builder.add_base((me, number), &[], 0));
+    let mut first = evidence(&town, |builder, number| {
+        builder.add_base((me, number), &[], 0).unwrap();
+        builder.add_tail(&town.heads[OWNER], 64).unwrap();
+    });
     let Base::Leaf(_, proof) = &mut first.bases[0] else { panic!("she has a leaf") };
     proof.leaf.waiting = MerkleProof::Hidden(proof.leaf.waiting.root());
-    let old = evidence(&town, |builder, _| builder.add_payment(&paid, 1 << 20).unwrap());
+    let old = evidence(&town, |builder, _| builder.add_payment(&me, &paid, Sources::Fewest).unwrap());
     town.anchor();
-    let later = evidence(&town, |builder, number| builder.add_base((me, number), &[], 0));
+    let later = evidence(&town, |builder, number| builder.add_base((me, number), &[], 0).unwrap());
     let new = town.send(PAYER, OWNER, 20);
-    let newest = evidence(&town, |builder, _| builder.add_payment(&new, 1 << 20).unwrap());
+    let newest = evidence(&town, |builder, _| builder.add_payment(&me, &new, Sources::Fewest).unwrap());
 
     let (key, enrolment) = (town.keys[OWNER].clone(), town.fixture.enrolment(OWNER as u64));
-    let mut wallet = LightWallet::open(&town.fixture.network, key, enrolment, Vec::new(), &[], [0; 32]);
-    wallet.link_up(Peer(0), town.heads[PAYER].account);
-    [first, later, old].into_iter().for_each(|evidence| show(&mut wallet, evidence));
+    let mut wallet = LightWallet::open(&town.fixture.network, key, enrolment, Vec::new(), [0; 32]);
+    let liar = town.heads[PAYER].account;
+    [first, later, old].into_iter().for_each(|evidence| show(&mut wallet, liar, evidence));
     let would_claim = |wallet: &LightWallet, send: &BlockId| {
-        let entry = wallet.owner().entry(send).unwrap();
-        entry.judgement.verdict == Verdict::Applied
-            && entry.claim.is_none()
-            && wallet.owner().is_fresh(wallet.held(), send)
+        let view = wallet.view();
+        let is_unclaimed = |it: Payment| it.judgement.verdict == Verdict::Applied && it.claimed_at.is_none();
+        view.payment(send).is_some_and(is_unclaimed) && view.trace(send).check != Check::MaybeClaimed
     };
     assert!(!would_claim(&wallet, &paid));
-    show(&mut wallet, newest);
+    show(&mut wallet, liar, newest);
     assert!(would_claim(&wallet, &new));
 }
 
-/// The asker says that he holds a long chain, so its proofs take no bytes. A node once read it again for each send.
+/// A proof can take no bytes if the asker says that it holds the chain, so only the length of the lists bounds the work.
 #[test]
-fn a_page_of_proofs_ends_even_if_it_takes_no_bytes() {
-    let mut town = Town::new(&[100, 1 << 20]);
-    let sends: Vec<BlockId> = (0..3000).map(|_| town.send(PAYER, OWNER, 1)).collect();
-    let (state, root) = tree(&town);
-    let prover = FullProver::new(&town.lattice, Some((&state, root)));
-    let mut builder = Builder::new(&prover);
-    builder.skip_chain(town.heads[PAYER]);
-    builder.add_page(&sends[3000 - 32..], 24 << 10, 1 << 20);
-    assert!(builder.finish_page().1.has_more());
+fn a_question_that_asks_too_much_is_not_read() {
+    let id = BlockId::FIRST;
+    let is_read = |blocks, wants, payees| {
+        let question = Question {
+            challenge: [0; 16],
+            asker: id.account,
+            is_retry: false,
+            leaf: None,
+            blocks: vec![id; blocks],
+            wants: vec![Want { item: Item::Payment(id), known: Some(id) }; wants],
+            payees: vec![id.account; payees],
+        };
+        postcard::from_bytes::<Question>(&postcard::to_stdvec(&question).unwrap()).is_ok()
+    };
+    assert!(is_read(64, 16, 16));
+    assert!(!is_read(65, 16, 16) && !is_read(64, 17, 16) && !is_read(64, 16, 17));
 }

@@ -1,10 +1,15 @@
-//! The bytes of every kind of message. `docs/versions.md` says what to do when they change.
+//! The bytes of every kind of message, and of record in a wallet's logs. `docs/versions.md` says what to do when they change.
 #![allow(clippy::unwrap_used)]
 
 mod samples;
 
 use kestrel_device::Message;
+use kestrel_light::Record;
+use kestrel_store::FORMAT;
 use kestrel_sync::Config;
+use kestrel_wallet::LogEntry;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 #[test]
 fn golden_messages() {
@@ -15,6 +20,22 @@ fn golden_messages() {
         text += &format!("{shape}\n    {}\n", hex::encode(bytes));
     }
     expect_test::expect_file![format!("messages-{}.txt", Config::DEFAULT.newest_version)].assert_eq(&text);
+}
+
+#[test]
+fn golden_records() {
+    let text = records::<LogEntry>() + &records::<Record>();
+    expect_test::expect_file![format!("records-{FORMAT}.txt")].assert_eq(&text);
+}
+
+fn records<T: Serialize + DeserializeOwned>() -> String {
+    let mut text = String::new();
+    for (shape, record) in samples::of_every_variant::<T>() {
+        let bytes = postcard::to_stdvec(&record).unwrap();
+        assert_eq!(postcard::to_stdvec(&postcard::from_bytes::<T>(&bytes).unwrap()).unwrap(), bytes);
+        text += &format!("{shape}\n    {}\n", hex::encode(bytes));
+    }
+    text
 }
 
 #[test]

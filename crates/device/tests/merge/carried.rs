@@ -28,7 +28,7 @@ pub struct Traffic {
 pub fn mesh(full: &[&History], light: usize) -> (Mesh, Rc<RefCell<Traffic>>) {
     let histories: Vec<_> = full.iter().copied().map(Some).chain(vec![None; light]).collect();
     let (mut mesh, traffic) = (Mesh::new(&histories), Rc::new(RefCell::new(Traffic::default())));
-    mesh.phones[full.len()..].iter_mut().for_each(|phone| phone.become_light([7; 32]).unwrap());
+    (full.len()..histories.len()).for_each(|phone| mesh.make_light(phone));
     let seen = traffic.clone();
     mesh.meddler = Box::new(move |from, mut message| {
         let mut seen = seen.borrow_mut();
@@ -112,10 +112,7 @@ fn a_walker_merges_valleys_with_no_checkpoint_in_short_contacts_though_everybody
         match contacts {
             4 => mesh.restart(0),
             5 => mesh.restart(1),
-            7 => {
-                mesh.restart(2);
-                mesh.phones[2].become_light([8; 32]).unwrap();
-            }
+            7 => mesh.restart(2),
             _ => {}
         }
         wait(&mut mesh, 40);

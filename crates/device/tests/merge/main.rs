@@ -19,7 +19,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Acct, Block, Checkpoint, Hash, Ref};
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
-use rig::{FAST, History, Mesh, PEOPLE, SLOW};
+use rig::{FAST, History, Mesh, PEOPLE, SLOW, as_keep};
 
 static SHARED: LazyLock<History> = LazyLock::new(History::shared);
 /// Two valleys' worth of trade, each a large bundle. Ten people spend in both.
@@ -101,7 +101,8 @@ fn a_long_chain_that_the_other_valley_lacks_is_not_pushed_at_it_with_each_paymen
     let pushed = Rc::new(Cell::new(0));
     let count = pushed.clone();
     mesh.meddler = Box::new(move |_, message| {
-        count.set(count.get() + usize::from(matches!(&message, Message::Keep(run) if run.bodies.len() > 100)));
+        let runs = as_keep(&message).into_iter().flat_map(|keep| &keep.evidence.runs);
+        count.set(count.get() + usize::from(runs.map(|run| run.bodies.len()).sum::<usize>() > 100));
         vec![message]
     });
     let before = mesh.phones[1].lattice().len();

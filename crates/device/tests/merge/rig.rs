@@ -8,7 +8,7 @@ use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Amount, Block, BlockId, BlsSignature, Body, Domain, Hash, SecretKey, Signed, StoredProof};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Identity, Order, Refusal};
+use kestrel_wallet::{Identity, Keep, Order, Refusal};
 
 pub const SLOW: usize = 20_000;
 pub const FAST: usize = 2_000_000;
@@ -77,6 +77,14 @@ impl History {
         self.heads.insert(who, id);
         self.blocks.push((who, id, block));
         id
+    }
+}
+
+/// The request for a receipt, if the message is one.
+pub fn as_keep(message: &Message) -> Option<&Keep> {
+    match message {
+        Message::Owner(kestrel_wallet::Message::Keep(keep)) => Some(keep),
+        _ => None,
     }
 }
 
@@ -166,7 +174,15 @@ impl Mesh {
     pub fn restart(&mut self, phone: usize) {
         self.cut_off(phone);
         let identity = self.phones[phone].identity().clone();
-        self.phones[phone] = Device::open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
+        let open = if self.phones[phone].light_wallet().is_some() { Device::open_light } else { Device::open };
+        self.phones[phone] = open(self.disks[phone].clone(), &self.fixture.network, identity, [0; 32]).unwrap();
+    }
+
+    /// Starts a phone with no links again, as a light wallet with an empty disk.
+    pub fn make_light(&mut self, phone: usize) {
+        let (identity, disk) = (self.phones[phone].identity().clone(), MemoryDisk::default());
+        self.phones[phone] = Device::open_light(disk.clone(), &self.fixture.network, identity, [7; 32]).unwrap();
+        self.disks[phone] = disk;
     }
 
     pub fn cut_off(&mut self, phone: usize) {

@@ -4,7 +4,7 @@ use kestrel_device::{Message, SettlementState};
 use kestrel_sync::{Config, session, transfer};
 
 use crate::carried::{agree, settle, wait};
-use crate::rig::{FAST, History, Mesh};
+use crate::rig::{FAST, History, Mesh, as_keep};
 use crate::{SHARED, VALLEYS};
 
 const LEDGER: usize = 0;
@@ -22,7 +22,7 @@ fn uplink(gateways: &History) -> Mesh {
 
 /// Whether a message can bring blocks or checkpoints without a session.
 fn is_live(message: &Message) -> bool {
-    matches!(message, Message::Gossip(_) | Message::Feed(_) | Message::Keep(_))
+    matches!(message, Message::Gossip(_) | Message::Feed(_)) || as_keep(message).is_some()
 }
 
 #[test]

@@ -10,7 +10,7 @@ use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Config, transfer};
 
 use crate::SHARED;
-use crate::rig::{History, Mesh, SLOW};
+use crate::rig::{History, Mesh, SLOW, as_keep};
 
 const LEDGER: usize = 0;
 
@@ -126,7 +126,7 @@ fn on_a_busy_uplink_a_session_starts_only_when_a_block_does_not_become_final() {
     let (loses, counter) = (is_lossy.clone(), frames.clone());
     mesh.meddler = Box::new(move |from, message| {
         counter.set(counter.get() + usize::from(matches!(message, Message::Session(session::Message::Frame(..)))));
-        if from == 2 && loses.get() && matches!(message, Message::Gossip(_) | Message::Keep(_)) {
+        if from == 2 && loses.get() && (matches!(message, Message::Gossip(_)) || as_keep(&message).is_some()) {
             vec![]
         } else {
             vec![message]
