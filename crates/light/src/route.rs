@@ -3,6 +3,9 @@
 //! It is a path-vector protocol, as BGP is: a route lists the devices on it, so none takes a route through itself. A route
 //! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. A neighbour through which
 //! queries go unanswered is avoided for a while, by every honest device on the way.
+//!
+//! A neighbour that is on a device's route is told the best route that avoids it, as with BGP's "best external". Otherwise
+//! a false route would hide the true ones, since a full node that has been drawn to it sends no query that would test it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -87,6 +90,7 @@ struct Penalty {
     until: Duration,
 }
 
+#[derive(Clone)]
 struct Selected {
     /// None if this device is the end of the route.
     next_hop: Option<Peer>,
@@ -179,14 +183,14 @@ impl Router {
         self.links.iter().filter_map(|(peer, link)| Some((*peer, link.heard.as_ref()?)))
     }
 
+    /// Whether one neighbour's queries end here. They do if the best route that avoids that neighbour does.
+    pub fn answers_for(&self, now: Duration, from: Peer) -> bool {
+        self.answers() || self.route_for(now, from).is_some_and(|it| it.next_hop.is_none())
+    }
+
     /// The link on which to pass on a neighbour's query. It does not lead back to that neighbour.
     pub fn next_hop_for(&self, now: Duration, from: Peer) -> Option<Peer> {
-        let from = self.links.get(&from)?.address;
-        let leads_on =
-            |peer: &Peer| self.heard(*peer).is_some_and(|it| !it.passes(&from)) && self.links[peer].address != from;
-        let others = self.routed_neighbours().filter(|(peer, _)| leads_on(peer));
-        let best_other = || others.min_by_key(|(peer, route)| (self.is_penalised(now, *peer), route.metric()));
-        self.next_hop().filter(leads_on).or_else(|| Some(best_other()?.0))
+        self.route_for(now, from)?.next_hop
     }
 
     /// How long the answer to a query on this link may take.
@@ -244,12 +248,7 @@ impl Router {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
         let rank = |it: &Selected| (it.is_penalised, it.route.metric(), it.next_hop != current);
-        let mut candidates: Vec<Selected> =
-            self.routed_neighbours().map(|(peer, it)| self.via(now, peer, it)).collect();
-        candidates.extend(self.ability.destination.map(|destination| {
-            let route = Route { destination, path: vec![self.me], is_all_full: true, epoch: 0 };
-            Selected { next_hop: None, route, is_penalised: false }
-        }));
+        let mut candidates = Vec::from_iter(self.candidates(now));
         candidates.sort_by_key(rank);
 
         self.hold_down.take_if(|(since, _)| now >= *since + Timer::RouteHoldDown.period());
@@ -268,6 +267,28 @@ impl Router {
         }
     }
 
+    /// The route through each neighbour that has one, and the one that ends here.
+    fn candidates(&self, now: Duration) -> impl Iterator<Item = Selected> {
+        let own = self.ability.destination.map(|destination| {
+            let route = Route { destination, path: vec![self.me], is_all_full: true, epoch: 0 };
+            Selected { next_hop: None, route, is_penalised: false }
+        });
+        self.routed_neighbours().map(move |(peer, it)| self.via(now, peer, it)).chain(own)
+    }
+
+    /// The route that a neighbour is told of, and that its queries take: this device's own, unless that leads back.
+    fn route_for(&self, now: Duration, neighbour: Peer) -> Option<Selected> {
+        let address = self.links.get(&neighbour)?.address;
+        let leads_on = |it: &Selected| {
+            let is_other = |peer: Peer| self.heard(peer).is_some() && self.links[&peer].address != address;
+            !it.route.passes(&address) && it.next_hop.is_none_or(is_other)
+        };
+        match &self.selected {
+            Some(selected) if leads_on(selected) => Some(selected.clone()),
+            _ => self.candidates(now).filter(|it| leads_on(it) && !it.is_penalised).min_by_key(|it| it.route.metric()),
+        }
+    }
+
     fn via(&self, now: Duration, peer: Peer, heard: &Route) -> Selected {
         let route = Route {
             destination: heard.destination,
@@ -279,13 +300,16 @@ impl Router {
     }
 
     fn announce(&mut self, now: Duration) -> Vec<(Peer, Message)> {
-        let is_ripe = now >= self.routed_since + Timer::RouteAnnounce.period();
+        let is_ripe = self.selected.is_some() && now >= self.routed_since + Timer::RouteAnnounce.period();
         let mut out = Vec::new();
-        for (peer, link) in &mut self.links {
-            let route = self.selected.as_ref().map(|it| &it.route).filter(|it| is_ripe && !it.passes(&link.address));
-            if link.told.as_ref() != route {
-                link.told = route.cloned();
-                out.push((*peer, Message::Route(route.cloned())));
+        for peer in Vec::from_iter(self.links.keys().copied()) {
+            let route = self.route_for(now, peer).map(|it| it.route);
+            let link = self.links.get_mut(&peer).expect("it was just listed");
+            // A route that the neighbour knows already is not withdrawn while it stands, or the two could flap for ever.
+            let route = if is_ripe || link.told == route { route } else { None };
+            if link.told != route {
+                link.told = route.clone();
+                out.push((peer, Message::Route(route)));
             }
         }
         out

@@ -437,7 +437,7 @@ impl<D: Disk> Role<D> for Full<D> {
     }
 
     fn take_query(&mut self, cx: &mut Context<D>, peer: Peer, label: u32, query: Box<Query>) -> Option<Box<Query>> {
-        if !self.answers(cx, &query) {
+        if !self.answers(cx, peer, &query) {
             return Some(query);
         }
         self.accept_query(cx, peer, label, *query);

@@ -114,9 +114,9 @@ impl<D: Disk> Full<D> {
     }
 
     /// Whether a query ends here.
-    pub(super) fn answers(&self, cx: &Context<D>, query: &Query) -> bool {
+    pub(super) fn answers(&self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
-        cx.router.answers() || query.question.is_retry && destination <= Destination::Certified
+        cx.router.answers_for(cx.clock.now(), peer) || query.question.is_retry && destination <= Destination::Certified
     }
 }
 
