@@ -20,12 +20,14 @@ pub(super) struct Checks {
     pending: BTreeMap<BlockId, Duration>,
     /// Those that have not been asked about through every neighbour yet.
     unrepeated: BTreeSet<BlockId>,
+    /// Those whose wait is over.
+    ended: BTreeSet<BlockId>,
 }
 
 impl Checks {
     /// A payment counts while a certified node may be in reach. Nothing changes if one has been asked about it before.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
-        if self.pending.contains_key(&send) || self.answers.contains_key(&send) {
+        if self.pending.contains_key(&send) || self.ended.contains(&send) || self.answers.contains_key(&send) {
             return;
         }
         self.pending.insert(send, clock.now());
@@ -80,6 +82,7 @@ impl Checks {
         };
         let ended = self.pending.extract_if(.., |send, since| is_answered(send) || clock.expired(Timer::Check, *since));
         let ended: Vec<BlockId> = ended.map(|(send, _)| send).collect();
+        self.ended.extend(&ended);
         self.unrepeated.retain(|send| self.pending.contains_key(send));
         let slow = self.unrepeated.extract_if(.., |send| clock.expired(Timer::AskAround, self.pending[send]));
         (ended, slow.collect())
@@ -88,6 +91,7 @@ impl Checks {
     /// Forgets all but the payments that `matters`, and returns the records of those.
     pub fn compact(&mut self, matters: impl Fn(&BlockId) -> bool) -> Vec<Record> {
         self.answers.retain(|send, _| matters(send));
+        self.ended.retain(|send| matters(send));
         let mut statements = BTreeMap::new();
         for (_, signed) in self.answers.values() {
             statements.insert((signed.confirmation.query, signed.confirmation.counter), signed);
