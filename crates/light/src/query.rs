@@ -173,6 +173,8 @@ impl Report {
         if !is_authentic {
             return None;
         }
+        // The reader may have no state root yet, or only an old one.
+        let minute = minute.max(confirmation.minute);
         let is_certified =
             key == network.ledger() || certificate.is_some_and(|it| it.certifies(network, &key.address(), minute));
         Some(if is_certified { confirmation.destination.min(Destination::Certified) } else { Destination::Full })
