@@ -47,8 +47,10 @@ struct Charges {
 pub(super) struct Pledge {
     pub payee: Address,
     pub send: BlockId,
-    /// Whether it is kept whatever its size, since the owner signed it or it is final.
-    pub is_unlimited: bool,
+    /// Whether it takes no room, since the owner signed it or it is final.
+    pub is_free: bool,
+    /// Whether it was accepted in an earlier run, and so is kept even if there is no room.
+    pub was_kept: bool,
 }
 
 /// What compaction needs to know of the owner's history.
@@ -97,12 +99,13 @@ impl Holdings {
         let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
         builder.skip_funds(&self.proved);
         let mut refused = BTreeSet::new();
-        for Pledge { payee, send, is_unlimited } in pledges {
+        for Pledge { payee, send, is_free, was_kept } in pledges {
+            let is_unlimited = is_free || was_kept;
             let room =
                 if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
             let (bytes, count) = (builder.bytes(), builder.proved_anew());
             match builder.whole(room, |builder| builder.add_payment(&payee, &send, Sources::Fewest)) {
-                Ok(()) if !is_unlimited && builder.proved_anew() > count => {
+                Ok(()) if !is_free && builder.proved_anew() > count => {
                     self.proof_bytes.add(send, builder.bytes() - bytes)
                 }
                 Ok(()) => {}

@@ -173,8 +173,8 @@ impl Payments {
             reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
         let pledges = decided.map(|(send, entry)| {
             let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
-            let is_unlimited = was_kept || send.account == self.owner || entry.judgement.is_final;
-            Pledge { payee: entry.terms.map_or(self.owner, |terms| terms.to), send: *send, is_unlimited }
+            let is_free = send.account == self.owner || entry.judgement.is_final;
+            Pledge { payee: entry.terms.map_or(self.owner, |terms| terms.to), send: *send, is_free, was_kept }
         });
         let refused = holdings.keep_proofs(pledges.collect(), config);
 
