@@ -9,8 +9,8 @@ use kestrel_lattice::{Aggregate, Block, BlockId, Checkpoint, Proof, Run, StoredP
 use kestrel_proof::{Base, Evidence};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
-use kestrel_wallet::Message::{Recall, Recalled};
 use kestrel_wallet::Identity;
+use kestrel_wallet::Message::{Recall, Recalled};
 
 const LINK: Peer = Peer(0);
 

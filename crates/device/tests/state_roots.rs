@@ -7,7 +7,8 @@ use std::time::Duration;
 use kestrel_device::{Action, Device, Message, SettlementState};
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{
-    Block, BlockId, Body, Checkpoint, Domain, Handover, Hash, NodeCertificate, SecretKey, StoredProof, Successor, Verdict,
+    Block, BlockId, Body, Checkpoint, Domain, Handover, Hash, NodeCertificate, SecretKey, StoredProof, Successor,
+    Verdict,
 };
 use kestrel_proof::StateRoot;
 use kestrel_store::MemoryDisk;

@@ -1,0 +1,86 @@
+//! Money that a known cheat could take back stays unclaimed until it is final, on a light wallet as on a full node.
+
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_wallet::{Check, Refusal};
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const STALL: usize = 2;
+const HONEST: usize = 3;
+/// These two have no device.
+const CHEAT: usize = 4;
+const MULE: usize = 5;
+
+/// A cheat has forked, and has then paid the stall, directly or through a mule. The ledger anchors nothing yet.
+fn risky_payments() -> impl Iterator<Item = (Mesh, BlockId)> {
+    let cases = [("LGll", CHEAT), ("LGll", MULE), ("LGFl", CHEAT), ("LGFl", MULE)];
+    cases.into_iter().map(|(kinds, payer)| {
+        println!("{kinds}, paid by {payer}");
+        let mut mesh = Mesh::new(kinds);
+        mesh.is_settling = false;
+        let loser = mesh.town.send(CHEAT, GATEWAY, 1);
+        mesh.town.fork(CHEAT, &loser, true);
+        if payer == MULE {
+            mesh.town.pay(CHEAT, MULE, 5000);
+        }
+        let send = mesh.town.send(payer, STALL, if payer == MULE { BALANCE + 1000 } else { 1000 });
+        mesh.chain(&[LEDGER, GATEWAY, STALL, HONEST]);
+        mesh.publish();
+        mesh.within(3, |mesh| mesh.is_applied(STALL, &send));
+        mesh.throughout(30, |mesh| !mesh.is_claimed(STALL, &send) && mesh.balance(STALL) == BALANCE);
+        (mesh, send)
+    })
+}
+
+#[test]
+fn risky_money_is_claimed_only_once_it_is_final_and_holds_up_no_other() {
+    for (mut mesh, send) in risky_payments() {
+        let honest = mesh.pay(HONEST, STALL, 7);
+        mesh.within(2, |mesh| mesh.is_claimed(STALL, &honest));
+        mesh.cut_power(STALL);
+        mesh.chain(&[GATEWAY, STALL, HONEST]);
+        mesh.throughout(30, |mesh| !mesh.is_claimed(STALL, &send));
+        mesh.is_settling = true;
+        mesh.within(3, |mesh| mesh.is_final(STALL, &send) && mesh.is_claimed(STALL, &send));
+    }
+}
+
+#[test]
+fn the_owner_may_claim_it_anyway_but_only_once() {
+    for (mut mesh, send) in risky_payments() {
+        let cents = mesh[STALL].payment(&send).unwrap().moved;
+        mesh[STALL].claim_anyway(send).unwrap();
+        assert_eq!(
+            (mesh.balance(STALL), mesh[STALL].claim_anyway(send)),
+            (BALANCE + cents, Err(Refusal::NotClaimable))
+        );
+        assert_eq!(mesh[HONEST].claim_anyway(send), Err(Refusal::NotClaimable));
+        mesh.is_settling = true;
+        mesh.within(3, |mesh| mesh[STALL].view().unwrap().balance().settled == BALANCE + cents);
+        assert_eq!(mesh[LEDGER].lattice().cheats().len(), 1);
+    }
+}
+
+#[test]
+fn a_payer_that_replays_an_old_state_fails_the_check_and_is_not_claimed() {
+    const PAYER: usize = HONEST;
+    let mut mesh = Mesh::new("LGll");
+    let old = mesh.backup(PAYER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let spent = mesh.pay(PAYER, GATEWAY, BALANCE);
+    mesh.within(3, |mesh| mesh.is_final(PAYER, &spent));
+
+    mesh.start_from(PAYER, old);
+    mesh.join(PAYER, STALL);
+    mesh.within(7, |mesh| mesh[PAYER].may_sign());
+    mesh.meddle(|_, to, message| if to == PAYER { Vec::new() } else { vec![message] });
+    mesh.join(GATEWAY, STALL);
+    mesh.wait(1);
+    let send = mesh.pay(PAYER, STALL, BALANCE);
+    mesh.within(1, |mesh| mesh.is_applied(STALL, &send));
+    assert_eq!(mesh.check(STALL, &send), Check::Pending);
+    mesh.within(3, |mesh| mesh.verdict(STALL, &send) == Some(Verdict::Lost));
+    mesh.throughout(10, |mesh| !mesh.is_claimed(STALL, &send));
+    assert_eq!(mesh[STALL].claim_anyway(send), Err(Refusal::NotClaimable));
+}

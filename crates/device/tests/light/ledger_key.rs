@@ -1,0 +1,70 @@
+//! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
+
+use kestrel_lattice::{Checkpoint, Domain, Handover, SecretKey, Successor};
+use kestrel_store::MemoryDisk;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const PAYEE: usize = 3;
+
+/// Puts a ledger with a new key in the old one's place. Only the first checkpoint stands.
+fn replace_ledger(mesh: &mut Mesh) {
+    let (network, key) = (mesh.town.fixture.network.clone(), SecretKey::from_seed([5; 32]));
+    let (after, prev) = mesh.town.lattice.last_checkpoint();
+    let successor = Successor { key: key.public(), after, repeats_to: after + 1 };
+    let handover = Some(Box::new(Handover::sign(&network, &mesh.town.keys[0], 1, successor)));
+    let unsigned = Checkpoint { handover, ..Checkpoint::sign(&network, &key, after + 1, prev, Vec::new()) };
+    let carrier = Checkpoint { signature: key.sign(Domain::Checkpoint, &unsigned.hash(&network)), ..unsigned };
+    mesh.town.lattice.insert_checkpoint(&carrier);
+    mesh.town.fixture.ledger = key;
+    mesh.redials = true;
+    mesh.start_in(LEDGER, MemoryDisk::default(), &network.with_handover(Some(&carrier)));
+    mesh.publish_to(LEDGER);
+}
+
+#[test]
+fn payments_that_were_final_under_the_old_key_are_judged_again_and_nothing_is_signed_twice() {
+    for (compacts, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        println!("compacts: {compacts}, restarts: {restarts}");
+        let mut mesh = Mesh::new("LGll");
+        if compacts {
+            let config = kestrel_sync::Config { light_slack_bytes: 2000, ..kestrel_sync::Config::DEFAULT };
+            [PAYER, PAYEE].into_iter().for_each(|wallet| mesh.configure(wallet, config));
+        }
+        mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
+        let sends = [1, 20, 300].map(|cents| {
+            let send = mesh.pay(PAYER, PAYEE, cents);
+            mesh.wait(3);
+            assert!(mesh.is_final(PAYER, &send) && mesh.is_final(PAYEE, &send));
+            send
+        });
+
+        mesh.is_settling = false;
+        replace_ledger(&mut mesh);
+        mesh.join(LEDGER, GATEWAY);
+        let key = mesh.town.fixture.ledger.public();
+        mesh.within(3, |mesh| *mesh[PAYEE].network().ledger() == key);
+        assert!(!mesh[PAYEE].may_sign() && sends.iter().all(|send| !mesh.is_final(PAYEE, send)));
+        if restarts {
+            mesh.wait(1);
+            for wallet in [PAYER, PAYEE] {
+                assert!(mesh[wallet].review_history());
+                mesh.cut_power(wallet);
+                assert_eq!(*mesh[wallet].network().ledger(), key);
+            }
+            mesh.chain(&[GATEWAY, PAYER, PAYEE]);
+        }
+        mesh.within(30, |mesh| mesh[PAYER].may_sign() && mesh[PAYEE].may_sign());
+        mesh.within(10, |mesh| [PAYER, PAYEE].map(|wallet| mesh.balance(wallet)) == [BALANCE - 321, BALANCE + 321]);
+
+        mesh.is_settling = true;
+        let next = mesh.pay(PAYER, PAYEE, 4000);
+        mesh.within(15, |mesh| {
+            sends.iter().chain([&next]).all(|send| mesh.is_final(PAYER, send) && mesh.is_final(PAYEE, send))
+                && mesh[PAYEE].view().unwrap().balance().settled == BALANCE + 4321
+        });
+        mesh.assert_nobody_cheated();
+    }
+}

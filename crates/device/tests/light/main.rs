@@ -1,0 +1,11 @@
+//! Light wallets among whole devices, on in-memory disks and virtual time.
+#![allow(clippy::unwrap_used)]
+
+mod claims;
+mod ledger_key;
+mod limits;
+mod reports;
+mod restarts;
+mod rig;
+mod routes;
+mod village;

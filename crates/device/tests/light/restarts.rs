@@ -1,0 +1,131 @@
+//! A light wallet that starts again from its own disk, an old one or an empty one never signs a sequence number twice.
+
+use kestrel_wallet::Refusal;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const NEIGHBOUR: usize = 2;
+const WALLET: usize = 3;
+
+#[test]
+fn after_a_power_cut_a_light_neighbour_s_word_is_enough_and_a_retry_pays_once() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.join(WALLET, NEIGHBOUR);
+    let (order, income) = (mesh.order(NEIGHBOUR, 7), mesh.pay(NEIGHBOUR, WALLET, 100));
+    let send = mesh.submit(WALLET, &order).unwrap();
+    mesh.within(3, |mesh| mesh.is_saved(WALLET, &send) && mesh.is_claimed(WALLET, &income));
+    mesh.cut_power(WALLET);
+    assert_eq!((mesh[WALLET].pay(&order), mesh.balance(WALLET)), (Ok(send), BALANCE + 93));
+    mesh.throughout(60, |mesh| !mesh[WALLET].may_sign());
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(1, |mesh| mesh[WALLET].may_sign());
+    assert_eq!(mesh.pay(WALLET, NEIGHBOUR, 8).seq, send.seq + 2);
+}
+
+#[test]
+fn a_wallet_with_an_old_disk_gets_its_later_blocks_from_a_light_neighbour_before_it_signs() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.join(WALLET, NEIGHBOUR);
+    let old = mesh.backup(WALLET);
+    let last = (1..=20).map(|cents| mesh.pay(WALLET, GATEWAY, cents)).last().unwrap();
+    mesh.within(2, |mesh| mesh.is_saved(WALLET, &last));
+    mesh.start_from(WALLET, old);
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(7, |mesh| mesh[WALLET].may_sign());
+    assert_eq!((mesh.balance(WALLET), mesh.pay(WALLET, GATEWAY, 99).seq), (BALANCE - 210, last.seq + 1));
+}
+
+#[test]
+fn a_wallet_that_has_lost_its_disk_waits_for_a_certified_node_and_claims_nothing_twice() {
+    const UNCERTIFIED: usize = 4;
+    let mut mesh = Mesh::new("LGllF");
+    mesh.chain(&[UNCERTIFIED, LEDGER, GATEWAY, NEIGHBOUR, WALLET]);
+    let mut order = mesh.order(NEIGHBOUR, 1);
+    for (cents, is_settling) in [(100, true), (2000, false)] {
+        mesh.is_settling = is_settling;
+        order = mesh.order(NEIGHBOUR, cents / 100);
+        mesh.submit(WALLET, &order).unwrap();
+        mesh.pay(NEIGHBOUR, WALLET, cents);
+        mesh.wait(5);
+    }
+    let (balance, head) = (mesh.balance(WALLET), mesh[WALLET].view().unwrap().head());
+    assert_eq!(balance, BALANCE + 2079);
+
+    mesh.lose_disk(WALLET);
+    mesh.cut_off(NEIGHBOUR);
+    mesh.cut_off(UNCERTIFIED);
+    mesh.chain(&[NEIGHBOUR, WALLET, UNCERTIFIED]);
+    mesh.throughout(100, |mesh| !mesh[WALLET].may_sign());
+    mesh.join(NEIGHBOUR, GATEWAY);
+    mesh.within(5, |mesh| mesh[WALLET].may_sign() && mesh.balance(WALLET) == balance);
+    assert!(matches!(mesh.submit(WALLET, &order), Err(Refusal::MaybePaid(_))));
+
+    mesh.is_settling = true;
+    mesh.throughout(20, |mesh| mesh[WALLET].view().unwrap().head() == head);
+    let income = mesh.pay(NEIGHBOUR, WALLET, 5);
+    mesh.within(3, |mesh| mesh.is_final(WALLET, &income) && mesh.balance(WALLET) == balance + 5);
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_restored_wallet_claims_what_was_paid_to_it_while_it_was_lost() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY, NEIGHBOUR]);
+    mesh.lose_disk(WALLET);
+    for is_settling in [true, false] {
+        mesh.is_settling = is_settling;
+        (0..50).for_each(|_| _ = mesh.pay(NEIGHBOUR, WALLET, 1));
+        mesh.wait(3);
+    }
+    mesh.join(WALLET, GATEWAY);
+    mesh.within(20, |mesh| mesh.balance(WALLET) >= BALANCE + 50);
+    mesh.is_settling = true;
+    mesh.within(20, |mesh| mesh.balance(WALLET) == BALANCE + 100);
+    mesh.wait(2);
+    mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_new_key_needs_no_certified_node_even_after_a_power_cut() {
+    let mut mesh = Mesh::new("LGll");
+    let newcomer = mesh.town.fixture.key(99);
+    mesh.town.heads[WALLET] = mesh.town.fixture.network.open_id(newcomer.public().address());
+    mesh.town.keys[WALLET] = newcomer;
+    mesh.lose_disk(WALLET);
+    mesh[WALLET].declare_new_key().unwrap();
+    mesh.cut_power(WALLET);
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.pay(NEIGHBOUR, WALLET, 7);
+    mesh.within(7, |mesh| mesh.balance(WALLET) == 7);
+    let send = mesh.pay(WALLET, GATEWAY, 7);
+    mesh.chain(&[LEDGER, GATEWAY, NEIGHBOUR]);
+    mesh.within(5, |mesh| mesh.is_final(WALLET, &send));
+}
+
+#[test]
+fn three_thousand_unsettled_blocks_outlast_a_power_cut_and_a_lost_disk() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let last = (0..3000).map(|_| mesh.pay(WALLET, NEIGHBOUR + 2, 1)).last().unwrap();
+    mesh.step();
+    mesh.cut_power(WALLET);
+    assert_eq!((mesh.balance(WALLET), mesh[WALLET].unsaved()), (BALANCE - 3000, 3000));
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(10, |mesh| mesh[WALLET].may_sign() && mesh[WALLET].unsaved() == 0);
+
+    // The witness alone brings them to the gateway.
+    mesh.lose_disk(WALLET);
+    mesh.chain(&[LEDGER, GATEWAY, NEIGHBOUR]);
+    mesh.within(10, |mesh| mesh.is_applied(GATEWAY, &last));
+    mesh.join(WALLET, GATEWAY);
+    mesh.within(15, |mesh| mesh[WALLET].may_sign());
+    assert_eq!(mesh.balance(WALLET), BALANCE - 3000);
+    let next = mesh.pay(WALLET, NEIGHBOUR, 2);
+    assert_eq!(next.seq, last.seq + 1);
+
+    mesh.is_settling = true;
+    mesh.within(15, |mesh| mesh.is_final(WALLET, &next) && mesh.is_final(NEIGHBOUR, &next));
+    mesh.within(15, |mesh| mesh[WALLET].light_wallet().unwrap().open_entries().count() == 0);
+    mesh.assert_nobody_cheated();
+}

@@ -1,0 +1,384 @@
+//! Devices that are woken only when they ask to be, joined by links with a delay.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_device::{Action, Device, Message, SettlementState};
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Address, BlockId, BlockStore, Checkpoint, Hash, Network, NodeCertificate, Ref, Verdict};
+use kestrel_light::Destination;
+use kestrel_store::MemoryDisk;
+use kestrel_sync::{Config, Peer};
+use kestrel_wallet::{Check, Identity, Order, Refusal};
+
+/// Device 0 is always the ledger.
+pub const LEDGER: usize = 0;
+/// The settled cents with which every account starts.
+pub const BALANCE: u64 = 10_000;
+/// The ledger's clock.
+pub const MINUTE: u32 = 1000;
+const DELAY: Duration = Duration::from_millis(10);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Sees a message with its sender and its receiver, and returns what goes instead.
+type Meddler = Box<dyn FnMut(usize, usize, Message) -> Vec<Message>>;
+
+struct Node {
+    device: Device<MemoryDisk>,
+    disk: MemoryDisk,
+    kind: char,
+    config: Config,
+    started_at: Duration,
+}
+
+pub struct Mesh {
+    /// The first history. Device `n` has account `n`, and two more accounts have no device.
+    pub town: Town,
+    pub now: Duration,
+    /// Whether the ledger anchors what it gets.
+    pub is_settling: bool,
+    /// Whether a link that a device closes comes up again. If not, closing one fails the test.
+    pub redials: bool,
+    meddler: Meddler,
+    nodes: Vec<Node>,
+    links: BTreeMap<Peer, [usize; 2]>,
+    flying: VecDeque<(Duration, Peer, usize, Vec<u8>)>,
+    settled_at: Duration,
+    /// Counts links, starts and orders, so that each is new.
+    serial: u64,
+}
+
+impl std::ops::Index<usize> for Mesh {
+    type Output = Device<MemoryDisk>;
+
+    fn index(&self, node: usize) -> &Self::Output {
+        &self.nodes[node].device
+    }
+}
+
+impl std::ops::IndexMut<usize> for Mesh {
+    fn index_mut(&mut self, node: usize) -> &mut Self::Output {
+        let Node { device, started_at, .. } = &mut self.nodes[node];
+        device.set_time(self.now - *started_at);
+        device
+    }
+}
+
+/// Devices and links.
+impl Mesh {
+    /// A device for each letter: `L` is the ledger, `G` a certified node, `F` another full node, and `l` a light wallet.
+    /// All have met the ledger and may sign, and none has a link.
+    pub fn new(kinds: &str) -> Self {
+        let mut mesh = Self {
+            town: Town::new(&vec![BALANCE; kinds.len() + 1]),
+            now: Duration::ZERO,
+            is_settling: true,
+            redials: false,
+            meddler: Box::new(|_, _, message| vec![message]),
+            nodes: Vec::new(),
+            links: BTreeMap::new(),
+            flying: VecDeque::new(),
+            settled_at: Duration::ZERO,
+            serial: 0,
+        };
+        for (node, kind) in kinds.chars().enumerate() {
+            let (disk, network) = (MemoryDisk::default(), mesh.town.fixture.network.clone());
+            let started = mesh.open(node, kind, disk, &network);
+            mesh.nodes.push(started);
+        }
+        mesh.publish();
+        (1..kinds.len()).for_each(|node| mesh.join(LEDGER, node));
+        mesh.within(15, |mesh| (1..kinds.len()).all(|node| mesh[node].may_sign()));
+        mesh.cut_off(LEDGER);
+        mesh.wait(1);
+        mesh
+    }
+
+    fn open(&mut self, node: usize, kind: char, disk: MemoryDisk, network: &Network) -> Node {
+        let seed = self.fresh_hash().0;
+        let identity = match kind {
+            'L' => Identity { key: self.town.fixture.ledger.clone(), enrolment: None },
+            _ => {
+                let key = self.town.keys[node].clone();
+                Identity { enrolment: Some(self.town.fixture.vouch(&key)), key }
+            }
+        };
+        let open = if kind == 'l' { Device::open_light } else { Device::open };
+        let mut device = open(disk.clone(), network, identity, seed).unwrap();
+        let config = self.nodes.get(node).map_or(Config::DEFAULT, |old| old.config);
+        device.set_config(config);
+        if kind == 'G' {
+            device.certify(self.certificate(node, u32::MAX));
+        } else if kind == 'L' {
+            device.set_settlement(SettlementState::Signing);
+            device.set_minute(MINUTE);
+        }
+        Node { device, disk, kind, config, started_at: self.now }
+    }
+
+    pub fn certificate(&self, node: usize, expires: u32) -> NodeCertificate {
+        NodeCertificate::sign(&self.town.fixture.network, &self.town.keys[0], &self.address(node), expires)
+    }
+
+    pub fn address(&self, account: usize) -> Address {
+        self.town.heads[account].account
+    }
+
+    /// Gives every full node all that the town holds.
+    pub fn publish(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.publish_to(node));
+    }
+
+    pub fn publish_to(&mut self, node: usize) {
+        let (town, node) = (&self.town.lattice, &mut self.nodes[node]);
+        if node.kind == 'l' {
+            return;
+        }
+        node.device.admit(|lattice| {
+            for at in (0..town.len()).map(Ref) {
+                lattice.insert(&town.id(at), &town.block(at), town.stored_proof(at).as_ref());
+            }
+            for index in 0..town.store().checkpoints() {
+                lattice.insert_checkpoint(&town.store().checkpoint(index));
+            }
+        });
+    }
+
+    /// The configuration outlasts a restart, but a device reads its log back with the default one.
+    pub fn configure(&mut self, node: usize, config: Config) {
+        self.nodes[node].config = config;
+        self[node].set_config(config);
+    }
+
+    /// A copy of what a power cut would leave on a device's disk.
+    pub fn backup(&self, node: usize) -> MemoryDisk {
+        let disk = self.nodes[node].disk.copy();
+        disk.tamper(|_, bytes, synced| bytes.truncate(synced));
+        disk
+    }
+
+    pub fn disk(&self, node: usize) -> &MemoryDisk {
+        &self.nodes[node].disk
+    }
+
+    /// Starts a device again from this disk, with no links.
+    pub fn start_from(&mut self, node: usize, disk: MemoryDisk) {
+        self.start_in(node, disk, &self.town.fixture.network.clone());
+    }
+
+    pub fn start_in(&mut self, node: usize, disk: MemoryDisk, network: &Network) {
+        self.cut_off(node);
+        self.nodes[node] = self.open(node, self.nodes[node].kind, disk, network);
+    }
+
+    pub fn cut_power(&mut self, node: usize) {
+        self.start_from(node, self.backup(node));
+    }
+
+    pub fn lose_disk(&mut self, node: usize) {
+        self.start_from(node, MemoryDisk::default());
+    }
+
+    pub fn join(&mut self, a: usize, b: usize) {
+        self.serial += 1;
+        let peer = Peer(self.serial);
+        for (near, far) in [(a, b), (b, a)] {
+            let key = self[far].identity().key.public();
+            self[near].link_up(peer, key);
+        }
+        self.links.insert(peer, [a, b]);
+    }
+
+    pub fn chain(&mut self, nodes: &[usize]) {
+        nodes.windows(2).for_each(|pair| self.join(pair[0], pair[1]));
+    }
+
+    pub fn links(&self) -> Vec<[usize; 2]> {
+        self.links.values().copied().collect()
+    }
+
+    pub fn cut(&mut self, a: usize, b: usize) {
+        self.cut_where(|ends| ends.contains(&a) && ends.contains(&b));
+    }
+
+    pub fn cut_off(&mut self, node: usize) {
+        self.cut_where(|ends| ends.contains(&node));
+    }
+
+    fn cut_where(&mut self, is_cut: impl Fn(&[usize; 2]) -> bool) {
+        for (peer, ends) in Vec::from_iter(self.links.extract_if(.., |_, ends| is_cut(ends))) {
+            ends.into_iter().for_each(|end| self[end].link_down(peer));
+        }
+    }
+
+    pub fn meddle(&mut self, meddler: impl FnMut(usize, usize, Message) -> Vec<Message> + 'static) {
+        self.meddler = Box::new(meddler);
+    }
+
+    pub fn stop_meddling(&mut self) {
+        self.meddle(|_, _, message| vec![message]);
+    }
+
+    fn fresh_hash(&mut self) -> Hash {
+        self.serial += 1;
+        Hash(blake3::hash(&self.serial.to_le_bytes()).into())
+    }
+}
+
+/// Payments.
+impl Mesh {
+    pub fn order(&mut self, payee: usize, cents: u64) -> Order {
+        Order { request: self.fresh_hash(), to: self.address(payee), amount: cents.try_into().unwrap(), minute: MINUTE }
+    }
+
+    /// Pays, once the device has finished any look-up.
+    #[track_caller]
+    pub fn pay(&mut self, payer: usize, payee: usize, cents: u64) -> BlockId {
+        let order = self.order(payee, cents);
+        self.submit(payer, &order).unwrap()
+    }
+
+    #[track_caller]
+    pub fn submit(&mut self, payer: usize, order: &Order) -> Result<BlockId, Refusal> {
+        self.within(5, |mesh| mesh[payer].pay(order) != Err(Refusal::Checking));
+        self[payer].pay(order)
+    }
+
+    pub fn verdict(&self, node: usize, send: &BlockId) -> Option<Verdict> {
+        Some(self[node].payment(send)?.verdict)
+    }
+
+    pub fn is_applied(&self, node: usize, send: &BlockId) -> bool {
+        self.verdict(node, send) == Some(Verdict::Applied)
+    }
+
+    /// Whether a payment is applied and final on a device.
+    pub fn is_final(&self, node: usize, send: &BlockId) -> bool {
+        self[node].payment(send).is_some_and(|it| it.is_final && it.verdict == Verdict::Applied)
+    }
+
+    pub fn is_saved(&self, node: usize, send: &BlockId) -> bool {
+        self[node].is_saved(send).unwrap()
+    }
+
+    pub fn is_claimed(&self, node: usize, send: &BlockId) -> bool {
+        self[node].view().unwrap().payment(send).is_some_and(|it| it.claimed_at.is_some())
+    }
+
+    pub fn check(&self, node: usize, send: &BlockId) -> Check {
+        self[node].view().unwrap().trace(send).check
+    }
+
+    pub fn balance(&self, node: usize) -> u64 {
+        self[node].view().unwrap().balance().cents
+    }
+
+    /// How many blocks a light wallet keeps as a witness.
+    pub fn duties(&self, node: usize) -> usize {
+        self[node].light_wallet().unwrap().witnessed().len()
+    }
+
+    /// Where a device's route ends, and how many links it has.
+    pub fn route(&self, node: usize) -> Option<(Destination, usize)> {
+        self[node].route().map(|route| (route.destination, route.links()))
+    }
+
+    #[track_caller]
+    pub fn assert_nobody_cheated(&self) {
+        assert_eq!(self[LEDGER].lattice().cheats().len(), 0);
+    }
+}
+
+/// Time.
+impl Mesh {
+    /// Runs until something is so, which must take no more than so many seconds.
+    #[track_caller]
+    pub fn within(&mut self, seconds: u64, mut is_done: impl FnMut(&mut Self) -> bool) {
+        let end = self.now + Duration::from_secs(seconds);
+        while !is_done(self) {
+            assert!(self.now < end, "it did not happen within {seconds} s");
+            self.step();
+        }
+    }
+
+    /// Runs for so many seconds, and something must be so all the time.
+    #[track_caller]
+    pub fn throughout(&mut self, seconds: u64, mut holds: impl FnMut(&mut Self) -> bool) {
+        let start = self.now;
+        while self.now < start + Duration::from_secs(seconds) {
+            self.step();
+            assert!(holds(self), "it stopped being so after {:?}", self.now - start);
+        }
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        self.throughout(seconds, |_| true);
+    }
+
+    pub fn step(&mut self) {
+        self.now += DELAY;
+        while let Some((_, peer, to, bytes)) = self.flying.pop_front_if(|(at, ..)| *at <= self.now) {
+            if self.links.contains_key(&peer) {
+                let now = self.now - self.nodes[to].started_at;
+                self[to].receive(peer, &bytes, now);
+            }
+        }
+        if self.is_settling && self.now >= self.settled_at + CHECKPOINT_INTERVAL {
+            self.settle();
+        }
+        for node in 0..self.nodes.len() {
+            let now = self.now - self.nodes[node].started_at;
+            if self[node].wake_at().is_some_and(|at| at <= now) {
+                self[node].flush(now).unwrap().into_iter().for_each(|action| self.act(node, action));
+            }
+        }
+    }
+
+    /// Plays the database's part.
+    fn settle(&mut self) {
+        self.settled_at = self.now;
+        let lattice = self[LEDGER].lattice();
+        let (heads, (number, prev)) = (lattice.propose(20_000).heads, lattice.last_checkpoint());
+        if !heads.is_empty() {
+            let checkpoint = Checkpoint::sign(lattice.network(), &self.town.fixture.ledger, number + 1, prev, heads);
+            self[LEDGER].admit(|lattice| lattice.insert_checkpoint(&checkpoint));
+        }
+    }
+
+    fn act(&mut self, from: usize, action: Action) {
+        match action {
+            Action::Send(peer, message) => {
+                let Some(to) = self.other_end(peer, from) else { return };
+                for message in (self.meddler)(from, to, message) {
+                    self.flying.push_back((self.now + DELAY, peer, to, message.encode()));
+                }
+            }
+            Action::Close(peer) => {
+                let Some(to) = self.other_end(peer, from) else { return };
+                assert!(self.redials, "device {from} hung up on device {to}");
+                self.cut(from, to);
+                self.join(from, to);
+            }
+            Action::Saved(_) => {}
+        }
+    }
+
+    fn other_end(&self, peer: Peer, node: usize) -> Option<usize> {
+        self.links.get(&peer)?.iter().copied().find(|end| *end != node)
+    }
+}
+
+/// Repeatable dice.
+pub struct Dice(blake3::OutputReader);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof())
+    }
+
+    pub fn roll(&mut self, range: std::ops::Range<usize>) -> usize {
+        let mut bytes = [0; 4];
+        self.0.fill(&mut bytes);
+        range.start + u32::from_le_bytes(bytes) as usize % range.len()
+    }
+}

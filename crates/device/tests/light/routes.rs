@@ -1,0 +1,166 @@
+//! Finding the way to the ledger, losing it, and being lied to about it.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_lattice::Keyring;
+use kestrel_light::Destination::{Certified, Full, Ledger};
+use kestrel_light::{Message as Light, Route};
+
+use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
+
+/// Makes a device claim to be the ledger itself, and say nothing else.
+pub fn claim_to_be_the_ledger(mesh: &mut Mesh, liar: usize) {
+    let lie = Route { destination: Ledger, path: vec![[7; 4]], is_all_full: true, epoch: 0 };
+    mesh.meddle(move |from, to, message| match message {
+        Message::Light(Light::Hello(_)) if from == liar => vec![message, Light::Route(Some(lie.clone())).into()],
+        _ if from == liar || to == liar => Vec::new(),
+        _ => vec![message],
+    });
+}
+
+#[test]
+fn a_payment_forty_wallets_from_the_gateway_is_final_in_seconds_and_no_relay_keeps_it() {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(40)));
+    mesh.chain(&Vec::from_iter(0..42));
+    mesh.within(3, |mesh| mesh.route(41) == Some((Ledger, 41)));
+    let send = mesh.pay(41, 20, 7);
+    mesh.within(5, |mesh| mesh.is_final(41, &send) && mesh.is_final(20, &send) && mesh.balance(20) == BALANCE + 7);
+    mesh.wait(30);
+    assert!(
+        (2..20).chain(21..40).all(|relay| mesh[relay].light_wallet().unwrap().held().key_of(&send.account).is_none())
+    );
+    assert!((2..42).all(|wallet| mesh.duties(wallet) == 0));
+}
+
+#[test]
+fn the_ledger_is_preferred_to_a_nearer_certified_node_and_that_to_a_nearer_full_node() {
+    const WALLET: usize = 4;
+    let mut mesh = Mesh::new("LGGFllll");
+    mesh.chain(&[LEDGER, 1, 5, 6, WALLET, 7, 2]);
+    mesh.join(WALLET, 3);
+    mesh.within(2, |mesh| mesh.route(WALLET) == Some((Ledger, 4)));
+    mesh.cut(5, 6);
+    mesh.within(2, |mesh| mesh.route(WALLET) == Some((Certified, 2)));
+    mesh.cut(7, 2);
+    mesh.within(2, |mesh| mesh.route(WALLET) == Some((Full, 1)));
+    mesh.cut_off(3);
+    mesh.within(2, |mesh| mesh.route(WALLET).is_none());
+}
+
+#[test]
+fn a_dense_mesh_that_loses_its_gateway_does_not_explore_stale_routes() {
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(25)));
+    mesh.chain(&[LEDGER, 1, 2]);
+    for cell in 0..25 {
+        if cell % 5 < 4 {
+            mesh.join(2 + cell, 3 + cell);
+        }
+        if cell < 20 {
+            mesh.join(2 + cell, 7 + cell);
+        }
+    }
+    mesh.within(2, |mesh| mesh.route(26) == Some((Ledger, 10)));
+    mesh.wait(2);
+    let announced = Rc::new(Cell::new(0));
+    let count = announced.clone();
+    mesh.meddle(move |_, _, message| {
+        count.set(count.get() + usize::from(matches!(message, Message::Light(Light::Route(_)))));
+        vec![message]
+    });
+    mesh.cut(1, 2);
+    mesh.wait(1);
+    mesh.throughout(10, |mesh| (2..27).all(|wallet| mesh.route(wallet).is_none()));
+    assert!(announced.get() <= 2 * 2 * mesh.links().len(), "{} announcements", announced.get());
+}
+
+#[test]
+fn after_any_change_of_links_every_route_is_a_shortest_path() {
+    const DEVICES: usize = 14;
+    let (mut mesh, mut dice) = (Mesh::new("LGGFllllllllll"), Dice::new(1));
+    mesh.chain(&[1, LEDGER, 2]);
+    for round in 0..60 {
+        for _ in 0..3 {
+            let (a, b, links) = (dice.roll(1..DEVICES), dice.roll(3..DEVICES), mesh.links());
+            if links.len() > 18 {
+                let [a, b] = links[dice.roll(2..links.len())];
+                mesh.cut(a, b);
+            } else if a != b {
+                mesh.join(a, b);
+            }
+            (0..dice.roll(0..8)).for_each(|_| mesh.step());
+        }
+        mesh.wait(20);
+        let mut distances = [None; DEVICES];
+        distances[LEDGER] = Some(0);
+        for distance in 0..DEVICES {
+            for [a, b] in mesh.links().into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+                if distances[a] == Some(distance) {
+                    distances[b].get_or_insert(distance + 1);
+                }
+            }
+        }
+        let to_ledger = |node| mesh.route(node).filter(|(to, _)| *to == Ledger).map(|(_, links)| links);
+        assert_eq!(Vec::from_iter((0..DEVICES).map(to_ledger)), distances, "round {round}: {:?}", mesh.links());
+    }
+}
+
+#[test]
+fn a_payment_whose_route_breaks_under_it_goes_the_long_way_round() {
+    const PAYER: usize = 5;
+    for steps in 0..12 {
+        let mut mesh = Mesh::new("LGGllllll");
+        mesh.chain(&[LEDGER, 1, 3, 4, PAYER, 6, 7, 8, 2, LEDGER]);
+        mesh.wait(2);
+        assert_eq!(mesh.route(PAYER), Some((Ledger, 4)));
+        let send = mesh.pay(PAYER, 1, 7);
+        (0..steps).for_each(|_| mesh.step());
+        mesh.cut(1, 3);
+        mesh.within(3, |mesh| mesh.is_final(PAYER, &send) && mesh.route(3) == Some((Ledger, 7)));
+        mesh.join(1, 3);
+        mesh.within(1, |mesh| mesh.route(PAYER) == Some((Ledger, 4)));
+    }
+}
+
+#[test]
+fn a_false_route_is_avoided_by_the_liar_s_neighbour_and_by_the_wallets_behind_it() {
+    const LIAR: usize = 6;
+    for payer in [4, 5] {
+        let mut mesh = Mesh::new("LGlllll");
+        claim_to_be_the_ledger(&mut mesh, LIAR);
+        mesh.chain(&[LEDGER, 1, 2, 3, 4, 5]);
+        mesh.join(4, LIAR);
+        mesh.within(1, |mesh| mesh.route(4) == Some((Ledger, 1)));
+        let send = mesh.pay(payer, 1, 7);
+        mesh.within(10, |mesh| mesh.is_final(payer, &send));
+        assert_eq!(mesh.route(4), Some((Ledger, 4)));
+
+        // The liar is tried again more and more seldom, and never stops a payment.
+        for _ in 0..20 {
+            mesh.wait(7);
+            let send = mesh.pay(payer, 1, 7);
+            mesh.within(10, |mesh| mesh.is_final(payer, &send));
+        }
+    }
+}
+
+#[test]
+fn full_nodes_that_a_false_route_has_drawn_do_not_hide_the_true_one() {
+    const WALLET: usize = 4;
+    const LIAR: usize = 5;
+    let mut mesh = Mesh::new("LGFFll");
+    claim_to_be_the_ledger(&mut mesh, LIAR);
+    mesh.chain(&[LEDGER, 1, 2, 3, WALLET, LIAR]);
+    mesh.within(1, |mesh| mesh.route(3) == Some((Ledger, 2)));
+    mesh.within(10, |mesh| mesh.route(WALLET) == Some((Ledger, 4)));
+}
+
+#[test]
+fn a_full_node_that_is_not_certified_relays_to_one_that_is() {
+    let mut mesh = Mesh::new("LGlFl");
+    mesh.chain(&[LEDGER, 1, 2, 3, 4]);
+    mesh.within(2, |mesh| mesh.route(4) == Some((Ledger, 4)));
+    let send = mesh.pay(4, 2, 7);
+    mesh.within(3, |mesh| mesh.is_final(4, &send) && mesh.is_final(2, &send));
+}
