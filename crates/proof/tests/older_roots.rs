@@ -254,7 +254,7 @@ fn is_judged_alike(prover: &impl Prover, earlier_prover: &impl Prover, id: &Bloc
     }
     let Some(source) = prover.block(id).and_then(|block| block.source_id()) else { return true };
     let is_receive = prover.block(&source).is_some_and(|block| block.source_id().is_some());
-    let (judged, due) = (prover.judge(&source), earlier_prover.judge(&source));
+    let (judged, due) = (prover.judge(&source.account, &source), earlier_prover.judge(&source.account, &source));
     !(is_receive && due.verdict == Verdict::BadSource && due.is_final && !judged.is_final)
 }
 
