@@ -42,6 +42,11 @@ impl Claims {
         self.due.contains(send)
     }
 
+    /// Whether she has traced this send, and found it too risky to claim.
+    pub fn is_withheld(&self, send: &BlockId) -> bool {
+        self.withheld.contains(send)
+    }
+
     /// Traces the sends that are new, and the others again if something has changed.
     pub fn review(&mut self, clock: &Clock, view: &dyn View, new: Vec<BlockId>) {
         for send in new {

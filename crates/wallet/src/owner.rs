@@ -375,6 +375,11 @@ impl Owner {
         self.claims.is_due(send)
     }
 
+    /// Whether she has left this send unclaimed because it is risky.
+    pub(crate) fn is_withheld(&self, send: &BlockId) -> bool {
+        self.claims.is_withheld(send)
+    }
+
     /// What a send recovered when she claimed it, if it was already rejected then.
     pub(crate) fn recovered_when_claimed(&self, send: &BlockId) -> Option<u64> {
         self.recovered.get(send).copied()

@@ -3,7 +3,7 @@
 use kestrel_lattice::{Address, BlockId, Verdict};
 
 use crate::history::{Advice, AdviceContext, Direction, History, Money, State};
-use crate::{Owner, Readiness, Trace, View};
+use crate::{Check, Owner, Readiness, Trace, View};
 
 /// How much the owner will risk on provisional money, in cents.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -59,6 +59,8 @@ pub struct Row {
     pub state: State,
     /// For a payment to the owner: what is known of its money, and whether to hand over the goods.
     pub advice: Option<(Trace, Advice)>,
+    /// Whether the wallet has left it unclaimed because it is risky, and [`Owner::claim_anyway`] is the owner's choice.
+    pub is_withheld: bool,
 }
 
 impl<'a> Page<'a> {
@@ -107,8 +109,11 @@ impl<'a> Page<'a> {
             Direction::In => Some(self.advise(&id, &state)),
             Direction::Out | Direction::Mint => None,
         };
+        // A pending check ends within seconds, and a payment that she may have claimed before is never hers to force.
+        let is_her_choice = advice.is_some_and(|(trace, _)| !matches!(trace.check, Check::Pending | Check::MaybeClaimed));
+        let is_withheld = is_her_choice && state.moved > 0 && !claimed && self.owner.is_withheld(&id);
         let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
-        Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice }
+        Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice, is_withheld }
     }
 
     fn advise(&self, send: &BlockId, state: &State) -> (Trace, Advice) {

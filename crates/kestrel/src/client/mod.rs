@@ -1,4 +1,4 @@
-//! `kestrel pay`, `balance`, `history`, `status` and `page`: a running node, from a terminal or a script.
+//! `kestrel pay`, `balance`, `history`, `claim`, `status` and `page`: a running node, from a terminal or a script.
 
 pub mod api;
 pub mod words;
@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 
 /// A wallet that has just started listens to its neighbours before it may sign.
 const WAIT_UNTIL_READY: Duration = Duration::from_secs(20);
+const WHY_NOT_READY: &str = "waiting for another device to confirm this wallet's last block";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,6 +34,18 @@ pub enum Command {
         /// List them all
         #[arg(long, conflicts_with = "last")]
         all: bool,
+    },
+    /// Claim a payment that the wallet has left unclaimed because it is risky
+    ///
+    /// The money can then be spent, but it can still be lost. So can the payments that are made with it.
+    Claim {
+        /// The payment's id, as `kestrel history` gives it
+        id: BlockId,
+        /// Do not ask first. Only a terminal is ever asked
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        node: Target,
     },
     /// Show how a running node is doing
     Status(Target),
@@ -84,6 +97,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::History { node, last, all } => {
             node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
         }
+        Command::Claim { id, yes, node } => node.show(|api| claim(api, id, yes), words::claimed),
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
         Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
         Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
@@ -126,7 +140,7 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         json!({ "to": to, "amount": amount.cents(), "distinct_from": order.distinct_from.map(|id| id.to_string()) });
     let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &key).json(&body));
     let paid =
-        api::when_ready(WAIT_UNTIL_READY, "waiting for another device to confirm this wallet's last block", send);
+        api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),
         Some(_) => error,
@@ -139,11 +153,24 @@ fn confirm(api: &Api, to: &str, amount: Amount) -> Result<()> {
     if words::list(&rejected["payments"]).any(|payment| payment["can_flip"] == true) {
         eprintln!("Warning: a rejected payment to this payee can still flip. If it does, you will have paid twice.");
     }
-    eprint!("Pay {} to {to}? [y/N] ", words::money(amount.cents()));
+    ensure!(agrees(&format!("Pay {} to {to}?", words::money(amount.cents())))?, "nothing was paid");
+    Ok(())
+}
+
+fn claim(api: &Api, id: BlockId, yes: bool) -> Result<Value> {
+    eprintln!("Warning: this money can still be lost. If it is, the payments that you make with it can be rejected.");
+    if !yes && std::io::stdin().is_terminal() {
+        ensure!(agrees("Claim it anyway?")?, "nothing was claimed");
+    }
+    let send = || api.send(api.request(Method::POST, &format!("history/{id}/claim")));
+    api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send)
+}
+
+fn agrees(question: &str) -> Result<bool> {
+    eprint!("{question} [y/N] ");
     let mut answer = String::new();
     std::io::stdin().read_line(&mut answer)?;
-    ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was paid");
-    Ok(())
+    Ok(matches!(answer.trim(), "y" | "Y" | "yes"))
 }
 
 fn balance(api: &Api) -> Result<Value> {

@@ -25,6 +25,11 @@ pub(super) fn paid(payment: &Value) -> String {
     format!("{how}\n{}", text(&payment["id"]))
 }
 
+pub(super) fn claimed(payment: &Value) -> String {
+    let risk = if payment["can_flip"] == true { ", and provisional until the ledger has it" } else { "" };
+    format!("{} is claimed{risk}", amount(&payment["moved"]))
+}
+
 pub(super) fn balance(wallet: &Value) -> String {
     let shown = ["balance", "final", "provisional"].into_iter();
     let shown = shown.chain(["unclaimed", "lost"].into_iter().filter(|part| wallet[part] != 0));
@@ -40,17 +45,22 @@ pub(super) fn history(payments: &Value) -> String {
             "rejected" => rejection(text(&payment["verdict"]), &payment["moved"], payment["can_flip"] == true),
             stage if payment["verdict"] == "waiting" => format!("{stage}, and waiting for the payer's money"),
             stage if payment["origin"] == "cheat" => format!("{stage}, but its money comes from a known cheat"),
+            stage if payment["check"] == "failed" => format!("{stage}, but a certified node does not confirm it"),
             stage if payment["check"] == "maybe-claimed" => {
                 format!("{stage}, but it may be an old payment shown again")
             }
             stage if payment["check"] == "outdated" => {
-                format!("{stage}, but its proof is old and no full node has checked it")
+                format!("{stage}, but its proof is old and no certified node has checked it")
             }
-            stage if payment["check"] == "unchecked" => format!("{stage}, and no full node has checked it"),
+            stage if payment["check"] == "unchecked" => format!("{stage}, and no certified node has checked it"),
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
-        format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]))
+        let line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]));
+        if payment["withheld"] != true {
+            return line;
+        }
+        format!("{line}\n    left unclaimed because it is risky; to take it anyway: kestrel claim {}", text(&payment["id"]))
     };
     list(payments).map(line).reduce(|lines, line| lines + "\n" + &line).unwrap_or_else(|| "no payments yet".into())
 }

@@ -21,7 +21,7 @@ pub struct Problem {
     /// What happened and what to do, in English.
     detail: String,
     /// For programs, where one status has several causes: `not-ready`, `waiting`, `storage-full`, `key-reused`,
-    /// `maybe-paid`, `unknown-payee`, `too-little`, `bad-address`, `bad-id` or `bad-amount`.
+    /// `maybe-paid`, `unknown-payee`, `too-little`, `not-claimable`, `bad-address`, `bad-id` or `bad-amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'static str>,
     /// With `maybe-paid`, the id of the payment that this one may be a retry of.

@@ -19,9 +19,10 @@ export function home(_, { watch }) {
     show(near, icon(peers ? "near" : "alone"), t("phones-near", { count: peers }));
     show(balance, balanceOf(state.wallet));
     const { light } = state.wallet;
-    const isInReach = light?.full_node_in_reach && !state.trouble;
+    const isInReach = light?.certified_node_in_reach && !state.trouble;
+    const whyUnchecked = light?.full_node_in_reach && !state.trouble ? "light-uncertified" : "light-cut-off";
     kind.hidden = !light;
-    show(kind, light && note("plain", isInReach ? "near" : "alone", t(isInReach ? "light-in-reach" : "light-cut-off")));
+    show(kind, light && note("plain", isInReach ? "near" : "alone", t(isInReach ? "light-in-reach" : whyUnchecked)));
   });
   const order = unanswered();
   return [
@@ -90,7 +91,7 @@ function history(watch) {
 function row(payment) {
   const { id, direction, amount, moved, time, stage: name } = payment;
   const doubt = direction === "in" && payment.can_flip && (payment.payer_forked ? "check-forked" : payment.origin === "cheat" && "check-origin-cheat");
-  const why = doubt || (payment.check === "maybe-claimed" && "check-maybe-claimed");
+  const why = doubt || (["failed", "maybe-claimed"].includes(payment.check) && `check-${payment.check}`);
   const sum = (cents, kind = "") => h(`bdi.sum${kind}`, {}, change(direction === "out" ? -cents : cents));
   return h(`li.${direction}.${name}`, {},
     h("a.row", { href: to("payment", { id }) },
@@ -101,6 +102,7 @@ function row(payment) {
         name === "rejected"
           ? h("p.why", {}, rejectionInBrief(payment))
           : why && h("p.why", {}, t(why)),
+        payment.withheld && h("p.why", {}, t("withheld")),
       ),
     ),
   );

@@ -47,8 +47,8 @@ function notices() {
 }
 
 function whyNotReady({ light, money, peers }) {
-  // A new light wallet can learn of its account only from a full node.
-  if (light && !money && !light.full_node_in_reach) return "notice-find-a-full-node";
+  // A light wallet with an empty disk can learn of its account only from a certified node.
+  if (light && !money && !light.certified_node_in_reach) return "notice-find-a-certified-node";
   return peers ? "notice-catching-up" : "notice-find-a-phone";
 }
 

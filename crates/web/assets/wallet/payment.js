@@ -16,15 +16,18 @@ const RECHECK_MS = 1000;
 
 /** `asked` is given when this screen answers a request: the amount, or 0 for any. */
 export function payment({ id = "", asked }, { watch, left }) {
-  const [live, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack")];
+  const [live, offer, naming] = [h("div.stack", { "aria-live": "polite" }), h("div.stack.withheld"), h("div.stack")];
   const opened = Date.now() / 1000;
   let canChange = false;
   const refresh = oneAtATime(async () => {
     try {
       const now = await call(`history/${encodeURIComponent(id)}`);
       if (state.trouble) return;
-      canChange = now.direction === "in" && (now.can_flip || now.advice !== "accept");
+      canChange = now.direction === "in" && (now.can_flip || now.withheld || now.advice !== "accept");
       show(live, now.direction === "in" ? received(now, asked && Number(asked), opened) : sent(now));
+      // The offer is drawn once, so that a refresh leaves its complaint on the screen.
+      if (!now.withheld) show(offer);
+      else if (!offer.firstChild) show(offer, claimOffer(now, refresh));
       if (!naming.firstChild && !asked && now.with !== state.wallet.agency) show(naming, nameForm(now.with, refresh));
     } catch (error) {
       show(live, note("bad", "warning", explain(error)));
@@ -38,6 +41,7 @@ export function payment({ id = "", asked }, { watch, left }) {
   return [
     heading(t("payment")),
     live,
+    offer,
     asked ? h("a.button.main", { href: to("request") }, icon("code"), t("next-customer")) : h("a.button.main", { href: to("") }, t("done")),
     naming,
   ];
@@ -70,7 +74,7 @@ function received(payment, asked, opened) {
 /** What is known against the payer, or against those whose money she is spending. */
 function origin(payment, isCaughtUp) {
   const warn = (text, picture = "warning") => h("li.care", {}, icon(picture), t(text));
-  if (payment.payer_forked) return [warn("check-forked"), payment.can_flip && !payment.claimed && warn("check-held-back", "wait")];
+  if (payment.payer_forked) return warn("check-forked");
   if (payment.origin !== "clean") return warn(`check-origin-${payment.origin}`);
   return isCaughtUp ? h("li.good", {}, icon("yes"), t("check-never-forked")) : warn("check-behind", "wait");
 }
@@ -79,12 +83,33 @@ function origin(payment, isCaughtUp) {
 function replay({ check, proof_time: time, can_flip, verdict, payer_forked }) {
   const line = (tone, picture, text) => h(`li.${tone}.${check}`, {}, icon(picture), text);
   if (check === "pending") return line("plain", "wait", t("check-pending"));
-  if (check === "maybe-claimed") return line("care", "warning", t("check-maybe-claimed"));
+  if (check === "failed" || check === "maybe-claimed") return line("care", "warning", t(`check-${check}`));
   if (!check || !can_flip || verdict !== "applied" || payer_forked) return null;
   if (check === "passed") return line("good", "yes", t("check-passed"));
   const age = time === null ? t("check-proof-undated") : t("check-proof-age", { age: ago(time) });
   const unchecked = line("plain", "unknown", `${t("check-unchecked")} ${age}`);
   return [check === "outdated" && line("care", "warning", t("check-outdated")), unchecked];
+}
+
+/** The wallet has left a risky payment unclaimed. Its owner may claim it all the same, after a warning. */
+function claimOffer({ id }, refresh) {
+  const complaint = h("div.stack", { role: "alert" });
+  const onclick = async ({ currentTarget: button }) => {
+    button.disabled = true;
+    try {
+      await call(`history/${encodeURIComponent(id)}/claim`, { method: "POST" });
+    } catch (error) {
+      show(complaint, note("bad", "warning", explain(error)));
+    }
+    button.disabled = false;
+    refresh();
+  };
+  return [
+    note("plain", "wait", `${t("withheld")} ${t("withheld-until")}`),
+    note("care", "warning", t("claim-warning")),
+    complaint,
+    h("button", { onclick }, t("claim-anyway")),
+  ];
 }
 
 /** How much of it the payer's settled money covers. */

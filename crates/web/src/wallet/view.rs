@@ -66,7 +66,7 @@ struct Money {
     #[serde(rename = "final")]
     safe: u64,
     provisional: u64,
-    /// Paid to the owner, and not yet in the balance. A known cheat's payments are left out until they are final.
+    /// Paid to the owner, and not yet in the balance. Payments that are `withheld` are left out.
     unclaimed: u64,
     /// What flips have taken from her, less what was recovered. Setting the limit writes off the part that is final.
     lost: u64,
@@ -102,6 +102,9 @@ pub struct Payment {
     saved: Option<bool>,
     /// Whether `moved` is in the payee's balance. A light wallet seldom learns that of its owner's payments to others.
     claimed: bool,
+    /// Whether the wallet leaves this payment to the owner unclaimed, because it is risky. It is claimed once it is final
+    /// or found to be safe, or by `POST /v1/history/{id}/claim`.
+    withheld: bool,
     /// Whether the payer is known to have signed two blocks with one sequence number, or two receives of one send, ever.
     payer_forked: bool,
     /// For a payment to the owner, the cents of it that the payer's settled money covers, after her earlier payments.
@@ -164,7 +167,7 @@ impl<'a> View<'a> {
     }
 
     pub fn payment(&self, number: u32) -> Payment {
-        let Row { id, number, turn, direction, with, cents, minute, state, advice } = self.page.row(number);
+        let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } = self.page.row(number);
         let (trace, advice) = advice.unzip();
         let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
@@ -183,6 +186,7 @@ impl<'a> View<'a> {
             can_flip: !state.status.is_final,
             saved: state.saved,
             claimed: state.claimed,
+            withheld: is_withheld,
             payer_forked: state.payer_cheated,
             covered: trace.map(|trace| trace.funds.settled),
             origin: trace.map(|trace| match trace.funds.origin {

@@ -16,6 +16,7 @@ problem-storage-full = ذاكرة الهاتف ممتلئة. احذف شيئًا
 problem-key-reused = ابدأ هذه الدفعة من جديد.
 problem-unknown-payee = هذا الهاتف لا يعرف هذا الشخص بعد.
 problem-too-little = رصيدك لا يكفي.
+problem-not-claimable = لا يمكن استلام هذه الدفعة الآن.
 problem-bad-address = هذا ليس رمز كيستريل. تحقق منه وحاول مرة أخرى.
 problem-bad-id = لا توجد دفعة كهذه.
 problem-bad-amount = اكتب مبلغًا، مثل 12.50.

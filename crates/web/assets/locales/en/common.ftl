@@ -16,6 +16,7 @@ problem-storage-full = This phone is full. Delete something to make room.
 problem-key-reused = Start this payment again.
 problem-unknown-payee = This phone does not know that person yet.
 problem-too-little = You do not have enough money.
+problem-not-claimable = This payment cannot be taken now.
 problem-bad-address = That is not a Kestrel code. Check it and try again.
 problem-bad-id = There is no such payment.
 problem-bad-amount = Type an amount, like 12.50.

@@ -9,8 +9,9 @@ history = Payments
 history-empty = No payments yet
 older = Show older
 agency = Relief agency
-light-in-reach = This phone is a light wallet: it keeps only your own payments. A full phone is in reach, and checks the payments that you get.
-light-cut-off = This phone is a light wallet: it keeps only your own payments. No full phone is in reach to check them.
+light-in-reach = This phone is a light wallet: it keeps only your own payments. An agency-approved phone is in reach, and checks the payments that you get.
+light-uncertified = This phone is a light wallet: it keeps only your own payments. They are not being checked: a full phone is in reach, but the agency has not approved it.
+light-cut-off = This phone is a light wallet: it keeps only your own payments. No agency-approved phone is in reach to check them.
 phones-near =
     { $count ->
         [0] No phone near
@@ -21,7 +22,7 @@ phones-near =
 ## Notices above every screen
 
 notice-find-a-phone = You cannot pay yet. Go near another Kestrel phone.
-notice-find-a-full-node = You cannot pay yet. Go near a full phone, such as an aid worker’s or a kiosk.
+notice-find-a-certified-node = You cannot pay yet. Go near an agency-approved phone, such as an aid worker’s or a kiosk.
 notice-catching-up = Catching up. You can pay when it is done.
 notice-waiting = You cannot pay yet. One of your payments is waiting for its money.
 notice-own-fork = Your account spent the same money twice. Use it on one phone only.
@@ -77,12 +78,12 @@ check-waiting = The payer’s money is not checked yet
 check-behind = Your phone is still catching up
 check-never-forked = No double spend known
 check-forked = This payer has spent money twice
-check-held-back = You get it only when it is final
 check-origin-cheat = This money came from someone who has spent money twice
 check-origin-untraced = Cannot tell where this money came from
-check-passed = Checked by a full phone
+check-passed = Checked by an agency-approved phone
+check-failed = An agency-approved phone checked this, and does not confirm the money
 check-pending = Checking with other phones
-check-unchecked = No full phone has checked that this money is still unspent.
+check-unchecked = No agency-approved phone has checked that this money is still unspent.
 check-proof-age = Its proof is from { $age }.
 check-proof-undated = Its proof has no date.
 check-outdated = Its proof is old: the money may be gone
@@ -109,6 +110,10 @@ means-provisional = It becomes final when it reaches the agency.
 means-final = It can never change.
 means-waiting = It is waiting for money that was paid to you. Do not pay again.
 can-flip-until-final = It can change until it is final.
+withheld = It is risky, so it is not in your money yet.
+withheld-until = It is added by itself if it becomes final.
+claim-warning = If you take it now, you can still lose it. So can the people you pay with it, and your own payments can get stuck.
+claim-anyway = Take it anyway
 
 ## Rejections and flips
 
