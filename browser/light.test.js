@@ -1,5 +1,6 @@
 // The wallet's page on a light wallet.
 
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { PHONE, Rig, sees, shot, tap, until } from "./rig.js";
 
@@ -12,13 +13,13 @@ test("light wallets trade with a full node and without, and the page says what w
   const stall = await rig.phone(2, light);
   const resident = await rig.phone(1, { ...light, peers: [stall] });
   const [till, purse] = await Promise.all([rig.open(stall.link), rig.open(resident.link)]);
-  await sees(till, "#notices", "Go near a full phone");
+  await sees(till, "#notices", "Go near an agency-approved phone");
 
   const ledger = await rig.ledger();
   const gateway = await rig.phone(3, { peers: [ledger, stall, resident] });
   await Promise.all([stall.ready(), resident.ready()]);
   await Promise.all([till, purse].map((page) => sees(page, ".part.final", "50.00")));
-  await sees(till, ".kind", /light wallet.*A full phone is in reach/);
+  await sees(till, ".kind", /light wallet.*An agency-approved phone is in reach/);
   await ledger.stop();
 
   const sell = async (amount) => {
@@ -34,16 +35,16 @@ test("light wallets trade with a full node and without, and the page says what w
   };
   await tap(till, "Get paid");
   await sell("3.00");
-  await sees(till, ".checks .passed", "Checked by a full phone");
+  await sees(till, ".checks .passed", "Checked by an agency-approved phone");
   await shot(till, "light-checked");
 
   await gateway.stop();
   await until(async () => !(await stall.call("wallet")).light.full_node_in_reach);
   await tap(purse, "Done");
-  await sees(purse, ".kind", "No full phone is in reach");
+  await sees(purse, ".kind", "No agency-approved phone is in reach");
   await tap(till, "Next customer");
   await sell("12.50");
-  await sees(till, ".checks .unchecked", /No full phone has checked.*minutes? ago/);
+  await sees(till, ".checks .unchecked", /No agency-approved phone has checked.*minutes? ago/);
   await sees(till, ".checks .good", /Backed by final money: .?12\.50/);
   await shot(till, "light-unchecked");
 
@@ -60,4 +61,59 @@ test("light wallets trade with a full node and without, and the page says what w
   await Promise.all([ledger.start(), gateway.start([ledger, stall, resident])]);
   await sees(till, ".part.final", "65.50");
   await sees(purse, ".track [aria-current]", "Final");
+});
+
+test("with only an uncertified full node in reach, the page does not say that payments are checked", async (t) => {
+  const rig = new Rig(t);
+  rig.forge([`${TODAY},all,0,2,5000,1`], [1, 2, 3], [3]);
+  const uncertified = await rig.phone(1);
+  const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [uncertified] });
+  const [till, arabic] = await Promise.all([rig.open(stall.link), rig.open(stall.link, { ...PHONE, locale: "ar" })]);
+  await sees(till, ".kind", /They are not being checked.*has not approved it/);
+  await sees(till, "#notices", "Go near an agency-approved phone");
+  await sees(arabic, ".kind", "الهيئة لم تعتمده");
+  await shot(arabic, "light-uncertified-ar");
+
+  const certified = await rig.phone(3, { peers: [stall] });
+  await sees(till, ".kind", "checks the payments that you get");
+  await stall.ready();
+  await certified.stop();
+  await sees(till, ".kind", "They are not being checked");
+  await shot(till, "light-uncertified");
+});
+
+test("a payment whose check fails is left unclaimed, and the stall can take it after a warning", async (t) => {
+  // Account 1 gives money to 3, and then signs two different payments with one sequence number.
+  const rig = new Rig(t);
+  const rows = ["all,0,1,5000,1", "all,1,3,3000,1", "east,1,4,1,0", "west,1,4,2,0"];
+  rig.forge(rows.map((row) => `${TODAY},${row}`), [2, 3, 4]);
+  const mule = await rig.phone(3, { side: "east" });
+  const certified = await rig.phone(4, { side: "west", peers: [mule] });
+  const stall = await rig.phone(2, { side: null, flags: ["--light"], peers: [certified] });
+  await Promise.all([mule.ready(), certified.ready(), stall.ready()]);
+  for (const cents of [500, 700]) await mule.pay(stall, cents);
+  await until(async () => (await stall.call("history")).payments.filter((payment) => payment.withheld).length === 2);
+
+  const till = await rig.open(stall.link);
+  await sees(till, ".history .why", "not in your money yet");
+  await sees(till, ".balance .total", "0.00");
+  await till.locator(".history a", { hasText: "5.00" }).tap();
+  await sees(till, ".banner.risky");
+  await sees(till, ".checks .failed", "does not confirm the money");
+  await sees(till, ".withheld .note.care", "you can still lose it");
+  await shot(till, "light-withheld");
+  await tap(till, "Take it anyway");
+  await till.locator(".withheld button").waitFor({ state: "detached" });
+  await sees(till, ".banner.risky");
+  await tap(till, "Done");
+  await sees(till, ".part.provisional", "5.00");
+  assert.equal(await till.locator(".history .why", { hasText: "not in your money yet" }).count(), 1);
+
+  const arabic = await rig.open(stall.link, { ...PHONE, locale: "ar" });
+  await arabic.locator(".history a", { hasText: "لم تُضَف إلى مالك" }).tap();
+  await sees(arabic, ".checks .failed", "لم يؤكد هذا المال");
+  await sees(arabic, ".withheld .note.care", "فقد تخسرها");
+  await shot(arabic, "light-withheld-ar");
+  await tap(arabic, "استلمها رغم ذلك");
+  await sees(till, ".part.provisional", "12.00");
 });

@@ -47,10 +47,10 @@ export class Rig {
     return child;
   }
 
-  /** Forges a network in `net` from rows of `time,side,payer,payee,amount,received`, with certified keys for these accounts. */
-  forge(rows, keys) {
+  /** Forges a network in `net` from rows of `time,side,payer,payee,amount,received`, with keys for these accounts. */
+  forge(rows, keys, certified = keys) {
     writeFileSync(join(this.dir, "trace.csv"), ["time,side,payer,payee,amount,received", ...rows, ""].join("\n"));
-    this.run(`forge trace.csv net --keys ${keys} --certify ${keys}`);
+    this.run(`forge trace.csv net --keys ${keys} --certify ${certified}`);
   }
 
   /** Starts a phone with a forged account's key, on a copy of one side's blocks, or with `side: null` on none. */

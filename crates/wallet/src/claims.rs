@@ -34,7 +34,14 @@ pub(crate) struct Claims {
 impl Claims {
     pub fn new() -> Self {
         let (untraced, due, withheld, due_as_of, withheld_as_of) = Default::default();
-        Self { untraced, due, withheld, due_as_of, withheld_as_of, rate: Meter::new(BURST, Timer::ClaimRefill.period()) }
+        Self {
+            untraced,
+            due,
+            withheld,
+            due_as_of,
+            withheld_as_of,
+            rate: Meter::new(BURST, Timer::ClaimRefill.period()),
+        }
     }
 
     /// Whether she means to claim this send.
@@ -69,7 +76,11 @@ impl Claims {
             if !is_claimable(view, &send) {
                 continue;
             }
-            if is_safe(view, &send) { self.due.insert(send) } else { self.withheld.insert(send) };
+            if is_safe(view, &send) {
+                self.due.insert(send)
+            } else {
+                self.withheld.insert(send)
+            };
         }
         if !self.untraced.is_empty() {
             clock.wake_after(Timer::NextSlice);

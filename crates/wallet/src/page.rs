@@ -110,7 +110,8 @@ impl<'a> Page<'a> {
             Direction::Out | Direction::Mint => None,
         };
         // A pending check ends within seconds, and a payment that she may have claimed before is never hers to force.
-        let is_her_choice = advice.is_some_and(|(trace, _)| !matches!(trace.check, Check::Pending | Check::MaybeClaimed));
+        let is_her_choice =
+            advice.is_some_and(|(trace, _)| !matches!(trace.check, Check::Pending | Check::MaybeClaimed));
         let is_withheld = is_her_choice && state.moved > 0 && !claimed && self.owner.is_withheld(&id);
         let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
         Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice, is_withheld }

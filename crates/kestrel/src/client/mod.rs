@@ -139,8 +139,7 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
     let body =
         json!({ "to": to, "amount": amount.cents(), "distinct_from": order.distinct_from.map(|id| id.to_string()) });
     let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &key).json(&body));
-    let paid =
-        api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
+    let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),
         Some(_) => error,

@@ -56,11 +56,15 @@ pub(super) fn history(payments: &Value) -> String {
             stage => stage.into(),
         };
         let change = format!("{sign}{}", amount(&payment["amount"]));
-        let line = format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]));
+        let line =
+            format!("{:<16} {change:>12} {way:>4} {}  {stage}", time.unwrap_or_default(), text(&payment["with"]));
         if payment["withheld"] != true {
             return line;
         }
-        format!("{line}\n    left unclaimed because it is risky; to take it anyway: kestrel claim {}", text(&payment["id"]))
+        format!(
+            "{line}\n    left unclaimed because it is risky; to take it anyway: kestrel claim {}",
+            text(&payment["id"])
+        )
     };
     list(payments).map(line).reduce(|lines, line| lines + "\n" + &line).unwrap_or_else(|| "no payments yet".into())
 }

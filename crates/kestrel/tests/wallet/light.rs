@@ -21,9 +21,13 @@ struct Village {
 
 impl Village {
     fn new(rows: &str, flags: &str) -> Self {
+        Self::certifying("0,1,2,3,4", rows, flags)
+    }
+
+    fn certifying(accounts: &str, rows: &str, flags: &str) -> Self {
         let town = Town { dir: tempfile::tempdir().unwrap(), nodes: Vec::new() };
         town.write("trace.csv", &format!("{TRACE_HEADER}{rows}"));
-        town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 --certify 0,1,2,3,4 {flags}"));
+        town.run(&format!("forge trace.csv net --keys 0,1,2,3,4 --certify {accounts} {flags}"));
         Self { town, addresses: BTreeMap::new() }
     }
 
@@ -164,7 +168,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     let town = &village.town;
     assert!(town.run("status --data stall").contains("light wallet, with no full node in reach"));
     assert!(town.run("balance --data stall").contains("13.50"));
-    assert!(town.run("history --data stall").contains("provisional, and no full node has checked it"));
+    assert!(town.run("history --data stall").contains("provisional, and no certified node has checked it"));
     let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
     let metrics = client.get(format!("http://{}/metrics", stall.address)).send().unwrap().text().unwrap();
     for line in ["light 1", "full_node_in_reach 0", "provisional_blocks 2"] {
@@ -233,6 +237,60 @@ fn money_that_has_passed_through_a_known_cheat_is_risky() {
     wait(&stall, &paid, json!({ "advice": "accept", "origin": "clean", "covered": 0, "check": "unchecked" }));
     let _other_side = village.full("net/b", 4, &["net/a"]);
     wait(&stall, &paid, json!({ "advice": "risky", "origin": "cheat", "payer_forked": false }));
+}
+
+#[test]
+fn a_risky_payment_stays_unclaimed_until_its_payee_claims_it_anyway() {
+    let mut village = Village::new("0,all,0,1,5000,1\n0,all,1,3,3000,1\n0,a,1,4,1,0\n0,b,1,4,2,0\n", "");
+    let (mule, full) = (village.full("net/a", 3, &[]), village.full("net/b", 4, &["net/a"]));
+    let light = village.light("stall", 2, &["net/b"]);
+    wait(&full, &format!("accounts/{}", village.account(1)), json!({ "forked": true }));
+    let claim =
+        |payee: &Node, path: &str| payee.request(&format!("POST /v1/{path}/claim"), &payee.token().unwrap(), "");
+    let is_refused =
+        |answer: Option<(u16, Value)>| answer.is_some_and(|it| it.0 == 422 && it.1["code"] == "not-claimable");
+
+    for (payee, data, account, check) in [(&light, "stall", 2, json!("failed")), (&full, "net/b", 4, Value::Null)] {
+        wait(payee, "wallet", json!({ "may_sign": true }));
+        let (first, second) = (100 * u64::from(account), 100 * u64::from(account) + 1);
+        let paid = [first, second].map(|amount| pay(&mule, &village.account(account), amount));
+        let withheld = json!({ "withheld": true, "claimed": false, "advice": "risky", "check": check });
+        let told = paid.each_ref().map(|path| wait_and_watch(payee, path, withheld.clone(), never_accept));
+        assert!(has(&get(payee, "wallet")["money"], &json!({ "balance": 0, "unclaimed": 0, "at_risk": 0 })));
+        assert!(is_refused(claim(&mule, &paid[0])), "only its payee can claim it");
+
+        let (status, claimed) = claim(payee, &paid[0]).unwrap();
+        assert!(status == 200 && has(&claimed, &json!({ "claimed": true, "withheld": false })), "{claimed}");
+        assert!(is_refused(claim(payee, &paid[0])), "a second receive would be cheating");
+        assert!(has(&get(payee, "wallet")["money"], &json!({ "balance": first, "at_risk": first })));
+        assert_eq!(get(payee, &paid[1])["withheld"], true);
+
+        let (town, command) = (&village.town, format!("claim {}", told[1]["id"].as_str().unwrap()));
+        assert!(town.run(&format!("history --data {data}")).contains(&format!("take it anyway: kestrel {command}")));
+        let output = town.feed(&format!("{command} --data {data}"), "");
+        assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("can still be lost"));
+        assert_eq!(town.json(&format!("balance --data {data}"))["balance"], first + second);
+        assert!(!town.run(&format!("history --data {data}")).contains("take it anyway"));
+    }
+}
+
+#[test]
+fn an_uncertified_full_node_in_reach_neither_restores_a_wallet_nor_checks_a_payment() {
+    let mut village = Village::certifying("4", "0,all,0,1,5000,1\n", "");
+    copy(&village.town.dir.path().join("net/all"), &village.town.dir.path().join("certified"));
+    let (payer, _uncertified) = (village.full("payer", 1, &["net/all"]), village.full("net/all", 3, &[]));
+    let stall = village.light("stall", 2, &["net/all"]);
+    let uncertified = json!({ "light": { "full_node_in_reach": true, "certified_node_in_reach": false } });
+    assert!(has(&wait(&stall, "wallet", uncertified.clone()), &json!({ "may_sign": false, "money": null })));
+    assert!(village.town.run("status --data stall").contains("only an uncertified full node in reach"));
+
+    let certified = village.full("certified", 4, &["stall"]);
+    wait(&stall, "wallet", json!({ "may_sign": true, "light": { "certified_node_in_reach": true } }));
+    drop(certified);
+    wait(&stall, "wallet", uncertified);
+    let paid = pay(&payer, &village.account(2), 100);
+    let is_not_passed = |payment: &Value| assert_ne!(payment["check"], "passed");
+    wait_and_watch(&stall, &paid, json!({ "advice": "accept", "check": "unchecked", "claimed": true }), is_not_passed);
 }
 
 #[test]

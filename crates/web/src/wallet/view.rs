@@ -167,7 +167,8 @@ impl<'a> View<'a> {
     }
 
     pub fn payment(&self, number: u32) -> Payment {
-        let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } = self.page.row(number);
+        let Row { id, number, turn, direction, with, cents, minute, state, advice, is_withheld } =
+            self.page.row(number);
         let (trace, advice) = advice.unzip();
         let light_trace = if self.device.light_wallet().is_some() { trace } else { None };
         let unchecked = light_trace.filter(|trace| trace.check != Check::Passed);
