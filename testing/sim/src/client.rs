@@ -7,12 +7,13 @@ use anyhow::{Result, bail};
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
 
-use crate::history::{Account, BlockStatus, Call, Event, Order, Paid, Pay, Status};
+use crate::history::{Account, BlockStatus, Call, Event, Order, Page, Paid, Pay, Status};
 use crate::mesh::Mesh;
 
 /// A wallet answers within 2 s, saved or not; the rest is for a busy machine.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+const LARGEST_PAGE: usize = 500;
 
 impl Mesh {
     /// A payment with a fresh idempotency key.
@@ -84,6 +85,18 @@ impl Mesh {
     pub(crate) async fn advice(&self, payee: usize, id: &str) {
         let call = self.call(payee, self.http.get(self.url(payee, &format!("history/{id}")))).await;
         self.record(payee, Event::History { id: id.to_owned(), call });
+    }
+
+    /// Asks for every page of the history that a phone shows its owner.
+    pub(crate) async fn list_payments(&self, node: usize) {
+        let mut path = format!("history?limit={LARGEST_PAGE}");
+        loop {
+            let call: Call<Page> = self.call(node, self.http.get(self.url(node, &path))).await;
+            let next = call.told.as_ref().and_then(|page| page.next.clone());
+            self.record(node, Event::Listing(call));
+            let Some(next) = next else { return };
+            path = format!("history?limit={LARGEST_PAGE}&before={next}");
+        }
     }
 
     /// How the account of `owner` stands on this node, if it says.

@@ -64,6 +64,8 @@ pub enum Event {
         #[serde(flatten)]
         call: Call<Advice>,
     },
+    /// `GET /v1/history`: one page of its owner's payments.
+    Listing(Call<Page>),
     /// The agency's node was asked, perhaps many times, to pay this row of a file of grants.
     Grant {
         /// The payee's address.
@@ -103,6 +105,8 @@ pub enum Event {
         /// What it is now.
         reach: Reach,
     },
+    /// The driver has first seen every node to be right, after the load and the faults.
+    AtRest,
     /// Every fault is healed and all nodes agree, so each later answer must match the last dumps.
     Settled,
     /// A dump of the node's disk.
@@ -125,6 +129,8 @@ pub enum Event {
         /// In the busiest direction of the busiest link.
         busiest: u64,
     },
+    /// What the node used in one span of time. The spans run from the start of the load until the mesh is at rest.
+    Usage(Usage),
     /// Something that fails the run and that only the driver can see, such as a process that died by itself.
     Trouble {
         /// In plain words.
@@ -267,6 +273,49 @@ impl Advice {
     pub(crate) fn is_confirmed(&self) -> bool {
         self.saved == Some(true) || self.advice.as_deref() == Some("accept")
     }
+}
+
+/// A page of an owner's payments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// Latest first.
+    pub payments: Vec<Listed>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<String>,
+}
+
+/// One of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    /// Its send.
+    pub id: String,
+    /// What the rule says.
+    pub verdict: Verdict,
+    /// Whether it is provisional.
+    pub can_flip: bool,
+    /// The cents that it moved.
+    pub moved: u64,
+}
+
+impl Listed {
+    pub(crate) fn status(&self) -> BlockStatus {
+        BlockStatus { verdict: self.verdict, is_final: !self.can_flip, moved: Some(self.moved) }
+    }
+}
+
+/// What a node used.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// When the span began.
+    pub from: f64,
+    /// When it ended.
+    pub to: f64,
+    /// In user and system mode.
+    pub cpu_seconds: f64,
+    /// The most anonymous resident memory that was seen.
+    pub heap_bytes: u64,
+    /// Sent and received on all its links, headers included.
+    pub radio_bytes: u64,
 }
 
 /// A node's view of an account.

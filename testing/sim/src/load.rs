@@ -68,6 +68,7 @@ impl Clients {
         let by_rank = |count, power: f64| WeightedIndex::new((1..=count).map(|rank| (rank as f64).powf(-power)));
         let (activity, fame) = (by_rank(payers.len(), 0.7)?, by_rank(stalls.len(), 1.0)?);
         let top_rate = load.peaks.iter().fold(load.rate, |top, peak| top.max(peak.rate));
+        let top_rate = top_rate + load.bursts.iter().map(|burst| burst.rate).sum::<f64>();
         let (began, mut time, mut requests) = (mesh.history.now(), 0.0, JoinSet::new());
         let (mut next_sample, mut requests_made) = (0.0, 0);
         loop {
@@ -75,10 +76,15 @@ impl Clients {
             if !time.is_finite() || time >= seconds && (mesh.plan.backlog.is_none() || is_over.load(SeqCst)) {
                 break;
             }
-            if rng.random::<f64>() * top_rate >= load.rate_at(time) {
+            // Payments are drawn at the top rate, and thinned out to the rates of the moment.
+            let draw = rng.random::<f64>() * top_rate;
+            let payer = if draw < load.rate_at(time) {
+                payers[activity.sample(rng)]
+            } else if let Some(burst) = load.burst_at(time, draw - load.rate_at(time)) {
+                mesh.plan.first_phone(&burst.payer)?
+            } else {
                 continue;
-            }
-            let payer = payers[activity.sample(rng)];
+            };
             let village = |node: usize| mesh.plan.nodes[node].village;
             let is_local = rng.random_bool(LOCAL_SHARE);
             let suits = |&stall: &usize| stall != payer && (!is_local || village(stall) == village(payer));
@@ -212,6 +218,7 @@ impl Clients {
     }
 
     /// Asks every node of the settled mesh what it holds, and about the cheats and a sample of accounts and payments.
+    /// Every phone lists all its own payments too.
     pub async fn ask_last_questions(self: &Arc<Self>) {
         let (plan, made) = (&self.mesh.plan, locked(&self.made).clone());
         let saved = made.into_iter().filter(|made| made.is_saved).map(|made| (made.id, Some(made.payee)));
@@ -222,6 +229,9 @@ impl Clients {
                 (payments.clone(), Vec::from_iter(cheats.iter().copied().step_by(2).chain([node, 1])));
             async move {
                 mesh.record(node, Event::Status(mesh.status(node).await));
+                if matches!(mesh.plan.nodes[node].role, Role::Phone | Role::Cheat) {
+                    mesh.list_payments(node).await;
+                }
                 let owners = owners.into_iter().map(|owner| mesh.address(owner)).filter(|address| !address.is_empty());
                 for address in
                     owners.chain(mesh.addresses.iter().take(each.min(60)).map(String::as_str)).collect::<Vec<_>>()

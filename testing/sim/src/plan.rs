@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -113,7 +113,7 @@ impl Plan {
             .max(topology.newcomers);
         ensure!(most.max(topology.villages.unwrap_or(0)) <= MOST_NODES, "no count may pass {MOST_NODES}");
         ensure!(phones >= 2, "a mesh needs at least 2 phones");
-        let full_nodes = topology.full_nodes.unwrap_or(phones);
+        let full_nodes = topology.full_phones().unwrap_or(phones);
         ensure!(full_nodes <= phones, "there are more full nodes than phones");
         ensure!(topology.uncertified <= full_nodes, "there are more uncertified phones than full nodes");
         ensure!(gateways.min(valleys) >= 1, "a mesh needs a gateway and a valley");
@@ -149,7 +149,15 @@ impl Plan {
             let village = phone * villages.len() / phones;
             plan.accounts += 1;
             villages[village].push(plan.add(format!("phone-{}", phone + 1), Role::Phone, village, each));
-            plan.nodes[phone + 1].light = phone * full_nodes % phones >= full_nodes;
+        }
+        let served = served_villages(villages.len(), topology.light_villages);
+        let candidates = Vec::from_iter(served.iter().flat_map(|&village| &villages[village]));
+        ensure!(full_nodes.max(1) <= candidates.len(), "`light_villages` leaves too few phones to be full nodes");
+        for phone in &mut plan.nodes[1..] {
+            phone.light = true;
+        }
+        for (place, &&phone) in candidates.iter().enumerate() {
+            plan.nodes[phone].light = place * full_nodes % candidates.len() >= full_nodes;
         }
         if topology.line {
             for (near, far) in (1..phones).zip(2..) {
@@ -170,7 +178,8 @@ impl Plan {
             }
         }
         let mut bridge = |plan: &mut Self, near: &[usize], far: &[usize], profile| {
-            let [near, far] = [near, far].map(|side| plan.full_nodes_if_any(side));
+            let [near, far] =
+                [near, far].map(|side| if topology.backbone { plan.full_nodes_if_any(side) } else { side.to_vec() });
             let far: Vec<_> = far.choose_multiple(rng, bridges).collect();
             for (&a, &b) in near.choose_multiple(rng, bridges).zip(far) {
                 plan.join(a, b, profile);
@@ -198,7 +207,7 @@ impl Plan {
         };
         for gateway in 0..gateways {
             plan.accounts += 1;
-            let village = gateway * villages.len() / gateways;
+            let village = served[gateway * served.len() / gateways];
             let node = settle(&mut plan, format!("gateway-{}", gateway + 1), Role::Gateway, village);
             plan.join(node, Self::LEDGER, links.uplink);
         }
@@ -217,9 +226,9 @@ impl Plan {
             plan.join(node, by_valley[valley - 1][by_valley[valley - 1].len() - 1], links.ridge);
         }
         for node in plan.nodes[phones + 1..].iter_mut().filter(|node| node.role != Role::Gateway) {
-            node.light = topology.full_nodes.is_some();
+            node.light = topology.full_phones().is_some();
         }
-        if full_nodes < phones && !topology.line {
+        if full_nodes < phones && topology.backbone && !topology.line {
             plan.join_full_nodes(links);
         }
         let gateways = plan.all(|node| node.role == Role::Gateway);
@@ -340,6 +349,12 @@ impl Plan {
         Ok(found)
     }
 
+    /// The first honest phone of a target.
+    pub(crate) fn first_phone(&self, target: &str) -> Result<usize> {
+        let phone = self.select(target)?.into_iter().find(|&node| self.nodes[node].is_honest_phone());
+        phone.with_context(|| format!("`{target}` has no honest phone"))
+    }
+
     /// The nodes that pass a test.
     pub fn all(&self, test: impl Fn(&Node) -> bool) -> Vec<usize> {
         (0..self.nodes.len()).filter(|&node| test(&self.nodes[node])).collect()
@@ -357,9 +372,31 @@ impl Plan {
     }
 }
 
+/// The villages that may have a full node. The `light` others are spread evenly, and the last village is one of them.
+fn served_villages(villages: usize, light: usize) -> Vec<usize> {
+    let light_among_first = |count: usize| count * light.min(villages) / villages;
+    (0..villages).filter(|&village| light_among_first(village + 1) == light_among_first(village)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::source::Source;
+
+    #[test]
+    fn the_road_has_few_full_nodes_and_two_links_between_neighbouring_villages() {
+        for (phones, full_phones) in [(1000, 20), (200, 4)] {
+            let (_, plan) = Source::find("road").unwrap().plan(7, |road| road.topology.phones = phones).unwrap();
+            assert_eq!(plan.all(Node::is_full_phone).len(), full_phones);
+            let served = BTreeSet::from_iter(plan.nodes.iter().filter(|it| !it.light).filter_map(|it| it.village));
+            assert!([4, 8, 12, 16, 20].iter().all(|village| !served.contains(village)), "{served:?}");
+            assert!(phones < 1000 || served.len() == 15, "{served:?}");
+
+            let villages = plan.links.iter().map(|link| link.ends.map(|node| plan.nodes[node].village));
+            let bridges = Vec::from_iter(villages.filter_map(|[a, b]| a.zip(b)).filter(|(a, b)| a != b));
+            assert_eq!(bridges, Vec::from_iter((1..20).flat_map(|village| [(village, village + 1); 2])));
+        }
+    }
 
     #[test]
     fn gateways_and_honest_full_phones_are_certified_unless_left_out() {

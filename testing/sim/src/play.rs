@@ -4,14 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result};
+use tokio::task::block_in_place;
 
 use crate::client::sleep;
 use crate::faults::{self, Step};
 use crate::history::Event;
 use crate::load::Clients;
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, UsageMeter};
 use crate::scenario::Scenario;
 use crate::{aimed, report, story};
+
+const SECONDS_BETWEEN_SAMPLES: f64 = 1.0;
 
 /// `begin` is called as the load and the timeline start.
 pub(crate) async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>, begin: impl FnOnce()) -> Result<()> {
@@ -26,9 +29,19 @@ pub(crate) async fn play(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>
     } else {
         println!("The mesh is ready after {:.1} s. Paying for {} s.", mesh.history.now(), scenario.seconds);
         begin();
-        tokio::select! {
-            outcome = pay_and_settle(mesh, scenario, steps, &clients) => outcome?,
-            () = clients.clone().ask_around() => {}
+        let mut meter = block_in_place(|| UsageMeter::start(mesh));
+        let outcome = tokio::select! {
+            outcome = pay_and_settle(mesh, scenario, steps, &clients) => outcome,
+            () = clients.clone().ask_around() => Ok(()),
+            () = measure(&mut meter) => Ok(()),
+        };
+        block_in_place(|| meter.record());
+        if outcome.is_err() {
+            // The figures of a run that failed are wanted too.
+            mesh.record_traffic(&before);
+            let tell = |mesh: Arc<Mesh>, node| async move { mesh.record(node, Event::Status(mesh.status(node).await)) };
+            mesh.ask_each(mesh.here(), tell).await;
+            return outcome;
         }
         clients.finish(report::PATIENCE_SECONDS).await;
     }
@@ -61,8 +74,17 @@ async fn pay_and_settle(mesh: &Arc<Mesh>, scenario: &Scenario, steps: Vec<Step>,
     mesh.heal_all()?;
     let began = mesh.history.now();
     mesh.settle(scenario.settle_seconds - overtime?).await?;
+    mesh.history.record("", Event::AtRest);
     println!("Settled {:.1} s after the last answer and the last fault.", mesh.history.now() - began);
     Ok(())
+}
+
+/// Samples every process, and records their usage each minute, until it is dropped.
+async fn measure(meter: &mut UsageMeter<'_>) {
+    loop {
+        sleep(SECONDS_BETWEEN_SAMPLES).await;
+        block_in_place(|| if meter.seconds() >= 60.0 { meter.record() } else { meter.sample() });
+    }
 }
 
 pub(crate) fn runtime() -> Result<tokio::runtime::Runtime> {

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::check::record::{Kind, Record};
 use crate::check::{self, Findings};
-use crate::history::{Event, Reach, Verdict};
+use crate::history::{Event, Reach, Usage, Verdict};
 use crate::plan::Role;
 use crate::spread;
 
@@ -54,6 +54,12 @@ struct Report {
     /// Leaves out payments whose phone was down or alone at some moment of their wait.
     in_range_worst_minute_saved_p99_s: f64,
     in_range_misses: usize,
+    /// By the minute in which the payments were due. A minute with none has 0.
+    saved_p99_s_by_minute: Vec<f64>,
+    in_range_saved_p99_s_by_minute: Vec<f64>,
+    /// From the end of the last fault, or the last payment if that was due later, until every node was seen to be right.
+    /// Missing if that never happened.
+    all_right_after_s: Option<f64>,
     final_p50_s: f64,
     final_p99_s: f64,
     /// Until 99% of the phones hold a payment, over a sample of the saved ones.
@@ -68,6 +74,52 @@ struct Report {
     /// These two are as told by the phones that ran throughout, and are means over them.
     copies_per_block: f64,
     phone_bytes_per_payment: BTreeMap<String, u64>,
+    /// Missing if there are no light wallets, or if they ran on other machines.
+    light_wallets: Option<LightUsage>,
+}
+
+/// What the light wallets used, from the start of the load until the mesh was at rest.
+#[derive(Serialize)]
+struct LightUsage {
+    seconds: f64,
+    /// Of all of them together.
+    cores: f64,
+    cores_by_minute: Vec<f64>,
+    largest_heap_mb: f64,
+    median_radio_bytes: u64,
+    busiest_relay: String,
+    busiest_relay_radio_bytes: u64,
+}
+
+impl LightUsage {
+    fn of(record: &Record) -> Option<Self> {
+        let (mut spans, mut radio, mut heap) = (Vec::<Usage>::new(), BTreeMap::<&str, u64>::new(), 0);
+        for entry in &record.history {
+            let Event::Usage(usage) = entry.event else { continue };
+            if !record.nodes[&entry.node].is_light {
+                continue;
+            }
+            *radio.entry(&entry.node).or_default() += usage.radio_bytes;
+            heap = heap.max(usage.heap_bytes);
+            match spans.last_mut() {
+                Some(span) if span.from == usage.from => span.cpu_seconds += usage.cpu_seconds,
+                _ => spans.push(usage),
+            }
+        }
+        let seconds = spans.last()?.to - spans[0].from;
+        let mut radio = Vec::from_iter(radio.into_iter().map(|(node, bytes)| (bytes, node)));
+        radio.sort();
+        let (most_bytes, busiest) = *radio.last()?;
+        Some(Self {
+            seconds: rounded(seconds),
+            cores: rounded(spans.iter().map(|span| span.cpu_seconds).sum::<f64>() / seconds),
+            cores_by_minute: spans.iter().map(|span| rounded(span.cpu_seconds / (span.to - span.from))).collect(),
+            largest_heap_mb: rounded(heap as f64 / 1e6),
+            median_radio_bytes: radio[radio.len() / 2].0,
+            busiest_relay: busiest.to_owned(),
+            busiest_relay_radio_bytes: most_bytes,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -91,6 +143,8 @@ impl Report {
             crashes: record.nodes.values().map(|node| node.crashes.len()).sum(),
             disks_lost: record.nodes.values().map(|node| node.disks_lost.len()).sum(),
             maybe_paid: record.pays().filter(|(_, pay)| pay.call.status == 409).count(),
+            all_right_after_s: seconds_until_all_right(record),
+            light_wallets: LightUsage::of(record),
             ..Self::default()
         };
         for block in record.ledger.values() {
@@ -173,11 +227,37 @@ impl Report {
             finals.push(id.and_then(|id| final_at.get(&(node, id))).unwrap_or(&end) - due);
         }
         let all: Vec<f64> = minutes.values().flatten().copied().collect();
-        let worst = |minutes: BTreeMap<_, Vec<f64>>| minutes.values().map(|m| quantile(m, 0.99)).fold(0.0, f64::max);
         (self.saved_p50_s, self.saved_p99_s) = (quantile(&all, 0.5), quantile(&all, 0.99));
         (self.final_p50_s, self.final_p99_s) = (quantile(&finals, 0.5), quantile(&finals, 0.99));
-        (self.worst_minute_saved_p99_s, self.in_range_worst_minute_saved_p99_s) = (worst(minutes), worst(in_range));
+        self.saved_p99_s_by_minute = p99_by_minute(&minutes);
+        self.in_range_saved_p99_s_by_minute = p99_by_minute(&in_range);
+        let worst = |by_minute: &[f64]| by_minute.iter().copied().fold(0.0, f64::max);
+        self.worst_minute_saved_p99_s = worst(&self.saved_p99_s_by_minute);
+        self.in_range_worst_minute_saved_p99_s = worst(&self.in_range_saved_p99_s_by_minute);
     }
+}
+
+fn p99_by_minute(waits: &BTreeMap<u64, Vec<f64>>) -> Vec<f64> {
+    let minutes = waits.last_key_value().map_or(0, |(last, _)| last + 1);
+    (0..minutes).map(|minute| waits.get(&minute).map_or(0.0, |waits| quantile(waits, 0.99))).collect()
+}
+
+/// Every fault ends with a change of some node's reach.
+fn seconds_until_all_right(record: &Record) -> Option<f64> {
+    let mut quiet_since: f64 = 0.0;
+    for entry in &record.history {
+        match &entry.event {
+            Event::Reach { .. } => quiet_since = quiet_since.max(entry.t),
+            Event::Pay(pay) => quiet_since = quiet_since.max(pay.order.due.unwrap_or(0.0)),
+            Event::AtRest => return Some(rounded(entry.t - quiet_since)),
+            _ => {}
+        }
+    }
+    None
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 1000.0).round() / 1000.0
 }
 
 /// By nearest rank, to the millisecond.
@@ -185,7 +265,7 @@ fn quantile(seconds: &[f64], share: f64) -> f64 {
     let mut sorted = seconds.to_vec();
     sorted.sort_by(f64::total_cmp);
     let rank = (sorted.len() as f64 * share).ceil() as usize;
-    sorted.get(rank.saturating_sub(1)).map_or(0.0, |seconds| (seconds * 1000.0).round() / 1000.0)
+    sorted.get(rank.saturating_sub(1)).copied().map_or(0.0, rounded)
 }
 
 impl fmt::Display for Report {
@@ -211,6 +291,9 @@ impl fmt::Display for Report {
                 out,
                 "Pay to saved: median {p50} s, p99 {p99} s; in the worst minute {worst} s, or {in_range} s in range."
             )?;
+            if self.saved_p99_s_by_minute.len() > 1 {
+                writeln!(out, "Its p99 in each minute, in range: {:?} s.", self.in_range_saved_p99_s_by_minute)?;
+            }
             writeln!(
                 out,
                 "Pay to final on the payer's phone: median {} s, p99 {} s.",
@@ -227,6 +310,19 @@ impl fmt::Display for Report {
             writeln!(out, "Bytes a payment: {all} over all {links} links, {busiest} one way on the busiest.")?;
             let (copies, bytes) = (self.copies_per_block, self.phone_bytes_per_payment.values().sum::<u64>());
             writeln!(out, "A phone received {bytes} bytes of messages a payment, and {copies} copies of a block.")?;
+        }
+        if let Some(seconds) = self.all_right_after_s {
+            writeln!(out, "Every node was right {seconds} s after the last fault and the last payment.")?;
+        }
+        if let Some(light) = &self.light_wallets {
+            let LightUsage { seconds, cores, cores_by_minute: by_minute, largest_heap_mb: heap, .. } = light;
+            writeln!(out, "Light wallets: {cores} cores in all, by minute {by_minute:?}; the largest heap {heap} MB.")?;
+            let (median, most) = (light.median_radio_bytes, light.busiest_relay_radio_bytes);
+            writeln!(
+                out,
+                "Their radio bytes in {seconds:.0} s: median {median}, and {most} on {}.",
+                light.busiest_relay
+            )?;
         }
         Ok(())
     }

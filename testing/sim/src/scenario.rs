@@ -1,6 +1,7 @@
 //! The scenario file: who is where, how good the links are, how much is paid, and what goes wrong when.
 
 use std::fmt;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use serde::Deserialize;
@@ -55,6 +56,12 @@ pub struct Topology {
     pub phones: usize,
     /// If given, only so many of those are full nodes. The rest are light wallets, as are walkers, newcomers and cheats.
     pub full_nodes: Option<usize>,
+    /// The same as a ratio, which holds however many phones there are. `full_nodes` overrides it.
+    pub phones_per_full_node: Option<NonZeroUsize>,
+    /// So many villages, spread evenly, have neither a full phone nor a gateway.
+    pub light_villages: usize,
+    /// Whether bridges join full phones where there are any, and each valley's full nodes have links of their own.
+    pub backbone: bool,
     /// So many of the full nodes among `phones`, counted from the last, have no certificate from the agency.
     pub uncertified: usize,
     /// More honest phones, whose only links are those of the contact trace.
@@ -128,6 +135,8 @@ pub struct Load {
     pub payers: String,
     /// Spells with another rate.
     pub peaks: Vec<Peak>,
+    /// Spells in which one phone pays very often, on top of the rest.
+    pub bursts: Vec<Burst>,
     /// The cents that each account starts with.
     pub grant: u32,
     /// A deadline for finality that falls while the faults still last.
@@ -159,6 +168,23 @@ pub struct Peak {
     /// Payments a second meanwhile.
     #[serde(deserialize_with = "time_or_rate")]
     pub rate: f64,
+}
+
+/// A spell in which one phone pays very often.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    /// When it begins.
+    #[serde(deserialize_with = "time_or_rate")]
+    pub at: f64,
+    /// How long it lasts.
+    #[serde(rename = "for", deserialize_with = "time_or_rate")]
+    pub lasts: f64,
+    /// Its payments a second.
+    #[serde(deserialize_with = "time_or_rate")]
+    pub rate: f64,
+    /// A target, whose first honest phone pays.
+    pub payer: String,
 }
 
 /// One line of the timeline.
@@ -328,6 +354,9 @@ impl Default for Topology {
         Self {
             phones: 12,
             full_nodes: None,
+            phones_per_full_node: None,
+            light_villages: 0,
+            backbone: true,
             uncertified: 0,
             walkers: 0,
             newcomers: 0,
@@ -350,7 +379,21 @@ impl Default for Topology {
 
 impl Default for Load {
     fn default() -> Self {
-        Self { rate: 23.0, payers: "phones".into(), peaks: Vec::new(), grant: 5_000_000, must_be_final: None }
+        Self {
+            rate: 23.0,
+            payers: "phones".into(),
+            peaks: Vec::new(),
+            bursts: Vec::new(),
+            grant: 5_000_000,
+            must_be_final: None,
+        }
+    }
+}
+
+impl Topology {
+    /// How many of the phones are full nodes, if there are light wallets.
+    pub fn full_phones(&self) -> Option<usize> {
+        self.full_nodes.or(self.phones_per_full_node.map(|phones| self.phones.div_ceil(phones.get())))
     }
 }
 
@@ -359,6 +402,17 @@ impl Load {
     pub fn rate_at(&self, time: f64) -> f64 {
         let peak = self.peaks.iter().find(|peak| (peak.at..peak.at + peak.lasts).contains(&time));
         peak.map_or(self.rate, |peak| peak.rate)
+    }
+
+    /// The burst on which `draw` falls, when the rates of those that are under way at this time are laid end to end.
+    pub(crate) fn burst_at(&self, time: f64, mut draw: f64) -> Option<&Burst> {
+        for burst in self.bursts.iter().filter(|burst| (burst.at..burst.at + burst.lasts).contains(&time)) {
+            if draw < burst.rate {
+                return Some(burst);
+            }
+            draw -= burst.rate;
+        }
+        None
     }
 }
 
@@ -395,6 +449,9 @@ impl Scenario {
         }
         for peak in &mut self.load.peaks {
             (peak.at, peak.lasts) = (peak.at * factor, peak.lasts * factor);
+        }
+        for burst in &mut self.load.bursts {
+            (burst.at, burst.lasts) = (burst.at * factor, burst.lasts * factor);
         }
     }
 }

@@ -62,24 +62,31 @@ impl Mesh {
 
     async fn agreed(self: &Arc<Self>) -> Result<(usize, String)> {
         let (all, mut views) = (self.plan.all(|_| true), BTreeMap::<_, Vec<&str>>::new());
+        let (mut not_ready, mut provisional) = (Vec::new(), Vec::new());
         for (node, call) in self.ask_each(all, |mesh, node| async move { mesh.status(node).await }).await {
             let Some(told) = call.told else { bail!("{} tells no status: {}", self.name(node), call.error) };
-            let is_ready = told.may_sign != Some(false) || !self.plan.nodes[node].is_honest_phone();
-            ensure!(is_ready, "{} may not sign yet", self.name(node));
-            if self.plan.nodes[node].light {
-                ensure!(told.provisional == 0, "{} has {} provisional payments", self.name(node), told.provisional);
-                continue;
+            if told.may_sign == Some(false) && self.plan.nodes[node].is_honest_phone() {
+                not_ready.push(self.name(node));
             }
-            views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
+            if !self.plan.nodes[node].light {
+                views.entry((told.blocks, told.provisional, told.digest)).or_default().push(self.name(node));
+            } else if told.provisional > 0 {
+                provisional.push(self.name(node));
+            }
         }
-        let shown = views.iter().take(6).map(|((blocks, provisional, digest), names)| {
-            let (count, some) = (names.len(), names[..names.len().min(3)].join(", "));
-            format!("{count} ({some}) hold {blocks} blocks, {provisional} provisional, digest {digest:.8}")
-        });
-        let shown = shown.collect::<Vec<_>>().join("; ");
+        let mut shown = Vec::from_iter(views.iter().take(6).map(|((blocks, provisional, digest), names)| {
+            format!("{} hold {blocks} blocks, {provisional} provisional, digest {digest:.8}", some_of(names))
+        }));
+        if !not_ready.is_empty() {
+            shown.push(format!("{} may not sign yet", some_of(&not_ready)));
+        }
+        if !provisional.is_empty() {
+            shown.push(format!("{} are light wallets with provisional payments", some_of(&provisional)));
+        }
+        let are_phones_right = not_ready.is_empty() && provisional.is_empty();
         match views.pop_first() {
-            Some(((blocks, 0, digest), _)) if views.is_empty() => Ok((blocks, digest)),
-            _ => bail!(shown),
+            Some(((blocks, 0, digest), _)) if views.is_empty() && are_phones_right => Ok((blocks, digest)),
+            _ => bail!(shown.join("; ")),
         }
     }
 
@@ -126,4 +133,9 @@ impl Mesh {
         }
         answers
     }
+}
+
+/// How many nodes these are, and the first few names.
+fn some_of(names: &[&str]) -> String {
+    format!("{} ({})", names.len(), names[..names.len().min(3)].join(", "))
 }

@@ -18,7 +18,7 @@ pub const BUILT_IN: &[(&str, &str)] = built_in!(
     "lost-sender" "lost-witness" "alone" "forgetful" "hasty" "hasty-old" "hasty-lossy"
     "gateway-storm" "higher-hash" "ledger-disks" "ledger-backup" "drain" "grants" "failover" "failover-bulk"
     "merge" "merge-wipe" "returning-valley" "far" "far-bulk" "far-archive"
-    "light" "light-chaos" "light-disks" "light-village"
+    "light" "light-chaos" "light-disks" "light-village" "road"
     "peak" "power-cuts" "power-cuts-bulk" "whole-valley"
 );
 
@@ -69,6 +69,9 @@ impl Source {
         }
         let blame = |table, error| self.blame(self.text.find(table).unwrap_or(0), error);
         plan.select(&scenario.load.payers).map_err(|error| blame("[load]", error))?;
+        for burst in &scenario.load.bursts {
+            plan.first_phone(&burst.payer).map_err(|error| blame("[load]", error))?;
+        }
         check_backlog(&scenario).map_err(|error| blame("[backlog]", error))?;
         plan.backlog = scenario.backlog.clone();
         Ok((scenario, plan))

@@ -36,6 +36,7 @@ pub(super) fn check(record: &Record, balances: &Balances, funds: &Funds, finding
                 }
             }
             Event::History { call, .. } => is_well_formed(record, entry, call, findings),
+            Event::Listing(call) => is_well_formed(record, entry, call, findings),
             Event::Status(call) => {
                 is_well_formed(record, entry, call, findings);
                 if let Some(told) = call.told.as_ref().filter(|_| record.is_late(call.sent)) {

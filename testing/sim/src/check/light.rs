@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::record::{Block, Dump, Kind, Record};
+use super::record::{Block, Dump, Kind, NodeLog, Record};
 use super::{Findings, Promise};
 use crate::history::{Call, Entry, Event, Status};
 use crate::plan::Role;
@@ -14,6 +14,8 @@ pub(super) struct Gaps<'a> {
     ordered: BTreeMap<&'a str, f64>,
     /// Each light wallet, with each payment that it has told of, whether in its history, and on which of its disks.
     told: BTreeSet<(&'a str, &'a str, bool, usize)>,
+    /// The sends that were claimed in the forged history. A light wallet starts without that, as after a lost disk.
+    claimed_before: BTreeSet<&'a str>,
 }
 
 impl<'a> Gaps<'a> {
@@ -21,7 +23,8 @@ impl<'a> Gaps<'a> {
         let light = record.observations().filter(|seen| record.nodes[seen.node].is_light);
         let told =
             light.map(|seen| (seen.node, seen.id, seen.is_history, record.nodes[seen.node].disk_at(seen.t))).collect();
-        Self { record, ordered: record.order_times(), told }
+        let claimed_before = record.before.values().filter_map(|block| block.source.as_deref()).collect();
+        Self { record, ordered: record.order_times(), told, claimed_before }
     }
 
     /// Whether this is a light wallet's 404 about something that it need not know, even once the mesh has settled.
@@ -33,11 +36,23 @@ impl<'a> Gaps<'a> {
             | Event::History { id, call: Call { status: 404, .. } } => id.as_str(),
             _ => return false,
         };
-        // A leaf lists neither the payments that a lost disk had settled, nor those that moved nothing.
-        let was_on_a_lost_disk = log.disk_at(self.ordered.get(id).copied().unwrap_or(0.0)) < log.disk_at(*t);
-        let moved_nothing = self.record.ledger.get(id).is_some_and(|send| send.moved == 0);
         let is_told = self.told.contains(&(node, id, matches!(event, Event::History { .. }), log.disk_at(*t)));
-        !self.record.answers_for(node, id) || (was_on_a_lost_disk || moved_nothing) && !is_told
+        !self.record.answers_for(node, id) || self.is_in_no_leaf(log, id, *t) && !is_told
+    }
+
+    /// Whether this is a light wallet that may leave one of its owner's payments out of her history at this time.
+    pub fn need_not_list(&self, node: &str, send: &Block, t: f64) -> bool {
+        let (log, id) = (&self.record.nodes[node], send.id.as_str());
+        let is_told =
+            [false, true].iter().any(|&is_history| self.told.contains(&(node, id, is_history, log.disk_at(t))));
+        let may_lack = self.is_in_no_leaf(log, id, t) || self.claimed_before.contains(id);
+        log.is_light && may_lack && !is_told
+    }
+
+    /// A leaf lists neither the payments that a lost disk had settled, nor those that moved nothing.
+    fn is_in_no_leaf(&self, log: &NodeLog, id: &str, t: f64) -> bool {
+        let was_on_a_lost_disk = log.disk_at(self.ordered.get(id).copied().unwrap_or(0.0)) < log.disk_at(t);
+        was_on_a_lost_disk || self.record.ledger.get(id).is_some_and(|send| send.moved == 0)
     }
 
     /// Whether this is a light wallet that can have dropped a block by this time, because the ledger had anchored it.

@@ -6,6 +6,7 @@ mod cheating;
 mod crashes;
 mod dumps;
 mod funds;
+mod left_behind;
 mod light;
 mod memory;
 mod payments;
@@ -45,11 +46,13 @@ pub enum Promise {
     Advice,
     /// A wallet catches up before it signs.
     NoFork,
+    /// The end reaches every phone.
+    NobodyBehind,
     /// The run itself.
     Running,
 }
 
-const PROMISES: [(Promise, &str); 11] = [
+const PROMISES: [(Promise, &str); 12] = [
     (Promise::Saved, "A saved payment is on two devices, and is never lost"),
     (Promise::Agreement, "All nodes report the same winners and balances: those of the rule"),
     (Promise::Balances, "No balance goes negative, and no block is silently dropped"),
@@ -60,6 +63,7 @@ const PROMISES: [(Promise, &str); 11] = [
     (Promise::Contract, "One key or grant signs at most one block, and a refusal signs nothing"),
     (Promise::Advice, "A payee is told to hand over the goods only when that is safe"),
     (Promise::NoFork, "An honest wallet that can meet a knowing peer never forks"),
+    (Promise::NobodyBehind, "Every phone ends with the final verdict on all its own payments, and its balance"),
     (Promise::Running, "No process dies, and the healed mesh settles"),
 ];
 
@@ -96,6 +100,7 @@ pub fn check(record: &Record) -> Findings {
     crashes::check(record, &holdings, &mut findings);
     payments::check(record, &funds, &mut findings);
     answers::check(record, &balances, &funds, &mut findings);
+    left_behind::check(record, &mut findings);
     memory::check(record, &mut findings);
     advice::check(record, &mut findings);
     untainted.check_answers(record, &mut findings);

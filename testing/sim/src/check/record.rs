@@ -129,7 +129,7 @@ impl Record {
         for Entry { t, node, event } in &history {
             match event {
                 Event::Settled => settled = Some(*t),
-                Event::Traffic { .. } | Event::Trouble { .. } | Event::Note { .. } => {}
+                Event::AtRest | Event::Traffic { .. } | Event::Trouble { .. } | Event::Note { .. } => {}
                 _ => {
                     let log = nodes.get_mut(node).with_context(|| format!("no `node` event names {node:?}"))?;
                     match event {

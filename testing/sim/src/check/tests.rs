@@ -70,6 +70,16 @@ const HISTORY: &str = "\
 {'t':22,'node':'a','event':'account','address':'A','sent':21,'status':200,'told':{'balance':200,'final_balance':200,'forked':false}}
 {'t':22,'node':'a','event':'status','sent':21,'status':200,'told':{'blocks':17,'provisional':0,'digest':'d'}}
 {'t':22,'node':'b','event':'status','sent':21,'status':200,'told':{'digest':'d','blocks':17,'provisional':0}}
+{'t':23,'node':'l','event':'status','sent':22,'status':200,'told':{'provisional':0,'digest':'d','blocks':17}}
+{'t':23,'node':'c1','event':'status','sent':22,'status':200,'told':{'provisional':0,'digest':'d','blocks':17}}
+{'t':23,'node':'c2','event':'status','sent':22,'status':200,'told':{'provisional':0,'digest':'d','blocks':17}}
+{'t':23,'node':'b','event':'account','address':'B','sent':22,'status':200,'told':{'forked':false,'balance':0,'final_balance':0}}
+{'t':23,'node':'c1','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0}}
+{'t':23,'node':'c2','event':'account','address':'C','sent':22,'status':200,'told':{'forked':true,'balance':0,'final_balance':0}}
+{'t':24,'node':'a','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'B.3.a','verdict':'unfunded','can_flip':false,'moved':10},{'id':'C.2.f','verdict':'applied','can_flip':false,'moved':100}],'next':'3-2'}}
+{'t':24,'node':'a','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'A.2.a','can_flip':false,'verdict':'applied','moved':10},{'id':'G.2.a','verdict':'applied','can_flip':false,'moved':100}]}}
+{'t':24,'node':'b','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'A.2.a','verdict':'applied','can_flip':false,'moved':10},{'id':'C.2.a','verdict':'lost','can_flip':false,'moved':0},{'id':'B.3.a','verdict':'unfunded','can_flip':false,'moved':10}]}}
+{'t':24,'node':'c1','event':'listing','sent':23,'status':200,'told':{'payments':[{'id':'C.2.f','verdict':'applied','moved':100,'can_flip':false},{'verdict':'lost','id':'C.2.a','can_flip':false,'moved':0},{'id':'G.3.a','verdict':'applied','can_flip':false,'moved':100}]}}
 {'t':30,'node':'l','event':'dump','file':'dump.csv','last':true}
 {'t':30,'node':'a','event':'dump','file':'a.csv','last':true}
 {'t':30,'node':'b','event':'dump','file':'dump.csv','last':true}
@@ -527,4 +537,27 @@ fn a_light_wallets_dump_may_lack_blocks_but_not_misjudge_them() {
     let crashed = ("history", "", "{'t':30,'node':'a','event':'dump','file':'before.csv','last':false,'down_at':2.5}");
     let no_uplink = ("history", "", "{'t':0.5,'node':'l','event':'reach','reach':'alone'}");
     breaks(Promise::Saved, &[("took it off its disk", &[LIGHT, crashed, no_uplink])]);
+}
+
+#[test]
+fn every_phone_must_be_seen_to_end_with_all_its_payments_final() {
+    let no_payment = ("history", ",{'id':'C.2.f','verdict':'applied','can_flip':false,'moved':100}", "");
+    let no_grant = ("history", ",{'id':'G.2.a','verdict':'applied','can_flip':false,'moved':100}", "");
+    breaks(
+        Promise::NobodyBehind,
+        &[
+            ("a lists", &[("history", "'id':'A.2.a','can_flip':false", "'id':'A.2.a','can_flip':true")]),
+            ("b lists", &[("history", "'id':'C.2.a','verdict':'lost'", "'id':'C.2.a','verdict':'applied'")]),
+            ("a does not list", &[no_payment]),
+            ("a does not list", &[LIGHT, no_payment]),
+            ("a does not list", &[no_grant]),
+            (
+                "b does not list",
+                &[("history", "'node':'b','event':'listing','sent':23", "'node':'b','event':'listing','sent':19")],
+            ),
+            ("c1 told no last status", &[("history", "'node':'c1','event':'status'", "'node':'c2','event':'status'")]),
+            ("b told no last balance", &[("history", "'t':23,'node':'b'", "'t':23,'node':'l'")]),
+        ],
+    );
+    assert_eq!(judge(&[LIGHT, no_grant]).breaches, []);
 }

@@ -6,6 +6,7 @@ mod export;
 mod forge;
 mod network;
 mod processes;
+mod usage;
 
 use std::fs;
 use std::net::SocketAddr;
@@ -22,6 +23,7 @@ pub(crate) use self::disks::{Disk, DiskImage, MOST_IMAGES};
 pub(crate) use self::forge::{Forged, forge};
 pub use self::network::Cut;
 use self::network::Network;
+pub(crate) use self::usage::UsageMeter;
 use crate::history::{Event, Recorder};
 use crate::locked;
 use crate::machine::{self, Launcher};
