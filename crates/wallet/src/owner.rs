@@ -18,8 +18,6 @@ use crate::{Check, KeepRequest, Listing, LogEntry, Order, Readiness, Refusal, Vi
 
 /// The most neighbours that she remembers across a restart. With more in range, she remembers none.
 const MOST_NEIGHBOURS: usize = 32;
-/// The most pages of her own chain that wait for the page before them.
-const MOST_RETURNED: usize = (Run::LONGEST_STRETCH / Run::PAGE) as usize;
 
 /// One account's signing and history.
 pub struct Owner {
@@ -31,8 +29,8 @@ pub struct Owner {
     witnesses: Witnesses,
     /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
     unplaced: BTreeMap<BlockId, Run>,
-    /// Her blocks that neighbours have given back, by the last of each run, until the block before them is held.
-    returned: BTreeMap<BlockId, Run>,
+    /// The highest of her blocks that a neighbour has given back, until the block before them is held. No disk may have them.
+    returned: Option<Run>,
     /// The sends that were already rejected when she claimed them, and what each recovered then.
     recovered: BTreeMap<BlockId, u64>,
     /// As in the last [`LogEntry::Neighbours`].
@@ -61,7 +59,7 @@ impl Owner {
             claims: Claims::new(),
             witnesses: Witnesses::default(),
             unplaced: BTreeMap::new(),
-            returned: BTreeMap::new(),
+            returned: None,
             recovered: BTreeMap::new(),
             known_neighbours: Vec::new(),
             history: History::default(),
@@ -102,14 +100,10 @@ impl Owner {
 
     /// Offers her store the blocks of hers that it may lack, lowest first. `insert` says whether it has dealt with a run.
     pub fn place(&mut self, mut insert: impl FnMut(&Run, Placement) -> bool) {
-        loop {
-            let waiting = self.unplaced.len() + self.returned.len();
-            self.returned.retain(|_, run| !insert(run, Placement::Returned));
+        // The runs of either kind may follow those of the other.
+        self.unplaced.retain(|_, run| !insert(run, Placement::Logged));
+        if self.returned.take_if(|run| insert(run, Placement::Returned)).is_some() {
             self.unplaced.retain(|_, run| !insert(run, Placement::Logged));
-            // The runs of one kind may follow those of the other.
-            if self.returned.is_empty() || self.returned.len() + self.unplaced.len() == waiting {
-                return;
-            }
         }
     }
 
@@ -179,12 +173,11 @@ impl Owner {
         }
         for run in evidence.runs().iter().filter(|run| run.last().account == self.address) {
             let last = run.last();
-            let is_awaited = self.awaited_block() == Some(last);
             let is_highest = self.comparison.prove(last);
-            if (is_awaited || is_highest && !view.holds(&last)) && self.returned.len() < MOST_RETURNED {
+            if is_highest && !view.holds(&last) {
                 // The run is authentic, and its own proof may be an aggregate or a later block. She can sign it again.
                 let proof = Some(Proof::Signed(self.key.sign_block(&last)));
-                self.returned.insert(last, Run { proof, ..run.run().clone() });
+                self.returned = Some(Run { proof, ..run.run().clone() });
             }
         }
     }
@@ -201,13 +194,6 @@ impl Owner {
         if is_authentic {
             self.comparison.prove(*head);
         }
-    }
-
-    /// The block that her highest returned blocks follow, while her store lacks it. Its id is authentic.
-    pub fn awaited_block(&self) -> Option<BlockId> {
-        let (_, highest) = self.returned.last_key_value()?;
-        let runs = std::iter::successors(Some(highest), |run| self.returned.get(&run.prev_id()?));
-        runs.last()?.prev_id()
     }
 
     /// The neighbours to ask for a receipt now. `next_hop` is her way to a full node.

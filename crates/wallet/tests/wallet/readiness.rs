@@ -19,10 +19,9 @@ fn lost_blocks(town: &Town, count: usize) -> Vec<(BlockId, Run)> {
     std::iter::repeat_with(next).take(count).collect()
 }
 
-/// A neighbour gives a run of hers back. It needs no proof if she awaits its last block.
+/// A neighbour gives a run of hers back.
 fn give_back(town: &mut Town, wallet: &mut Wallet, run: Run) {
-    let awaited = wallet.owner.awaited_block();
-    let evidence = Evidence::of_run(run).verify(&town.lattice, |id| Some(*id) == awaited).unwrap();
+    let evidence = Evidence::of_run(run).verify(&town.lattice, |_| false).unwrap();
     evidence.insert_into(&mut town.lattice, |_| true);
     town.lattice.update();
     wallet.owner.weigh(&wallet.account.view(&town.lattice, true), &evidence);
@@ -81,13 +80,13 @@ fn once_a_later_block_of_hers_is_proved_she_waits_until_she_has_all_before_it() 
     let mut town = Town::new(&[50, 0]);
     let (mut owner, lost) = (wallet(&town, 1), lost_blocks(&town, 3));
     give_back(&mut town, &mut owner, lost[2].1.clone());
-    for (id, run) in lost[..2].iter().rev() {
-        assert_eq!((owner.readiness(&town), owner.owner.awaited_block()), (Readiness::MissingBlocks, Some(*id)));
-        give_back(&mut town, &mut owner, Run { proof: None, ..run.clone() });
+    for (_, run) in &lost[..2] {
+        assert_eq!(owner.readiness(&town), Readiness::MissingBlocks);
+        give_back(&mut town, &mut owner, run.clone());
     }
-    assert_eq!((owner.readiness(&town), owner.owner.awaited_block()), (Readiness::Ready, None));
+    assert_eq!(owner.readiness(&town), Readiness::Ready);
     assert_eq!(town.heads[1], lost[2].0);
-    assert!(matches!(town.lattice.proof(town.at(&lost[0].0)), Some(Proof::Signed(_))));
+    assert!(matches!(town.lattice.proof(town.at(&lost[2].0)), Some(Proof::Signed(_))));
 }
 
 #[test]

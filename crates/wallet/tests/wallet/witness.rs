@@ -76,12 +76,17 @@ fn a_light_payee_gets_its_proof_even_if_a_later_payment_goes_elsewhere() {
 
 #[derive(Default)]
 struct Shelf {
+    clock: Clock,
     held: BTreeSet<BlockId>,
     fetched: Vec<BlockId>,
     is_full: bool,
 }
 
 impl Store for Shelf {
+    fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
     fn holds(&self, id: &BlockId) -> bool {
         self.held.contains(id)
     }
@@ -98,17 +103,17 @@ impl Store for Shelf {
 #[test]
 fn a_witness_fetches_what_it_lacks_and_gives_a_receipt_only_for_what_it_has_room_to_keep() {
     let [first, second] = [1, 2].map(|seq| BlockId { seq, ..BlockId::FIRST });
-    let (mut witnessing, mut shelf, mut clock) = (Witnessing::default(), Shelf::default(), Clock::default());
-    [first, second].into_iter().for_each(|id| witnessing.add(&clock, id));
-    assert_eq!([(); 2].map(|()| witnessing.take_kept(&clock, &mut shelf)), [None; 2]);
+    let (mut witnessing, mut shelf) = (Witnessing::default(), Shelf::default());
+    [first, second].into_iter().for_each(|id| witnessing.add(&shelf.clock, id));
+    assert_eq!([(); 2].map(|()| witnessing.take_kept(&mut shelf)), [None; 2]);
     assert_eq!(shelf.fetched, [second]);
 
     (shelf.held, shelf.is_full) = (BTreeSet::from([first]), true);
-    assert_eq!(witnessing.take_kept(&clock, &mut shelf), None);
+    assert_eq!(witnessing.take_kept(&mut shelf), None);
     shelf.is_full = false;
-    clock.advance(HOUR);
-    assert_eq!(witnessing.take_kept(&clock, &mut shelf), Some(first));
-    assert_eq!((witnessing.take_kept(&clock, &mut shelf), &shelf.fetched[..]), (None, &[second; 2][..]));
+    shelf.clock.advance(HOUR);
+    assert_eq!(witnessing.take_kept(&mut shelf), Some(first));
+    assert_eq!((witnessing.take_kept(&mut shelf), &shelf.fetched[..]), (None, &[second; 2][..]));
     shelf.held.insert(second);
-    assert_eq!((witnessing.take_kept(&clock, &mut shelf), witnessing.is_idle()), (Some(second), true));
+    assert_eq!((witnessing.take_kept(&mut shelf), witnessing.is_idle()), (Some(second), true));
 }
