@@ -1,10 +1,15 @@
-//! What a light wallet reads: evidence, a full node's messages, and its own log.
+//! What a light wallet reads: evidence, its neighbours' messages, and its own log. And what it can say to a full node.
 
 use kestrel_lattice::{Address, BlockId, Body, Lattice, MemoryStore};
+use kestrel_light::{Destination, Item, LightWallet, Record, Route, Router, Want};
+use kestrel_node::Message;
 use kestrel_proof::{Builder, Evidence, FullProver, PartialLattice, Prover, Sources, prove};
-use kestrel_store::MemoryDisk;
+use kestrel_store::{MemoryDisk, RecordLog};
+use kestrel_sync::{Clock, Config};
+use kestrel_wallet::{Recalled, View};
 
 use super::peer::Pair;
+use crate::cheat::keep;
 use crate::input::Input;
 use crate::world::{CHEAT, VICTIM, WITNESS, WORLD};
 
@@ -85,9 +90,131 @@ pub fn liar(bytes: &[u8]) {
     let mut pair = Pair::light(MemoryDisk::default(), CHEAT);
     pair.stray(&mut Input(bytes));
     pair.run(4);
-    let held = pair.devices[0].light_wallet().unwrap().held();
-    check(held, &[VICTIM, CHEAT]);
-    assert!(held.cheating(&WORLD.people[VICTIM].address()).is_none(), "it has led an honest wallet to cheat");
+    check_victim(&mut pair);
+}
+
+/// The same, but the liar signs whatever it makes up with a certified key. That could make a wallet that has lost its
+/// disk fork, so this one has its disk.
+pub fn stolen_key(bytes: &[u8]) {
+    let mut pair = Pair::light(USED.with(MemoryDisk::copy), CHEAT);
+    pair.signs_again = true;
+    pair.stray(&mut Input(bytes));
+    pair.run(4);
+    check_victim(&mut pair);
+}
+
+/// A light wallet strays, next to a certified node or to a light wallet that relays for it.
+pub fn asker(bytes: &[u8]) {
+    let mut input = Input(bytes);
+    let mut pair = Pair::with_light_cheat(if input.below(2) == 0 { None } else { Some(USED.with(MemoryDisk::copy)) });
+    pair.signs_again = true;
+    pair.stray(&mut input);
+    pair.run(4);
+    check_victim(&mut pair);
+}
+
+/// Any bytes from a light wallet, to a certified node and to a relay.
+pub fn message(bytes: &[u8]) {
+    if Message::decode(bytes).is_none() {
+        return;
+    }
+    for disk in [None, Some(USED.with(MemoryDisk::copy))] {
+        let mut pair = Pair::with_light_cheat(disk);
+        pair.run(3);
+        pair.tell(bytes.to_vec());
+        pair.run(3);
+        check_victim(&mut pair);
+    }
+}
+
+pub fn message_seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::new();
+    for mut pair in [Pair::with_light_cheat(None), Pair::light(MemoryDisk::default(), CHEAT)] {
+        for request in [0, 0x80] {
+            pair.run(20);
+            [0, 1].into_iter().for_each(|device| pair.pay(device, request));
+        }
+        pair.run(4);
+        seeds.append(&mut pair.heard);
+    }
+    let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254], is_all_full: true, epoch: u32::MAX };
+    let mut messages = vec![Message::Light(kestrel_light::Message::Route(Some(route)))];
+    let [own, last] = [CHEAT, 4].map(|who| {
+        WORLD.blocks.iter().map(|(id, ..)| *id).rfind(|id| id.account == WORLD.people[who].address()).unwrap()
+    });
+    let evidence = PROOFS.with(|proofs| proofs[proofs.len() - 1].clone());
+    for id in [own, last, BlockId { seq: u32::MAX, ..own }] {
+        let items =
+            [Item::Cheat(id.account), Item::Payment(id), Item::Tail(id, u16::MAX), Item::Leaf(id), Item::Chain(id)];
+        let wants =
+            items.map(|item| kestrel_light::Message::Want(Want { item, known: Some(BlockId { seq: 1, ..id }) }));
+        messages.extend(wants.map(Message::Light));
+        messages.push(kestrel_light::Message::Offer(items.into()).into());
+        messages.push(kestrel_light::Message::Supply(Item::Chain(id), evidence.clone()).into());
+        messages.push(keep(id, evidence.clone()));
+        messages.push(kestrel_wallet::Message::Recall(id.seq).into());
+        let head = Some(BlockId { account: WORLD.people[VICTIM].address(), ..id });
+        let checkpoints = WORLD.checkpoints.iter().map(|(_, it)| it.clone()).collect();
+        let recalled = Recalled { is_caught_up: true, head, evidence: evidence.clone(), checkpoints };
+        messages.push(kestrel_wallet::Message::Recalled(recalled).into());
+    }
+    seeds.into_iter().chain(messages.iter().map(Message::encode)).collect()
+}
+
+/// Panics if the victim or the node beyond it holds what nobody signed, or if the victim has been led to cheat.
+fn check_victim(pair: &mut Pair) {
+    let (victim, signers) = (WORLD.people[VICTIM].address(), [VICTIM, CHEAT, WITNESS]);
+    while !pair.devices[0].review_history() {}
+    for device in pair.upstream.iter().chain(&pair.devices[..1]) {
+        let has_cheated = if let Some(wallet) = device.light_wallet() {
+            check(wallet.held(), &signers[..2 + usize::from(pair.upstream.is_some())]);
+            wallet.held().cheating(&victim).is_some()
+        } else {
+            WORLD.check(device.lattice(), &signers);
+            device.lattice().account(&victim).is_some_and(|account| device.lattice().is_cheat(account))
+        };
+        assert!(!has_cheated, "it has led an honest wallet to cheat");
+    }
+}
+
+fn true_records() -> Vec<Record> {
+    let name = format!("light-{}.log", WORLD.people[VICTIM].address());
+    RecordLog::open(&mut USED.with(MemoryDisk::copy), name).unwrap().1
+}
+
+/// Any records after part of a true log. [`log`] seldom gets past the checksums, and these need not. A wallet trusts its
+/// log, so it may then hold anything, but it must start, ask and compact.
+pub fn records(bytes: &[u8]) {
+    let Ok((kept, records)) = postcard::from_bytes::<(u8, Vec<Record>)>(bytes) else { return };
+    let (victim, clock) = (&WORLD.people[VICTIM], Clock::default());
+    let open = |log| {
+        LightWallet::open(&WORLD.fixture.network, victim.key.clone(), victim.enrolment.clone().unwrap(), log, [0; 32])
+    };
+    let mut wallet = open(true_records().into_iter().take(kept.into()).chain(records).collect());
+    wallet.ask(&clock, &mut Router::new(victim.address()));
+    wallet.view().balance();
+    wallet.entries().for_each(|(send, _)| _ = wallet.view().trace(send));
+    open(wallet.compact(&clock, Config::DEFAULT.light_slack_bytes + 1).unwrap());
+}
+
+pub fn record_seeds() -> Vec<Vec<u8>> {
+    let (id, checkpoint) = (WORLD.blocks[WORLD.shared + 1].0, WORLD.checkpoints[1].1.clone());
+    let evidence = PROOFS.with(|proofs| proofs[proofs.len() - 1].clone());
+    let mut pair = Pair::light(MemoryDisk::default(), CHEAT);
+    pair.run(4);
+    let confirmations = pair.heard.iter().filter_map(|bytes| match Message::decode(bytes)? {
+        Message::Light(kestrel_light::Message::Report(_, report)) => Some(Record::Confirmation(report.signed.into())),
+        _ => None,
+    });
+    let rare = [
+        vec![Record::EvidencePart(evidence.clone()), Record::Evidence(Evidence::default()), Record::Witnessed(id, 9)],
+        vec![Record::Witnessed(id, 9), Record::Released(id)],
+        vec![Record::Cheat(id.account, evidence)],
+        vec![Record::Equivocation(2, vec![checkpoint.clone()]), Record::Handover(checkpoint)],
+        confirmations.collect(),
+    ];
+    let logs = true_records().into_iter().map(|record| vec![record]).chain(rare);
+    logs.map(|records| postcard::to_stdvec(&(u8::MAX, records)).unwrap()).collect()
 }
 
 /// A light wallet starts from a damaged folder, and holds nothing that was not written there.

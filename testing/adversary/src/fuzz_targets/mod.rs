@@ -17,7 +17,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 12] = [
+pub const TARGETS: [Target; 16] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -28,6 +28,10 @@ pub const TARGETS: [Target; 12] = [
     Target { name: "file", run: disk::file, seeds: disk::file_seeds },
     Target { name: "evidence", run: light::evidence, seeds: light::evidence_seeds },
     Target { name: "liar", run: light::liar, seeds: scripts },
+    Target { name: "stolen-key", run: light::stolen_key, seeds: scripts },
+    Target { name: "asker", run: light::asker, seeds: scripts },
+    Target { name: "light-message", run: light::message, seeds: light::message_seeds },
+    Target { name: "light-records", run: light::records, seeds: light::record_seeds },
     Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
 ];

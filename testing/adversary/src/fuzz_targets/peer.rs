@@ -2,27 +2,59 @@
 
 use std::time::Duration;
 
-use kestrel_lattice::fixture::{Fixture, send};
+use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Amount, Block, BlockId, Body, Hash, NodeCertificate, Proof, Ref, StoredProof};
+use kestrel_light::{Query, Report};
 use kestrel_node::{Action, Device, Message};
 use kestrel_proof::Evidence;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_sync::{Peer, Run, session};
 use kestrel_wallet::Order;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::cheat::keep;
 use crate::input::Input;
 use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
 
 const STEP: Duration = Duration::from_millis(400);
+const UPLINK: Peer = Peer(u64::MAX);
 
 /// The victim and one neighbour at a time.
 pub struct Pair {
     pub devices: [Device<MemoryDisk>; 2],
+    /// An honest node on the victim's other side.
+    pub upstream: Option<Device<MemoryDisk>>,
+    /// Whether the cheat signs the queries and reports that it has mutated, so that they get past their signatures.
+    pub signs_again: bool,
+    /// All that the victim has had from its neighbour.
+    pub heard: Vec<Vec<u8>>,
     link: Peer,
     now: Duration,
-    heard: Vec<Vec<u8>>,
+    /// What a cheat that is a light wallet has signed behind its own device's back.
+    signed: Vec<BlockId>,
+}
+
+/// A certified node with all of the world's history, and the ledger's last root.
+fn certified(who: usize) -> Device<MemoryDisk> {
+    let mut device = WORLD.device(who, MemoryDisk::default(), usize::MAX);
+    device.certify(certificate(who));
+    let root = kestrel_light::Message::Root(WORLD.tree(device.lattice()).1);
+    device.link_up(UPLINK, WORLD.fixture.ledger.public());
+    device.receive(UPLINK, &Message::Light(root).encode(), Duration::ZERO);
+    device.link_down(UPLINK);
+    device.flush(Duration::ZERO).unwrap();
+    device
+}
+
+fn certificate(who: usize) -> NodeCertificate {
+    NodeCertificate::sign(&WORLD.fixture.network, &WORLD.people[0].key, &WORLD.people[who].address(), u32::MAX)
+}
+
+fn sent(device: &mut Device<MemoryDisk>, now: Duration) -> Vec<(Peer, Message)> {
+    let sent = |action| if let Action::Send(link, message) = action { Some((link, message)) } else { None };
+    device.flush(now).unwrap().into_iter().filter_map(sent).collect()
 }
 
 impl Pair {
@@ -30,37 +62,45 @@ impl Pair {
     pub fn new(disk: MemoryDisk, neighbour: usize) -> Self {
         let devices =
             [WORLD.device(VICTIM, disk, WORLD.shared), WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
-        let mut pair = Self { devices, link: Peer(0), now: Duration::from_secs(6), heard: Vec::new() };
-        pair.relink();
-        pair
+        Self::of(devices, Duration::from_secs(6))
     }
 
-    /// The victim is a light wallet, and its neighbour is certified and has the ledger's last root.
+    /// The victim is a light wallet, and its neighbour is certified.
     pub fn light(disk: MemoryDisk, neighbour: usize) -> Self {
-        let victim = WORLD.open_light(VICTIM, disk).unwrap();
-        let mut devices = [victim, WORLD.device(neighbour, MemoryDisk::default(), usize::MAX)];
-        let (Fixture { network, .. }, node) = (&WORLD.fixture, WORLD.people[neighbour].address());
-        devices[1].certify(NodeCertificate::sign(network, &WORLD.people[0].key, &node, u32::MAX));
-        let mut pair = Self { devices, link: Peer(0), now: Duration::from_secs(12), heard: Vec::new() };
+        Self::of([WORLD.open_light(VICTIM, disk).unwrap(), certified(neighbour)], Duration::from_secs(12))
+    }
+
+    /// The cheat is a light wallet. The victim is certified, or else is a light wallet with this disk, and a relay to an
+    /// honest certified node.
+    pub fn with_light_cheat(disk: Option<MemoryDisk>) -> Self {
+        let mut cheat = WORLD.open_light(CHEAT, MemoryDisk::default()).unwrap();
+        cheat.declare_new_key().unwrap();
+        let Some(disk) = disk else { return Self::of([certified(VICTIM), cheat], Duration::from_secs(12)) };
+        let (mut victim, mut upstream) = (WORLD.open_light(VICTIM, disk).unwrap(), certified(WITNESS));
+        victim.link_up(UPLINK, WORLD.people[WITNESS].key.public());
+        upstream.link_up(UPLINK, WORLD.people[VICTIM].key.public());
+        Self { upstream: Some(upstream), ..Self::of([victim, cheat], Duration::from_secs(12)) }
+    }
+
+    fn of(devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
+        let (heard, signed) = Default::default();
+        let mut pair = Self { devices, upstream: None, signs_again: false, link: Peer(0), now, heard, signed };
         pair.relink();
-        let root = kestrel_light::Message::Root(WORLD.tree(pair.devices[1].lattice()).1);
-        pair.devices[1].receive(pair.link, &Message::Light(root).encode(), pair.now);
         pair
     }
 
-    /// Both ends do what is due. `tamper` says what the victim gets in place of each message.
+    /// All do what is due. `tamper` says what the victim gets in place of each of its neighbour's messages.
     pub fn step(&mut self, mut tamper: impl FnMut(Message) -> Vec<Vec<u8>>) {
         self.now += STEP;
-        for from in [1, 0] {
-            for action in self.devices[from].flush(self.now).unwrap() {
-                match action {
-                    Action::Send(link, message) if from == 0 => {
-                        self.devices[1].receive(link, &message.encode(), self.now)
-                    }
-                    Action::Send(_, message) => tamper(message).into_iter().for_each(|bytes| self.tell(bytes)),
-                    _ => {}
-                }
-            }
+        for (_, message) in self.upstream.iter_mut().flat_map(|upstream| sent(upstream, self.now)) {
+            self.devices[0].receive(UPLINK, &message.encode(), self.now);
+        }
+        for (_, message) in sent(&mut self.devices[1], self.now) {
+            tamper(message).into_iter().for_each(|bytes| self.tell(bytes));
+        }
+        for (link, message) in sent(&mut self.devices[0], self.now) {
+            let upstream = self.upstream.as_mut().filter(|_| link == UPLINK);
+            upstream.unwrap_or(&mut self.devices[1]).receive(link, &message.encode(), self.now);
         }
     }
 
@@ -69,12 +109,15 @@ impl Pair {
     }
 
     pub fn pay(&mut self, device: usize, request: u8) {
-        let (to, amount) = (WORLD.people[PEOPLE - 2].address(), Amount::try_from(1).unwrap());
+        // Some payments are to the other end of the link.
+        let payee = if request < 0x80 { PEOPLE - 2 } else { [CHEAT, VICTIM][device] };
+        let (to, amount) = (WORLD.people[payee].address(), Amount::try_from(1).unwrap());
         _ = self.devices[device].pay(&Order { request: Hash([request; 32]), to, amount, minute: 0 });
     }
 
     /// The cheat does as the input says.
     pub fn stray(&mut self, input: &mut Input) {
+        let signs_again = self.signs_again;
         for _ in 0..60 {
             match input.below(16) {
                 _ if input.is_empty() => break,
@@ -86,6 +129,7 @@ impl Pair {
                 _ => self.step(|message| match input.below(16) {
                     15 => Vec::new(),
                     14 => vec![message.encode(); 2],
+                    8.. if signs_again => vec![mutate_and_sign(input, message)],
                     11.. => vec![mutate(input, message)],
                     _ => vec![message.encode()],
                 }),
@@ -93,12 +137,12 @@ impl Pair {
         }
     }
 
-    fn tell(&mut self, bytes: Vec<u8>) {
+    pub fn tell(&mut self, bytes: Vec<u8>) {
         self.devices[0].receive(self.link, &bytes, self.now);
         self.heard.push(bytes);
     }
 
-    fn relink(&mut self) {
+    pub fn relink(&mut self) {
         self.devices.iter_mut().for_each(|device| device.link_down(self.link));
         self.link.0 += 1;
         for end in [0, 1] {
@@ -109,8 +153,11 @@ impl Pair {
 
     /// The cheat signs a block after any of its own, and may ask the victim to keep it.
     fn sign(&mut self, input: &mut Input) {
-        let (cheat, lattice) = (&WORLD.people[CHEAT], self.devices[1].lattice());
-        let held: Vec<BlockId> = (0..lattice.len()).rev().map(|at| lattice.id(Ref(at))).collect();
+        let (cheat, is_light) = (&WORLD.people[CHEAT], self.devices[1].light_wallet().is_some());
+        let held: Vec<BlockId> = match self.devices[1].lattice_if_full() {
+            Some(lattice) => (0..lattice.len()).rev().map(|at| lattice.id(Ref(at))).collect(),
+            None => WORLD.blocks.iter().map(|(id, ..)| id).chain(&self.signed).rev().copied().collect(),
+        };
         let own: Vec<_> = held.iter().filter(|id| id.account == cheat.address()).collect();
         let (prev, other) = (*own[input.below(own.len())], held[input.below(held.len())]);
         let body = match input.below(5) {
@@ -127,11 +174,15 @@ impl Pair {
             }
         };
         let block = Block::after(&prev, body.clone());
-        let id = lattice.network().id(&block);
+        let id = WORLD.fixture.network.id(&block);
         let mut signed = cheat.key.sign_block(&id);
         signed.bls.iter_mut().for_each(|share| share.0[0] ^= input.byte() & 0x20);
-        self.devices[1].admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(signed))));
-        if input.below(2) == 1 {
+        if is_light {
+            self.signed.push(id);
+        } else {
+            self.devices[1].admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(signed))));
+        }
+        if is_light || input.below(2) == 1 {
             let proof = Some(Proof::Signed(signed));
             let run = Run { account: id.account, seq: id.seq, prev: prev.hash, bodies: vec![body], proof };
             self.tell(keep(id, Evidence::of_run(run)).encode());
@@ -193,6 +244,40 @@ pub fn cheat(bytes: &[u8]) {
     });
     assert!(agrees, "the cheat has kept two honest devices apart");
     WORLD.check(pair.devices[0].lattice(), &[VICTIM, WITNESS, CHEAT]);
+}
+
+/// Most of the bytes of a query or a report are evidence, so the rest is mutated by itself.
+fn mutate_and_sign(input: &mut Input, message: Message) -> Vec<u8> {
+    let (network, key) = (&WORLD.fixture.network, &WORLD.people[CHEAT].key);
+    let message = match message {
+        Message::Light(kestrel_light::Message::Query { label, hops_left, query }) => {
+            let (question, evidence) = (mutated(input, query.question), mutated(input, query.evidence));
+            let (label, hops_left) = mutated(input, (label, hops_left));
+            kestrel_light::Message::Query {
+                label,
+                hops_left,
+                query: Query::sign(network, key, question, evidence).into(),
+            }
+        }
+        Message::Light(kestrel_light::Message::Report(label, report)) => {
+            let (confirmation, evidence) =
+                (mutated(input, report.signed.confirmation), mutated(input, report.evidence));
+            let report = Report::sign(network, key, Some(certificate(CHEAT)), confirmation, evidence);
+            kestrel_light::Message::Report(label, report.into())
+        }
+        _ => return mutate(input, message),
+    };
+    Message::Light(message).encode()
+}
+
+/// A value after up to three changes to its bytes, each of which leaves it readable.
+pub fn mutated<T: Serialize + DeserializeOwned>(input: &mut Input, mut value: T) -> T {
+    for _ in 0..input.below(4) {
+        let mut bytes = postcard::to_stdvec(&value).unwrap();
+        input.mutate(&mut bytes);
+        value = postcard::from_bytes(&bytes).unwrap_or(value);
+    }
+    value
 }
 
 /// Bytes that are no message would only end the link, so they are not sent.
