@@ -169,7 +169,8 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
     cheat.give(gateway, [first.clone(), spent]);
     wires[0].keep(id, after(&leaf, [first, again]));
     let seen = first_advice(wallets[0], &id);
-    println!("the gateway says {} of the other", crate::payment(gateway, elsewhere));
+    println!("{seen} {}", wallets[0].status());
+    await_applied_for_good(gateway, elsewhere);
     seen
 }
 
