@@ -81,8 +81,14 @@ impl<D: Disk> Carrier<D> {
         cx: &mut Context<D>,
         work: impl FnOnce(&mut Sessions<D::Pieces>, &mut session::Context<MemoryStore>),
     ) {
-        let health =
-            Health { caught_up: false, vouches: false, has_room: !cx.storage_full, is_fed: false, is_behind: false };
+        let health = Health {
+            caught_up: false,
+            vouches: false,
+            has_room: !cx.storage_full,
+            is_fed: false,
+            is_settling: false,
+            is_behind: false,
+        };
         let (lattice, budgets, mut out) = (&mut self.lattice, &mut Budgets::default(), Vec::new());
         let (clock, config) = (&cx.clock, &cx.config);
         work(&mut self.sessions, &mut session::Context { clock, config, lattice, budgets, health, out: &mut out });
@@ -172,7 +178,13 @@ impl<D: Disk> Role<D> for Light<D> {
     }
 
     fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
+        let was_restored = self.is_caught_up();
         let mut messages = self.wallet.ask(&cx.clock, &mut cx.router);
+        if !was_restored && self.is_caught_up() && cx.failure.is_none() {
+            // After a power cut there may be no certified node in reach to restore it again.
+            self.write(cx);
+            self.sync(cx);
+        }
         messages.extend(self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange));
         cx.send_all(messages);
         self.carrier.work(cx, |sessions, cx| sessions.poll_carrier(cx));

@@ -72,6 +72,11 @@ impl<D: Disk> Full<D> {
         self.serving.certificate = Some(certificate);
     }
 
+    /// Whether it has caught up and has room.
+    pub fn is_serving(&self) -> bool {
+        self.serving.destination.is_some()
+    }
+
     pub fn is_certified(&self) -> bool {
         self.serving.destination.is_some_and(|destination| destination <= Destination::Certified)
     }
@@ -114,9 +119,9 @@ impl<D: Disk> Full<D> {
     }
 
     /// Whether a query ends here.
-    pub(super) fn answers(&self, cx: &Context<D>, query: &Query) -> bool {
+    pub(super) fn answers(&self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
-        cx.router.answers() || query.question.is_retry && destination <= Destination::Certified
+        cx.router.answers_for(cx.clock.now(), peer) || query.question.is_retry && destination <= Destination::Certified
     }
 }
 
