@@ -21,12 +21,13 @@ struct Cast {
     stall: usize,
 }
 
-const ATTACKS: [fn(&mut World, Cast); 9] = [
+const ATTACKS: [fn(&mut World, Cast); 10] = [
     World::one_cent,
     World::mule,
     World::uncover_invented_source,
     World::bounce_at_ledger,
     World::withhold_source,
+    World::reveal_upstream_late,
     World::twins,
     World::knot,
     World::crowd,
@@ -134,6 +135,20 @@ impl World {
         }
     }
 
+    /// A purchase waits for a source. That is shown only when most of the deadline has passed, and then waits itself.
+    fn reveal_upstream_late(&mut self, Cast { cheat, accomplice, stall }: Cast) {
+        let invented = BlockId { account: Address(self.random.bytes()), ..self.invented_id() };
+        let claim = self.claim(accomplice, invented);
+        let cents = self.winning_head(accomplice).1.saturating_add(1).min(Amount::MOST);
+        let source = self.sign(&claim, send(self.cheats[cheat].address, cents, 0));
+        let claim = self.claim(cheat, source);
+        let cents = self.winning_head(cheat).1.saturating_add(1).min(Amount::MOST);
+        let purchase = self.sign(&claim, send(self.hosts[stall].address, cents, 0));
+        self.show(purchase, self.plan.wallets, Duration::ZERO);
+        let delay = (self.plan.settings.deadline * 3 / 4).min(self.plan.fault_phase - self.now);
+        self.show(source, self.plan.wallets, delay);
+    }
+
     /// Two rivals whose short names collide go to different hosts, and a claim of one of them pays the stall. They may
     /// follow a block that was never signed.
     fn twins(&mut self, Cast { cheat, accomplice, stall }: Cast) {
@@ -176,7 +191,7 @@ impl World {
     /// announced to a host by the name of the rival that this host holds.
     pub fn collide_names(&mut self, to: usize, message: &Message) -> Option<Message> {
         let Message::Gossip(gossip::Message::Have(names)) = message else { return None };
-        let lattice = self.hosts[to].process.as_ref()?.device.lattice();
+        let lattice = self.hosts[to].process.as_ref()?.device.lattice_if_full()?;
         let rival = |name: &Name| {
             let Name::Short { account, seq, salt, .. } = *name else { return None };
             let cheat = self.cheats.iter().find(|cheat| cheat.address.0.starts_with(&account))?;

@@ -5,11 +5,13 @@
 use std::time::Duration;
 
 use kestrel_lattice::fixture::mint;
-use kestrel_lattice::{Address, Amount, Block, BlockId, BlsSignature, Body, Hash, Proof, PublicKey};
+use kestrel_lattice::{Address, Amount, Block, BlockId, BlsSignature, Body, Hash, Proof, PublicKey, Run};
 use kestrel_node::Message;
-use kestrel_sync::{Peer, Run};
-use kestrel_wallet::Identity;
+use kestrel_proof::Evidence;
+use kestrel_sync::Peer;
+use kestrel_wallet::{Identity, Keep};
 
+use crate::check::Knowledge;
 use crate::world::World;
 use crate::{Checked, Event};
 
@@ -163,9 +165,11 @@ impl World {
         let Block { account, seq, prev, .. } = blocks[0];
         self.coverage.note_if(seq > 0, Event::MadeUpPast);
         let bodies = blocks.iter().map(|block| block.body.clone()).collect();
-        let messages = match self.plan.is_light(victim) {
-            true => crate::light::hand_over(&self.cheats[self.owner(&head)].identity, head, &blocks, proof),
-            false => vec![Message::Keep(Run { account, seq, prev, bodies, proof: Some(proof) })],
+        let run = Run { account, seq, prev, bodies, proof: Some(proof) };
+        let messages = if self.plan.is_light(victim) || self.random.percent(20) {
+            self.as_light_wallet(self.owner(&head), head, run)
+        } else {
+            vec![kestrel_wallet::Message::Keep(Keep { id: head, evidence: Evidence::of_run(run) }).into()]
         };
         self.drop_in(victim, key, &messages);
     }
@@ -176,7 +180,9 @@ impl World {
         let process = self.hosts[victim].process();
         process.links.insert(peer, None);
         process.device.link_up(peer, key);
-        messages.iter().for_each(|message| self.deliver(victim, peer, message.encode(), None, Duration::ZERO));
+        messages
+            .iter()
+            .for_each(|message| self.deliver(victim, peer, message.encode(), Knowledge::None, Duration::ZERO));
         let stay = self.random.millis(1..=3000);
         self.part(victim, peer, stay);
     }

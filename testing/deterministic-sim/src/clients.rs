@@ -104,12 +104,7 @@ impl World {
     }
 
     fn most_of_balance(&mut self, host: usize) -> Amount {
-        let address = self.hosts[host].address;
-        let device = &self.hosts[host].process().device;
-        let balance = match device.light_wallet() {
-            Some(wallet) => wallet.balances().0,
-            None => device.lattice().account(&address).map_or(0, |account| device.lattice().balance(account)),
-        };
+        let balance = self.hosts[host].process().device.view().expect("a wallet has an owner").balance().cents;
         let cents = self.random.within(balance / 2..=balance).max(1);
         self.coverage.note_if(cents > 20, Event::SpentOnward);
         Amount::try_from(cents).expect("no balance exceeds all the money")

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Block, BlockId, Hash, Network, PublicKey, StoredProof};
+use kestrel_lattice::{Address, Block, BlockId, Hash, Network, NodeCertificate, PublicKey, StoredProof};
 use kestrel_node::{Action, Device};
 use kestrel_store::{Log, MemoryDisk};
 use kestrel_sync::Peer;
 use kestrel_wallet::{Identity, Order};
 
-use crate::check::Observed;
+use crate::check::{LightHistory, Observed};
 use crate::ledger::Driver;
 use crate::random::Random;
 use crate::world::World;
@@ -33,8 +33,8 @@ pub struct Host {
     pub forgotten: BTreeSet<Hash>,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub duties: BTreeSet<BlockId>,
-    /// For a light wallet, the blocks that it has signed since its disk was last damaged.
-    pub signed_on_disk: BTreeSet<BlockId>,
+    /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
+    pub page: LightHistory,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -82,7 +82,7 @@ impl Host {
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             duties: BTreeSet::new(),
-            signed_on_disk: BTreeSet::new(),
+            page: LightHistory::default(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],
@@ -120,10 +120,6 @@ impl Host {
     }
 }
 
-fn ledger_key(device: &Device<MemoryDisk>) -> PublicKey {
-    *device.light_wallet().map_or(device.lattice().network(), |wallet| wallet.held().network()).ledger()
-}
-
 impl World {
     pub fn start(&mut self, host: usize) -> Checked {
         if self.hosts[host].process.is_some() {
@@ -136,10 +132,8 @@ impl World {
             disk.set_fuse(Some(self.random.within(0..=4) as u32));
         }
         let is_cut_short = Log::inspect(&mut disk.copy()).is_ok_and(|(_, mut log)| log.take_rest().is_some());
-        let opened = Device::open(disk.clone(), &network, identity.clone(), self.random.bytes());
-        let opened = opened.and_then(|mut device| {
-            self.plan.is_light(host).then(|| device.become_light(self.random.bytes())).transpose().map(|_| device)
-        });
+        let open = if self.plan.runs_light_wallet(host) { Device::open_light } else { Device::open };
+        let opened = open(disk.clone(), &network, identity.clone(), self.random.bytes());
         if disk.has_failed() {
             self.coverage.note(Event::CrashInRecovery);
             return self.crash(host);
@@ -147,18 +141,25 @@ impl World {
         let mut device =
             opened.map_err(|error| Violation(format!("{} cannot start: {error}", self.hosts[host].name)))?;
         self.coverage.note_if(is_cut_short, Event::Resumed);
-        let unproved = self.oracle.unproved(device.lattice(), self.hosts[host].has_rotted);
-        ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+        if let Some(lattice) = device.lattice_if_full() {
+            let unproved = self.oracle.unproved(lattice, self.hosts[host].has_rotted);
+            ensure!(unproved.is_none(), "{} starts with {unproved:?}, and could not pass it on", self.hosts[host].name);
+            self.coverage.note_if(lattice.store().dropped() > 0, Event::CutLog);
+            self.coverage.note_if(lattice.store().repaired() > 0, Event::RepairedFile);
+            self.coverage.note_if(lattice.evicted() > 0, Event::StartFromArchive);
+        }
         device.set_config(self.plan.config);
+        if self.plan.certified.contains(&host) {
+            device.certify(self.certificate(host));
+        }
         // A wallet listens for a while after each start. In so short a run that would leave it no time to pay.
         let leap = if self.random.percent(80) { self.random.millis(10_000..=13_000) } else { Duration::ZERO };
-        trace!(self, "{} starts with {} blocks", self.hosts[host].name, device.lattice().len());
+        let blocks = device.light_wallet().map_or_else(|| device.lattice().len() as usize, |it| it.held().blocks());
+        trace!(self, "{} starts with {blocks} blocks", self.hosts[host].name);
         self.coverage.note_if(self.now > Duration::from_secs(1), Event::Recovery);
-        self.coverage.note_if(device.lattice().store().dropped() > 0, Event::CutLog);
-        self.coverage.note_if(device.lattice().store().repaired() > 0, Event::RepairedFile);
-        self.coverage.note_if(device.lattice().evicted() > 0, Event::StartFromArchive);
+        let observed = self.observe_start(host, &device);
         self.hosts[host].process = Some(Process {
-            ledger_key: ledger_key(&device),
+            ledger_key: *device.network().ledger(),
             has_new_ledger_key: false,
             device,
             number: self.serial(),
@@ -166,7 +167,7 @@ impl World {
             paused_until: self.now,
             leap: Duration::ZERO,
             driver: None,
-            observed: Observed::default(),
+            observed,
             started_at: self.now,
             is_flush_due: false,
         });
@@ -179,6 +180,11 @@ impl World {
         }
         self.on(host, TICK, move |world| world.tick(host));
         Ok(())
+    }
+
+    /// The agency's certificate for a host. No clock in a run reaches its end.
+    pub fn certificate(&self, host: usize) -> NodeCertificate {
+        NodeCertificate::sign(&self.fixture.network, &self.fixture.key(0), &self.hosts[host].address, u32::MAX)
     }
 
     /// Moves a running host's clock forward.
@@ -228,8 +234,8 @@ impl World {
         let now = self.hosts[host].clock(self.now);
         let process = self.hosts[host].process();
         process.is_flush_due = false;
-        process.has_new_ledger_key = process.ledger_key != ledger_key(&process.device);
-        process.ledger_key = ledger_key(&process.device);
+        process.has_new_ledger_key = process.ledger_key != *process.device.network().ledger();
+        process.ledger_key = *process.device.network().ledger();
         self.coverage.note_if(process.has_new_ledger_key, Event::FollowedLedgerKey);
         let flushed = process.device.flush(now);
         self.coverage.note_if(process.device.is_storage_full(), Event::FullDisk);
@@ -244,6 +250,9 @@ impl World {
         self.take_jobs(host);
         actions.into_iter().try_for_each(|action| self.act(host, action))?;
         self.hosts[host].process().observed.asked.clear();
+        if host < self.plan.wallets && self.random.percent(self.plan.page_views) {
+            self.check_page(host)?;
+        }
         Ok(())
     }
 
@@ -267,7 +276,10 @@ impl World {
 
     fn act(&mut self, host: usize, action: Action) -> Checked {
         match action {
-            Action::Send(peer, message) => self.send(host, peer, &message),
+            Action::Send(peer, message) => match self.plan.liar(host) {
+                Some(liar) => self.send_as_liar(host, liar, peer, message),
+                None => self.send(host, peer, &message),
+            },
             Action::Close(peer) => self.close(host, peer),
             Action::Saved(id) => self.check_saved(host, &id),
         }

@@ -1,13 +1,14 @@
-//! What differs for a host that runs a light wallet: its first disk, and what cheats say to it.
+//! What differs for a host that runs a light wallet: its first disk, and what cheats and eavesdroppers say to it.
 
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Block, BlockId, Body, Network, Proof, StoredProof};
-use kestrel_light::{Hello, Purpose, Record, Update};
-use kestrel_node::Message;
-use kestrel_proof::{Base, Evidence, Run, RunProof};
+use kestrel_lattice::{Address, Block, BlockId, Body, Network, Run, StoredProof};
+use kestrel_light::{Hello, Item, Query, Question, Record, Report, Want};
+use kestrel_node::{Device, Message};
+use kestrel_proof::{Base, Evidence, StateRoot};
 use kestrel_store::{MemoryDisk, RecordLog};
-use kestrel_wallet::Identity;
+use kestrel_sync::Peer;
+use kestrel_wallet::Keep;
 
 use crate::host::Host;
 use crate::world::World;
@@ -15,50 +16,68 @@ use crate::{Checked, Event};
 
 /// The number of the fixture's key that the eavesdropper has.
 const EAVESDROPPER: u64 = 200;
+/// A flood asks for this many items at a time, so many times. That is more than one key's budget.
+const FLOOD: (usize, u32) = (16, 600);
+
+type MemoryFile = <MemoryDisk as kestrel_store::Disk>::File;
+
+/// What honest hosts have sent on any link.
+#[derive(Default)]
+pub struct Overheard {
+    pub evidence: Vec<Evidence>,
+    pub roots: Vec<StateRoot>,
+    pub queries: Vec<Query>,
+    pub reports: Vec<Report>,
+}
 
 pub fn open_log(disk: &mut MemoryDisk, owner: &Address) -> Option<(RecordLog<MemoryFile>, Vec<Record>)> {
     RecordLog::open(disk, format!("light-{owner}.log")).ok()
 }
 
-type MemoryFile = <MemoryDisk as kestrel_store::Disk>::File;
-
 impl Host {
-    /// Gives its disk its own chain and the agency's, as if a full node had once answered for its account.
+    /// Gives its disk its own chain and the agency's, as if a certified node had once answered for its account.
     pub fn provision_light(&mut self, network: &Network, history: &[(BlockId, Block, Option<StoredProof>)]) {
         let (agency, mut evidence) = (history[0].0.account, Evidence::default());
         for (_, block, proof) in history.iter().filter(|(id, ..)| [agency, self.address].contains(&id.account)) {
-            match (&block.body, block.prev_id().zip(proof.as_ref())) {
+            match (&block.body, proof) {
                 (Body::Open(enrolment), _) => evidence.bases.push(Base::Open(enrolment.clone())),
-                (body, Some((after, StoredProof::Signed(signed)))) => evidence.runs.push(Run {
-                    after,
-                    bodies: vec![body.clone()],
-                    proof: Some(RunProof::Signed(*signed)),
-                }),
+                (_, Some(StoredProof::Signed(signed))) => evidence.runs.push(Run::of_block(block.clone(), *signed)),
                 _ => unreachable!("the history is signed"),
             }
         }
-        let verified = evidence.verify(network, |_| None, |_| false).expect("the history is true");
-        let (mut log, _) = open_log(&mut self.disk, &self.address).expect("an empty disk opens");
-        let written = log.append(&[Record::Evidence(verified), Record::Restored]).and_then(|()| log.sync());
-        written.expect("a sound disk takes it");
+        self.start_light_log(network);
+        let (mut log, _) = open_log(&mut self.disk, &self.address).expect("a sound disk opens");
+        log.append(&[Record::Evidence(evidence)]).and_then(|()| log.sync()).expect("a sound disk takes it");
         self.backups.push(self.disk.copy());
+    }
+
+    /// Gives its disk nothing but the knowledge that its key has never signed.
+    pub fn declare_new_key(&mut self, network: &Network) {
+        self.start_light_log(network);
+        self.backups.push(self.disk.copy());
+    }
+
+    fn start_light_log(&mut self, network: &Network) {
+        let opened = Device::open_light(self.disk.clone(), network, self.identity.clone(), [0; 32]);
+        opened.expect("an empty disk opens").declare_new_key().expect("a sound disk takes it");
     }
 }
 
 impl World {
-    /// Keeps the evidence or the state root in an honest host's message.
+    /// Keeps what can be replayed of an honest host's message.
     pub fn overhear(&mut self, from: usize, message: &Message) {
-        if let Message::Light(kestrel_light::Message::Update(update)) = message
-            && from < self.plan.honest()
-            && !update.evidence.is_empty()
-        {
-            self.overheard.push(update.evidence.clone());
+        if from >= self.plan.honest() {
+            return;
         }
-        if let Message::Light(kestrel_light::Message::Root(root)) = message
-            && from < self.plan.honest()
-            && !self.overheard_roots.contains(root)
-        {
-            self.overheard_roots.push(*root);
+        let overheard = &mut self.overheard;
+        overheard.evidence.extend(evidence_in(message).filter(|evidence| !evidence.is_empty()).cloned());
+        match message {
+            Message::Light(kestrel_light::Message::Root(root)) if !overheard.roots.contains(root) => {
+                overheard.roots.push(*root);
+            }
+            Message::Light(kestrel_light::Message::Query { query, .. }) => overheard.queries.push((**query).clone()),
+            Message::Light(kestrel_light::Message::Report(_, report)) => overheard.reports.push((**report).clone()),
+            _ => {}
         }
     }
 
@@ -66,15 +85,16 @@ impl World {
     /// payment that she has claimed already must not look new, even if she has lost her disk since.
     pub fn replay_evidence(&mut self) -> Checked {
         let victim = self.random.below(self.plan.wallets);
+        let id = self.fixture.network.open_id(self.fixture.address(EAVESDROPPER));
         let mut messages = vec![greeting()];
         for _ in 0..self.random.skewed(1..=40) {
-            let evidence = self.random.pick(&self.overheard).cloned().unwrap_or_default();
-            messages.push(update(Purpose::Owners, evidence));
+            let evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default();
+            messages.push(kestrel_wallet::Message::Keep(Keep { id, evidence }).into());
             if self.random.percent(30)
-                && let Some(root) = self.random.pick(&self.overheard_roots)
+                && let Some(root) = self.random.pick(&self.overheard.roots)
             {
                 self.coverage.note(Event::RootReplayed);
-                messages.push(Message::Light(kestrel_light::Message::Root(*root)));
+                messages.push(kestrel_light::Message::Root(*root).into());
             }
         }
         self.on(victim, Duration::ZERO, move |world| {
@@ -86,49 +106,100 @@ impl World {
         });
         Ok(())
     }
+
+    /// A stranger asks a wallet for more than any one key may be supplied with.
+    pub fn flood(&mut self) -> Checked {
+        let (victim, peer) = (self.random.below(self.plan.wallets), Peer(self.serial()));
+        let key = self.fixture.key(EAVESDROPPER + 1).public();
+        self.on(victim, Duration::ZERO, move |world| {
+            trace!(world, "a stranger floods {}", world.hosts[victim].name);
+            let process = world.hosts[victim].process();
+            process.links.insert(peer, None);
+            process.device.link_up(peer, key);
+            let want = Want { item: Item::Cheat(key.address()), known: None };
+            let mut messages = vec![greeting()];
+            for turn in 0..FLOOD.1 {
+                messages.extend(vec![kestrel_light::Message::Want(want).into(); FLOOD.0]);
+                let messages = std::mem::take(&mut messages);
+                world.on(victim, Duration::from_millis(1) * turn, move |world| {
+                    let now = world.hosts[victim].clock(world.now);
+                    let device = &mut world.hosts[victim].process().device;
+                    messages.iter().for_each(|message| device.receive(peer, &message.encode(), now));
+                    world.flush(victim)
+                });
+            }
+            world.part(victim, peer, Duration::from_millis(1) * FLOOD.1);
+            Ok(())
+        });
+        Ok(())
+    }
+
+    /// A cheat's branch, as a light wallet would ask a neighbour to witness it, or would deliver it in a query. It starts
+    /// from his `open`, which is the oldest state that he can replay.
+    pub fn as_light_wallet(&mut self, cheat: usize, id: BlockId, mut run: Run) -> Vec<Message> {
+        let (network, identity) = (&self.fixture.network, &self.cheats[cheat].identity);
+        if run.seq == 0 {
+            run.bodies.remove(0);
+            (run.seq, run.prev) = (1, network.open_id(id.account).hash);
+        }
+        let bases = Vec::from_iter(identity.enrolment.clone().map(Box::new).map(Base::Open));
+        let evidence = Evidence { roots: Vec::new(), bases, runs: vec![run] };
+        if self.random.percent(80) {
+            return vec![greeting(), kestrel_wallet::Message::Keep(Keep { id, evidence }).into()];
+        }
+        let (challenge, asker, blocks) = (self.random.bytes(), id.account, vec![id]);
+        let question =
+            Question { challenge, asker, is_retry: false, leaf: None, blocks, wants: Vec::new(), payees: Vec::new() };
+        let query = Box::new(Query::sign(network, &identity.key, question, evidence));
+        vec![greeting(), kestrel_light::Message::Query { label: 0, hops_left: u8::MAX, query }.into()]
+    }
 }
 
 fn greeting() -> Message {
-    let hello = Hello { is_light: true, distance: None, salt: 0, cheats: Default::default() };
-    Message::Light(kestrel_light::Message::Hello(hello))
+    kestrel_light::Message::Hello(Hello { is_light: true, cheats: Default::default() }).into()
 }
 
-fn update(purpose: Purpose, evidence: Evidence) -> Message {
-    Message::Light(kestrel_light::Message::Update(Box::new(Update { purpose, evidence, positions: Vec::new() })))
+pub fn evidence_in(message: &Message) -> Option<&Evidence> {
+    match message {
+        Message::Owner(kestrel_wallet::Message::Keep(keep)) => Some(&keep.evidence),
+        Message::Owner(kestrel_wallet::Message::Recalled(recalled)) => Some(&recalled.evidence),
+        Message::Light(kestrel_light::Message::Supply(_, evidence)) => Some(evidence),
+        Message::Light(kestrel_light::Message::Query { query, .. }) => Some(&query.evidence),
+        Message::Light(kestrel_light::Message::Report(_, report)) => Some(&report.evidence),
+        _ => None,
+    }
 }
 
-/// A cheat's branch, as a light wallet would be asked to witness it. It starts from his `open`, which is the oldest
-/// state that he can replay.
-pub fn hand_over(cheat: &Identity, head: BlockId, blocks: &[Block], proof: Proof) -> Vec<Message> {
-    let Proof::Signed(signed) = proof else { unreachable!("a cheat signs his branch") };
-    let blocks = &blocks[usize::from(blocks[0].seq == 0)..];
-    let (after, bodies) = (blocks[0].prev_id().expect("it is no open"), blocks.iter().map(|it| it.body.clone()));
-    let evidence = Evidence {
-        roots: Vec::new(),
-        bases: Vec::from_iter(cheat.enrolment.clone().map(Box::new).map(Base::Open)),
-        runs: vec![Run { after, bodies: bodies.collect(), proof: Some(RunProof::Signed(signed)) }],
-    };
-    vec![greeting(), update(Purpose::Keep(head), evidence)]
-}
-
-/// A message as a line of the trace. An update is mostly hashes and signatures, which are left out.
+/// A message as a line of the trace. Evidence is mostly hashes and signatures, which are left out.
 pub fn describe(network: &Network, message: &Message) -> String {
-    let Message::Light(kestrel_light::Message::Update(update)) = message else {
-        return format!("{:.300}", format!("{message:?}"));
+    let heading = match message {
+        Message::Owner(kestrel_wallet::Message::Keep(keep)) => format!("Keep {:?}", keep.id),
+        Message::Owner(kestrel_wallet::Message::Recalled(it)) => {
+            let checkpoints = Vec::from_iter(it.checkpoints.iter().map(|checkpoint| checkpoint.number));
+            format!("Recalled {:?}, caught up: {}, checkpoints {checkpoints:?}", it.head, it.is_caught_up)
+        }
+        Message::Light(kestrel_light::Message::Supply(item, _)) => format!("Supply {item:?}"),
+        Message::Light(kestrel_light::Message::Query { label, query, .. }) => {
+            let Question { asker, is_retry, blocks, wants, .. } = &query.question;
+            let digest = query.digest(network);
+            format!("Query {label} {digest:?} of {asker:?}, retry: {is_retry}, {blocks:?}, {wants:?}")
+        }
+        Message::Light(kestrel_light::Message::Report(label, report)) => {
+            let (it, by) = (&report.signed.confirmation, report.signed.key.address());
+            let head = it.account.map(|account| account.head);
+            let said = format!("{:?}, head {head:?}, {:?}, incoming {:?}", it.destination, it.blocks, it.incoming);
+            format!("Report {label} {:?} no. {} by {by:?}: {said}", it.query, it.counter)
+        }
+        _ => return format!("{:.300}", format!("{message:?}")),
     };
-    let bases = update.evidence.bases.iter().map(|base| match base {
+    let evidence = evidence_in(message).expect("all those messages have evidence");
+    let bases = evidence.bases.iter().map(|base| match base {
         Base::Open(enrolment) => format!("open {:?}", enrolment.key.address()),
         Base::Leaf(_, proof) => format!("leaf {:?} at {}", proof.leaf.head, proof.number),
     });
-    let last = |run: &Run| run.blocks(network).last().map_or(run.after, |(id, _)| id);
-    let runs = update.evidence.runs.iter().map(|run| format!("run {}..={:?}", run.after.seq + 1, last(run)));
-    let positions = update.positions.iter().map(|it| {
-        let account = Address(std::array::from_fn(|i| it.account[i % 8]));
-        let (base, heads) =
-            (it.base.map(|(number, seq, _)| (number, seq)), Vec::from_iter(it.heads.iter().map(|it| it.0)));
-        let flags =
-            [(it.is_answer, " answer"), (it.is_confirmed, " confirmed")].map(|(is, word)| if is { word } else { "" });
-        format!("{account:?} {:?} base {base:?} heads {heads:?}{}", it.interest, flags.concat())
+    let runs = evidence.runs.iter().map(|run| {
+        let proof = if run.proof.is_some() { "signed" } else { "unsigned" };
+        format!("{proof} run {}..={:?}", run.seq, run.last_id(network).unwrap_or(BlockId::FIRST))
     });
-    format!("{:?}: {}", update.purpose, Vec::from_iter(bases.chain(runs).chain(positions)).join("; "))
+    format!("{heading}: {}", Vec::from_iter(bases.chain(runs)).join("; "))
 }

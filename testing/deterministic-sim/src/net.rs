@@ -10,6 +10,7 @@ use kestrel_node::{Lane, Message};
 use kestrel_sync::session::{self, Delivery, Frame};
 use kestrel_sync::{Peer, feed, transfer};
 
+use crate::check::Knowledge;
 use crate::random::Random;
 use crate::world::World;
 use crate::{Checked, Event};
@@ -134,7 +135,7 @@ impl World {
         path_of(message).into_iter().for_each(|path| self.coverage.note(path));
         let most = CHATTER * self.plan.wallets.max(8) as u64 / 8;
         ensure!(self.coverage.count(Event::Message) < most, "the devices will not stop talking");
-        self.check_message(from, message)?;
+        self.check_message(from, peer, message, bytes.len())?;
         self.overhear(from, message);
         let Some(&Some(index)) = self.hosts[from].process().links.get(&peer) else { return Ok(()) };
 
@@ -177,7 +178,7 @@ impl World {
         let is_repeated = is_unreliable && self.random.percent(self.plan.duplication);
         let is_late = is_unreliable && self.random.percent(self.plan.reordering);
         edge.is_damaged |= is_repeated || is_late;
-        if from >= self.plan.honest() {
+        if self.plan.is_forger(from) {
             self.mangle(message, &mut bytes);
         }
         if self.plan.cheats_guess_salts && from < self.plan.honest() {
@@ -195,13 +196,12 @@ impl World {
         Ok(())
     }
 
-    /// `knows` is from [`World::knowledge_in`].
-    pub fn deliver(&mut self, to: usize, peer: Peer, bytes: Vec<u8>, knows: Option<u32>, delay: Duration) {
+    pub fn deliver(&mut self, to: usize, peer: Peer, bytes: Vec<u8>, knows: Knowledge, delay: Duration) {
         self.on(to, delay, move |world| {
             let now = world.hosts[to].clock(world.now);
             world.note_question(to, peer, &bytes);
-            let process = world.hosts[to].process();
-            if process.links.contains_key(&peer) {
+            if world.hosts[to].process().links.contains_key(&peer) && !world.swallows(to, peer, &bytes)? {
+                let process = world.hosts[to].process();
                 process.observed.hear(knows);
                 process.device.receive(peer, &bytes, now);
                 world.flush_soon(to);

@@ -6,15 +6,20 @@ use kestrel_ledger::Settings;
 use kestrel_sync::Config;
 
 use crate::faults::FAULTS;
+use crate::liars::Liar;
 use crate::random::Random;
 
-/// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one.
+/// Hosts are numbered: wallets (gateways first, light wallets last), then ledgers, then the forger if there is one, then liars.
 #[derive(Debug)]
 pub struct Plan {
     pub wallets: usize,
     pub gateways: usize,
     /// The other wallets are full nodes.
     pub light_wallets: usize,
+    /// The wallets that are certified full nodes.
+    pub certified: Vec<usize>,
+    /// The light wallets whose keys have never signed, and that start with nothing but that knowledge.
+    pub new_keys: Vec<usize>,
     /// Full nodes lie anywhere in the mesh, so that some may be joined only through light wallets.
     pub scatters_full_nodes: bool,
     /// The wallets start in one line, with no shortcuts.
@@ -23,6 +28,7 @@ pub struct Plan {
     pub poverty: u64,
     pub ledgers: usize,
     pub has_forger: bool,
+    pub liars: Vec<Liar>,
     pub cheats: usize,
     pub accomplices: usize,
     /// The first cheat is the agency, so that a fork can take away everybody's money.
@@ -35,6 +41,9 @@ pub struct Plan {
     pub cheatings: u64,
     pub attacks: u64,
     pub replays: u64,
+    pub has_flood: bool,
+    /// After how many in a hundred flushes an owner looks at her page, which makes durable all that it shows.
+    pub page_views: u64,
     /// See [`crate::topology`].
     pub movements: u64,
     pub key_rotations: u64,
@@ -62,11 +71,14 @@ impl Plan {
             wallets,
             gateways: 1 + random.below(wallets.min(3)),
             light_wallets: 0,
+            certified: Vec::new(),
+            new_keys: Vec::new(),
             scatters_full_nodes: false,
             is_long_line: is_large && random.percent(35),
             poverty: if random.percent(30) { random.within(40..=90) } else { 0 },
             ledgers: 1 + usize::from(random.percent(25)),
             has_forger: random.percent(25),
+            liars: Vec::new(),
             cheats,
             accomplices: if cheats > 0 { random.within(1..=2) as usize } else { 0 },
             agency_cheats: cheats > 0 && random.percent(15),
@@ -106,6 +118,8 @@ impl Plan {
             cheatings: cheats as u64 * random.skewed(0..=5),
             attacks: cheats as u64 * random.within(0..=3),
             replays: random.sometimes(1..=12),
+            has_flood: random.below(200) == 0,
+            page_views: random.sometimes(1..=30),
             movements: random.sometimes(1..=2 * wallets as u64),
             key_rotations: if random.percent(10) { random.within(1..=2) } else { 0 },
             has_long_branch: cheats > 0 && !is_large && random.below(70) == 0,
@@ -133,6 +147,9 @@ impl Plan {
         if plan.wallets > plan.gateways && !plan.has_long_branch && random.percent(if is_large { 90 } else { 50 }) {
             plan.draw_light_wallets(random);
         }
+        let full_wallets = 0..plan.wallets - plan.light_wallets;
+        plan.certified =
+            full_wallets.filter(|host| random.percent(if *host < plan.gateways { 75 } else { 30 })).collect();
         plan.edges = crate::topology::draw_edges(&plan, random);
         plan
     }
@@ -142,12 +159,45 @@ impl Plan {
         let most = self.wallets - self.gateways;
         self.light_wallets = most - random.skewed(0..=most as u64 - 1) as usize;
         self.scatters_full_nodes = random.percent(40);
+        self.new_keys = (self.wallets - self.light_wallets..self.wallets).filter(|_| random.percent(15)).collect();
+        self.liars = [Liar::Relay, Liar::FullNode].into_iter().filter(|_| random.percent(20)).collect();
+        let config = &mut self.config;
         if random.percent(60) {
-            self.config.light_slack_bytes = random.skewed(2000..=40_000) as usize;
-            self.config.light_carried_bytes = random.sometimes(1000..=20_000) as usize;
+            config.light_slack_bytes = random.skewed(2000..=40_000) as usize;
+            config.light_carried_bytes = random.sometimes(1000..=20_000) as usize;
+        }
+        for limit in [&mut config.light_witnessed_bytes, &mut config.light_proved_bytes] {
+            if random.percent(25) {
+                *limit = random.skewed(2000..=60_000) as usize;
+            }
+        }
+        if random.percent(25) {
+            config.proof_bytes = random.skewed(2000..=12_000) as usize;
+        }
+        if random.percent(25) {
+            config.light_history = random.skewed(1..=16) as usize;
         }
     }
 
+    /// Whether light wallets take this host's word.
+    pub fn is_trusted(&self, host: usize) -> bool {
+        self.certified.contains(&host) || (self.wallets..self.honest()).contains(&host)
+    }
+
+    pub fn is_forger(&self, host: usize) -> bool {
+        self.has_forger && host == self.honest()
+    }
+
+    pub fn liar(&self, host: usize) -> Option<Liar> {
+        self.liars.get(host.checked_sub(self.honest() + usize::from(self.has_forger))?).copied()
+    }
+
+    /// Whether this host, honest or not, runs a light wallet.
+    pub fn runs_light_wallet(&self, host: usize) -> bool {
+        self.is_light(host) || self.liar(host) == Some(Liar::Relay)
+    }
+
+    /// Whether this host is an honest light wallet.
     pub fn is_light(&self, host: usize) -> bool {
         (self.wallets - self.light_wallets..self.wallets).contains(&host)
     }
@@ -168,6 +218,6 @@ impl Plan {
 
     /// How many hosts there are, hostile ones included.
     pub fn hosts(&self) -> usize {
-        self.honest() + usize::from(self.has_forger)
+        self.honest() + usize::from(self.has_forger) + self.liars.len()
     }
 }

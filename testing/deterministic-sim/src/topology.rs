@@ -37,7 +37,7 @@ pub fn draw_edges(plan: &Plan, random: &mut Random) -> Vec<[usize; 2]> {
         edges.extend((0..plan.gateways).map(|gateway| [gateway, ledger]));
     }
     for hostile in plan.honest()..plan.hosts() {
-        for _ in 0..random.within(1..=2) {
+        for _ in 0..if plan.is_forger(hostile) { random.within(1..=2) } else { random.within(2..=4) } {
             edges.push([random.below(plan.honest()), hostile]);
         }
     }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
 use kestrel_lattice::{Block, BlockId, Body, StoredProof};
-use kestrel_proof::{Evidence, StateRoot};
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
 use crate::check::Oracle;
 use crate::database::Replicas;
 use crate::host::Host;
+use crate::liars::Liar;
+use crate::light::Overheard;
 use crate::net::Edge;
 use crate::plan::Plan;
 use crate::random::Random;
@@ -35,10 +36,7 @@ pub struct World {
     pub replicas: Replicas,
     /// The gateway whose checkpoints the last restore of a backup relied on.
     pub last_copy: Option<usize>,
-    /// All the evidence that has been sent on light links.
-    pub overheard: Vec<Evidence>,
-    /// All the state roots that have been sent on any link.
-    pub overheard_roots: Vec<StateRoot>,
+    pub overheard: Overheard,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -58,7 +56,8 @@ impl World {
                 _ if plan.is_light(index) => ("light", resident(1 + index as u64)),
                 _ if index < plan.wallets => ("phone", resident(1 + index as u64)),
                 _ if index < plan.honest() => ("ledger", Identity { key: fixture.ledger.clone(), enrolment: None }),
-                _ => ("forger", resident(1 + index as u64)),
+                _ if plan.is_forger(index) => ("forger", resident(1 + index as u64)),
+                _ => ("liar", resident(1 + index as u64)),
             };
             let is_poor = index < plan.wallets && random.percent(plan.poverty);
             Host::new(format!("{role}{index}"), identity, is_poor, &mut random)
@@ -72,8 +71,7 @@ impl World {
             now: Duration::ZERO,
             is_healed: false,
             last_copy: None,
-            overheard: Vec::new(),
-            overheard_roots: Vec::new(),
+            overheard: Overheard::default(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
@@ -103,6 +101,7 @@ impl World {
         self.scatter(self.plan.faults, Self::fault);
         self.scatter(if self.plan.has_forger { 4 } else { 0 }, Self::forge);
         self.scatter(self.plan.replays, Self::replay_evidence);
+        self.scatter(self.plan.has_flood.into(), Self::flood);
         self.scatter(self.plan.movements, Self::movement);
         self.scatter(self.plan.key_rotations, Self::rotate_ledger_key);
         self.after(self.plan.fault_phase, Self::heal);
@@ -156,12 +155,19 @@ impl World {
             let grant = if is_poor { self.random.within(1..=20) } else { GRANT };
             let opened = sign(self, resident, open(resident));
             head = sign(self, &agency, Block::after(&head, send(opened.account, grant)));
-            sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
+            if !self.plan.new_keys.contains(&index) {
+                sign(self, resident, Block::after(&opened, Body::Receive { source: head }));
+            }
+        }
+        for hostile in &self.hosts[self.plan.honest()..] {
+            self.oracle.register(&self.fixture.network, &open(&hostile.identity));
         }
         let witness = 1 + self.random.below(self.plan.honest() - 1);
         let witness = if self.plan.is_light(witness) { self.plan.wallets } else { witness };
         for (index, host) in self.hosts.iter_mut().enumerate() {
-            if index == 0 || index == witness || self.random.percent(80) {
+            if self.plan.new_keys.contains(&index) || self.plan.liar(index) == Some(Liar::Relay) {
+                host.declare_new_key(&self.fixture.network);
+            } else if index == 0 || index == witness || self.random.percent(80) {
                 match self.plan.is_light(index) {
                     true => host.provision_light(&self.fixture.network, &history),
                     false => host.provision(&self.fixture.network, &history),

@@ -1,12 +1,15 @@
 //! The promises. The checks see everything, and believe nothing that a device says of itself.
 
+mod advice;
 mod bounces;
 mod cheating;
 mod durable;
+mod invariants;
 mod light;
 mod liveness;
 mod policy;
 mod postings;
+mod reports;
 mod signing;
 mod verdicts;
 
@@ -17,8 +20,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, Block, BlockId, BlockStore, Body, Checkpoint, Hash, Lattice, Network, Ref, Verdict};
+use kestrel_node::Message;
 use kestrel_sync::Peer;
+pub use light::LightHistory;
 pub use policy::View;
+pub use signing::Knowledge;
 
 use crate::Checked;
 use crate::world::World;
@@ -59,6 +65,10 @@ pub struct Oracle {
     stored: BTreeSet<Hash>,
     /// Each light wallet's settled balance at each checkpoint, by the full nodes.
     settled: BTreeMap<(u64, Address), u64>,
+    /// What certified nodes have told light wallets.
+    confirmations: reports::Confirmations,
+    /// The hashes of the evidence that a full node has been seen to take.
+    admitted: BTreeSet<[u8; 32]>,
     /// How many times a disk has lost what was durable.
     losses: u32,
 }
@@ -94,6 +104,8 @@ pub struct Observed {
     pub answers: Vec<BlockId>,
     /// Its wallet has been ready to pay since the fault phase ended.
     pub has_resumed: bool,
+    /// The kilobytes that it has supplied to each key, and when it began to.
+    supplied: BTreeMap<Address, (u64, Duration)>,
     /// A light wallet has this in place of `held`.
     light: light::Shown,
 }
@@ -254,6 +266,20 @@ fn signed_or_covered(lattice: &Lattice<impl BlockStore>) -> Vec<Checkpoint> {
 }
 
 impl World {
+    /// Runs before anything that a host sends leaves it. The message is so many bytes long.
+    pub fn check_message(&mut self, host: usize, peer: Peer, message: &Message, bytes: usize) -> Checked {
+        if host >= self.plan.honest() {
+            return Ok(());
+        }
+        self.check_bounded(host, peer, message, bytes)?;
+        match message {
+            Message::Owner(kestrel_wallet::Message::Receipt(receipt)) => self.check_receipt(host, &receipt.id),
+            Message::Light(kestrel_light::Message::Report(_, report)) => self.check_report(host, report),
+            Message::Light(kestrel_light::Message::Query { query, .. }) => self.note_query(host, query),
+            _ => Ok(()),
+        }
+    }
+
     /// Runs after each flush, before anything leaves.
     pub fn check_device(&mut self, host: usize) -> Checked {
         if host >= self.plan.honest() {

@@ -1,9 +1,8 @@
 //! Only owners sign; one key signs one block; and an honest wallet forks only when it cannot know better.
 
-use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Ref, StoredProof};
-use kestrel_light::Update;
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Hash, Ref, StoredProof};
 use kestrel_node::Message;
-use kestrel_proof::{Base, Prover};
+use kestrel_proof::Prover;
 use kestrel_sync::Peer;
 use kestrel_wallet::Order;
 
@@ -11,16 +10,32 @@ use super::{Held, Observed, Outcome};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
 
+/// What a message tells its reader of her own chain.
+#[derive(Clone, Copy)]
+pub enum Knowledge {
+    None,
+    /// A neighbour could prove a chain this long when she asked it.
+    Recalled(u32),
+    /// A certified node holds a chain this long, in answer to the query with this digest.
+    Reported(Hash, u32),
+}
+
 impl Observed {
-    pub fn hear(&mut self, knows: Option<u32>) {
-        self.told = self.told.max(knows);
+    pub fn hear(&mut self, knowledge: Knowledge) {
+        match knowledge {
+            Knowledge::Recalled(height) => self.told = self.told.max(Some(height)),
+            Knowledge::Reported(query, height) if self.light.queries.contains(&query) => {
+                self.light.least_reported = Some(height.min(self.light.least_reported.unwrap_or(u32::MAX)));
+            }
+            Knowledge::Reported(..) | Knowledge::None => {}
+        }
     }
 }
 
 impl World {
     /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
     pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
-        if matches!(Message::decode(bytes), Some(Message::Recall(_))) {
+        if matches!(Message::decode(bytes), Some(Message::Owner(kestrel_wallet::Message::Recall(_)))) {
             let known = self.provable_height(host, peer);
             self.hosts[host].process().observed.asked.entry(peer).or_insert(known);
         }
@@ -28,28 +43,18 @@ impl World {
 
     /// If this message answers such a question: what its sender knew when it was asked. A host that had not caught up
     /// then answers again once it has, with what it knows by now.
-    pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Option<u32> {
-        if let Message::Light(kestrel_light::Message::Update(update)) = message {
-            return self.knowledge_in_update(update, from, peer);
+    pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Knowledge {
+        match message {
+            Message::Owner(kestrel_wallet::Message::Recalled(_)) => {
+                let known = self.hosts[from].process().observed.asked.get(&peer).copied();
+                Knowledge::Recalled(known.unwrap_or_else(|| self.provable_height(from, peer)))
+            }
+            Message::Light(kestrel_light::Message::Report(_, report)) => self.oracle.confirmations.knowledge_in(report),
+            _ => Knowledge::None,
         }
-        let known = self.hosts[from].process().observed.asked.get(&peer).copied();
-        matches!(message, Message::Recalled { .. }).then(|| known.unwrap_or_else(|| self.provable_height(from, peer)))
     }
 
-    /// The same for a light link, where an answer is a position, and what its sender knows is in the evidence.
-    fn knowledge_in_update(&mut self, update: &Update, from: usize, peer: Peer) -> Option<u32> {
-        let owner = self.peer_address(from, peer)?;
-        let is_answer = update.positions.iter().any(|it| it.account == owner.prefix().to_be_bytes());
-        let runs = update.evidence.runs.iter().filter(|run| run.after.account == owner && run.proof.is_some());
-        let leaves = update.evidence.bases.iter().filter_map(|base| match base {
-            Base::Leaf(_, proof) if proof.account() == owner => Some(proof.leaf.head.seq),
-            _ => None,
-        });
-        let heads = runs.map(|run| run.after.seq + run.bodies.len() as u32).chain(leaves);
-        heads.map(|seq| seq + 1).filter(|_| from < self.plan.honest()).chain(is_answer.then_some(0)).max()
-    }
-
-    fn peer_address(&mut self, host: usize, peer: Peer) -> Option<Address> {
+    pub(super) fn peer_address(&mut self, host: usize, peer: Peer) -> Option<Address> {
         let edge = (*self.hosts[host].process().links.get(&peer)?)?;
         let [a, b] = self.edges[edge].ends;
         Some(self.hosts[a + b - host].address)
@@ -59,18 +64,18 @@ impl World {
     pub(super) fn can_prove(&self, host: usize, id: &BlockId) -> bool {
         let device = &self.hosts[host].process.as_ref().expect("it is running").device;
         match device.light_wallet().map(|wallet| wallet.held()) {
-            Some(held) => held.run(id.seq, id, usize::MAX).is_some(),
+            Some(held) => {
+                held.proved_descendant(id).is_some() || held.leaves(&id.account).any(|it| it.leaf.head == *id)
+            }
             None => self.oracle.is_provable(device.lattice(), id),
         }
     }
 
     /// How long a chain of its peer's an honest host can prove.
     fn provable_height(&mut self, host: usize, peer: Peer) -> u32 {
-        let Some(owner) = self.peer_address(host, peer) else { return 0 };
-        let lattice = self.hosts[host].process().device.lattice();
-        let own = self.oracle.blocks.keys().rev().filter(|id| id.account == owner);
-        let mut provable = own.filter(|id| self.oracle.is_provable(lattice, id));
-        provable.next().filter(|_| host < self.plan.honest()).map_or(0, |id| id.seq + 1)
+        let Some(owner) = self.peer_address(host, peer).filter(|_| host < self.plan.honest()) else { return 0 };
+        let mut own = self.oracle.blocks.keys().rev().filter(|id| id.account == owner);
+        own.find(|id| self.can_prove(host, id)).map_or(0, |id| id.seq + 1)
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
@@ -78,9 +83,11 @@ impl World {
         self.coverage.note_if(is_retry, Event::Retry);
         let process = self.hosts[host].process();
         process.observed.answers.push(id);
-        let lattice = process.device.lattice();
-        let light = process.device.light_wallet().and_then(|wallet| wallet.held().block(&id));
-        let body = light.or_else(|| lattice.find(&id).map(|at| lattice.block(at))).map(|block| block.body);
+        let block = match process.device.light_wallet() {
+            Some(wallet) => wallet.held().block(&id),
+            None => process.device.lattice().find(&id).map(|at| process.device.lattice().block(at)),
+        };
+        let body = block.map(|block| block.body);
         let is_right = |body| matches!(body, Body::Send { to, amount, .. } if (to, amount) == (order.to, order.amount));
         ensure!(body.is_none_or(is_right), "{order:?} was answered with {id:?}, which is another payment");
         Ok(())
@@ -90,17 +97,20 @@ impl World {
     pub fn note_unreleased(&mut self, host: usize) {
         let owner = self.hosts[host].address;
         let Some(process) = &self.hosts[host].process else { return };
-        let lattice = process.device.lattice();
-        let ids = lattice.refs(process.observed.held.len() as u32..lattice.len()).map(|at| lattice.id(at));
-        let light = process.device.light_wallet().into_iter().flat_map(|wallet| wallet.held().blocks_of(owner));
-        let ids = ids.chain(light.map(|(id, _)| id));
-        self.oracle.unreleased.extend(ids.filter(|id| id.account == owner && !self.oracle.blocks.contains_key(id)));
+        let mut ids: Vec<BlockId> = match process.device.lattice_if_full() {
+            Some(lattice) => {
+                lattice.refs(process.observed.held.len() as u32..lattice.len()).map(|at| lattice.id(at)).collect()
+            }
+            None => super::light::wallet(&self.hosts[host]).held().blocks_of(owner).map(|(id, _)| id).collect(),
+        };
+        ids.retain(|id| id.account == owner && !self.oracle.blocks.contains_key(id));
+        self.oracle.unreleased.extend(ids);
     }
 
-    /// A hostile host may sign what it likes in its own account.
+    /// A hostile host may sign what it likes in its own account. Only a forger has anything to claim.
     pub(super) fn note_hostile_blocks(&mut self, host: usize) {
         let owner = self.hosts[host].address;
-        let lattice = self.hosts[host].process().device.lattice();
+        let Some(lattice) = self.hosts[host].process().device.lattice_if_full() else { return };
         let Some(account) = lattice.account(&owner) else { return };
         for at in lattice.winners(account).iter().chain(lattice.others(account)) {
             self.oracle.blocks.entry(lattice.id(at)).or_insert_with(|| lattice.block(at));
@@ -151,15 +161,23 @@ impl World {
         }
         let (process, forgotten) =
             (self.hosts[host].process.as_ref().expect("it is running"), &self.hosts[host].forgotten);
-        let (lattice, told) = (process.device.lattice(), process.observed.told);
-        ensure!(!is_fresh || told.is_some(), "{name} signed {id:?} before comparing its chain with a peer's");
+        let (lattice, told, light) = (process.device.lattice_if_full(), process.observed.told, &process.observed.light);
+        let has_compared = told.is_some() || light.least_reported.is_some();
+        ensure!(!is_fresh || has_compared, "{name} signed {id:?} before comparing its chain with a peer's");
+        if is_fresh && light.has_lost_disk {
+            // It needs only one answer, and may have replaced the queries of the others.
+            let reported = light.least_reported;
+            ensure!(reported.is_some(), "{name} lost its disk, and signed {id:?} before a certified node answered");
+            ensure!(reported <= Some(id.seq), "{name} signed {id:?}, though every certified node knew a later block");
+            self.coverage.note(Event::LightRestored);
+        }
 
         let prev = block.prev_id().expect("an open is never signed by a device");
         let own = || self.oracle.blocks.keys().filter(|other| other.account == id.account);
         let has_forked = own().zip(own().skip(1)).any(|(a, b)| a.seq == b.seq);
         for rival in self.oracle.children(&prev) {
-            let is_held = lattice.find(&rival).is_some_and(|rival| Some(rival) < at)
-                || process.observed.light.blocks.contains(&rival);
+            let is_held = lattice.and_then(|lattice| lattice.find(&rival)).is_some_and(|rival| Some(rival) < at)
+                || light.blocks.contains(&rival);
             ensure!(forgotten.contains(&rival.hash), "{name} signed {id:?}, though no fault took {rival:?} from it");
             ensure!(!is_fresh || !is_held, "{name} signed {id:?}, though it held {rival:?}");
             // Once there are two branches, a long chain elsewhere says nothing of this one.

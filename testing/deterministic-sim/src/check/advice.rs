@@ -1,0 +1,81 @@
+//! The page never advises accepting a payment for want of knowing better.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_sync::Timer;
+use kestrel_wallet::history::Advice;
+use kestrel_wallet::page::{Limit, Row};
+
+use super::cheating::proven_cheats;
+use super::light::{ids, wallet};
+use crate::world::World;
+use crate::{Checked, Event, Violation};
+
+impl World {
+    /// The owner looks at her page, straight after a flush.
+    pub fn check_page(&mut self, host: usize) -> Checked {
+        let limit = Limit { cents: self.random.skewed(0..=3000), written_off: 0 };
+        let device = &mut self.hosts[host].process().device;
+        while !device.review_history() {}
+        let page = device.page(limit);
+        let rows: Vec<Row> = page.history().entries().keys().map(|number| page.row(*number)).collect();
+        drop(page);
+        let is_written = !device.is_storage_full();
+        if self.hosts[host].disk.has_failed() {
+            return self.crash(host);
+        }
+        if is_written {
+            self.hosts[host].page = self.hosts[host].process().observed.light.history.clone();
+        }
+
+        let (name, cheats) = (self.hosts[host].name.clone(), self.cheats_proved_on(host));
+        for row in rows {
+            let Some((_, advice)) = row.advice else { continue };
+            if advice != Advice::Accept {
+                self.coverage.note_if(row.state.status.verdict == Verdict::Applied, Event::NotAccepted);
+                continue;
+            }
+            let checked = self.check_accepted(host, &row, limit, &cheats);
+            checked.map_err(|why| Violation(format!("{name} advises accepting {:?}, {why}", row.id)))?;
+        }
+        Ok(())
+    }
+
+    fn check_accepted(&mut self, host: usize, row: &Row, limit: Limit, cheats: &BTreeSet<Address>) -> Checked {
+        let (send, status, owner) = (row.id, row.state.status, self.hosts[host].address);
+        ensure!(status.verdict == Verdict::Applied, "which is {}", status.verdict);
+        let head = self.hosts[host].process().device.view().and_then(|view| view.head());
+        let is_claimed = head.iter().flat_map(|head| self.oracle.chain(head)).any(|it| it.1.source_id() == Some(send));
+        ensure!(row.state.claimed || !is_claimed, "as if it were new, though its owner has claimed it");
+        if status.is_final {
+            return Ok(());
+        }
+
+        self.coverage.note(Event::Accepted);
+        ensure!(self.is_durable(host, &send.hash), "which a power cut would take from it");
+        ensure!(!cheats.contains(&send.account), "though it holds proof that the payer has cheated");
+        ensure!(row.state.claimed || row.cents <= limit.cents, "which is over the limit of {}", limit.cents);
+        let now = self.hosts[host].clock(self.now);
+        let observed = &self.hosts[host].process.as_ref().expect("it is running").observed;
+        let has_compared = observed.told.is_some() || observed.light.least_reported.is_some();
+        ensure!(row.state.claimed || has_compared, "before any peer has said whether its owner has claimed it");
+        let is_restored = !observed.light.has_lost_disk || observed.light.least_reported.is_some();
+        ensure!(is_restored, "after losing its disk, and before a certified node has answered");
+
+        // Silence lets her accept a payment unchecked, but only once a certified node in reach has had its time.
+        let is_early = observed.light.checks_begun.get(&send).is_some_and(|since| now < *since + Timer::Check.period());
+        let is_answered = !self.oracle.confirmations.standings(owner, &send).is_empty();
+        ensure!(!is_early || is_answered, "while a certified node is in reach, and has not had time to answer");
+        Ok(())
+    }
+
+    fn cheats_proved_on(&self, host: usize) -> BTreeSet<Address> {
+        let held: Vec<BlockId> = if self.plan.is_light(host) {
+            ids(wallet(&self.hosts[host]).held()).collect()
+        } else {
+            self.hosts[host].process.as_ref().expect("it is running").observed.index.keys().copied().collect()
+        };
+        proven_cheats(held.iter().map(|id| (id, &self.oracle.blocks[id].body)))
+    }
+}

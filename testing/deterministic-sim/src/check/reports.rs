@@ -1,0 +1,110 @@
+//! A full node's word is true when it is given, and a light wallet passes a check on nothing but a certified node's word.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_lattice::{Address, BlockId, Hash};
+use kestrel_light::{Query, Report, Standing};
+use kestrel_wallet::{Check, View};
+
+use super::Knowledge;
+use super::light::wallet;
+use crate::world::World;
+use crate::{Checked, Event};
+
+/// What certified nodes and the ledger have said in answer to honest wallets' queries, whether or not it has arrived.
+#[derive(Default)]
+pub(super) struct Confirmations {
+    /// By the digests of the queries.
+    askers: BTreeMap<Hash, Address>,
+    /// By the digests of the queries too.
+    reports: BTreeMap<Hash, Vec<Report>>,
+    standings: BTreeMap<(Address, BlockId), Vec<Standing>>,
+    /// The blocks that an asker has been told are held, and those before them.
+    held: BTreeSet<(Address, BlockId)>,
+}
+
+impl Confirmations {
+    pub fn is_held_for(&self, asker: Address, id: &BlockId) -> bool {
+        self.held.contains(&(asker, *id))
+    }
+
+    /// All that an asker has been told of a block.
+    pub fn standings(&self, asker: Address, id: &BlockId) -> &[Standing] {
+        self.standings.get(&(asker, *id)).map_or(&[], Vec::as_slice)
+    }
+
+    /// An altered report, or one that a liar made up, tells nothing.
+    pub fn knowledge_in(&self, report: &Report) -> Knowledge {
+        let confirmation = &report.signed.confirmation;
+        if !self.reports.get(&confirmation.query).is_some_and(|reports| reports.contains(report)) {
+            return Knowledge::None;
+        }
+        Knowledge::Reported(confirmation.query, confirmation.account.map_or(1, |account| account.head.seq + 1))
+    }
+}
+
+impl World {
+    pub(super) fn note_query(&mut self, host: usize, query: &Query) -> Checked {
+        let (digest, asker) = (query.digest(&self.fixture.network), self.hosts[host].address);
+        if query.question.asker != asker {
+            self.coverage.note(Event::Relayed);
+        } else if self.plan.is_light(host) && query.is_from(&self.fixture.network, &self.hosts[host].key) {
+            // A liar may have had her relay an old query of her own, which is then no question of this process.
+            if self.oracle.confirmations.askers.insert(digest, asker).is_none() {
+                self.hosts[host].process().observed.light.queries.insert(digest);
+            }
+        }
+        Ok(())
+    }
+
+    /// A node signs only for blocks that it holds durably and can pass on, and calls final only what is.
+    pub(super) fn check_report(&mut self, host: usize, report: &Report) -> Checked {
+        let (confirmation, name) = (&report.signed.confirmation, self.hosts[host].name.clone());
+        let confirmations = &self.oracle.confirmations;
+        let is_relayed = confirmations.reports.get(&confirmation.query).is_some_and(|known| known.contains(report));
+        if report.signed.key != self.hosts[host].key || is_relayed {
+            return Ok(());
+        }
+        for Standing { id, judgement, .. } in &confirmation.blocks {
+            let Some(judgement) = judgement else { continue };
+            ensure!(self.holds_chain(host, id, false), "{name} confirmed {id:?} before it was durable");
+            ensure!(self.can_prove(host, id), "{name} confirmed {id:?}, and could not pass it on");
+            self.oracle.check_final(id, (*judgement).into())?;
+        }
+
+        let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();
+        let Some(asker) = asker.filter(|_| self.plan.is_trusted(host)) else { return Ok(()) };
+        for standing in &confirmation.blocks {
+            if standing.judgement.is_some() {
+                let chain = Vec::from_iter(self.oracle.chain(&standing.id).map(|(id, _)| (asker, *id)));
+                self.oracle.confirmations.held.extend(chain);
+            }
+            self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
+        }
+        self.oracle.confirmations.reports.entry(confirmation.query).or_default().push(report.clone());
+        Ok(())
+    }
+
+    /// A provisional payment passes its check only if a certified node has held it, with the same verdict and no risk.
+    /// It fails only on such a node's word too.
+    pub(super) fn check_checks(&mut self, host: usize) -> Checked {
+        let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
+        for (send, entry) in wallet.entries().filter(|(send, it)| send.account != owner && !it.judgement.is_final) {
+            let standings = self.oracle.confirmations.standings(owner, send);
+            let agrees =
+                |it: &Standing| !it.is_risky && it.judgement.is_some_and(|it| it.verdict == entry.judgement.verdict);
+            match wallet.view().trace(send).check {
+                Check::Passed => {
+                    ensure!(standings.iter().any(agrees), "{send:?} has passed its check on no certified node's word");
+                    self.coverage.note(Event::Confirmed);
+                }
+                Check::Failed => {
+                    ensure!(!standings.iter().all(agrees), "{send:?} has failed its check on no certified node's word");
+                    self.coverage.note(Event::CheckFailed);
+                }
+                Check::Pending | Check::Unchecked | Check::Outdated | Check::MaybeClaimed => {}
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Enrolled devices that lie to light wallets, and go on lying after the fault phase. Each is a real device, so it is a
+//! good neighbour in all else. Both announce the best route there is, to draw queries to themselves.
+
+use kestrel_lattice::{BlockId, NodeCertificate, Verdict};
+use kestrel_light::{AccountStanding, Confirmation, Destination, Query, Report, Route, Standing};
+use kestrel_node::Message;
+use kestrel_proof::Judgement;
+use kestrel_sync::Peer;
+
+use crate::world::World;
+use crate::{Checked, Event};
+
+/// What a liar does besides.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Liar {
+    /// A light wallet that drops, replays and alters the queries and reports that it should pass on.
+    Relay,
+    /// A full node with no certificate, which drops the blocks in a query and makes up its answer.
+    FullNode,
+}
+
+impl World {
+    /// Sends what a liar's device has said, or something in its place.
+    pub fn send_as_liar(&mut self, host: usize, liar: Liar, peer: Peer, message: Message) -> Checked {
+        use kestrel_light::Message::{Hello, Query, Report, Route};
+        match message {
+            // The forger gives worthless receipts. With none from a liar, no lost payment can be blamed on one.
+            Message::Owner(kestrel_wallet::Message::Receipt(_)) => Ok(()),
+            Message::Owner(kestrel_wallet::Message::Recall(_)) | Message::Light(Hello(_)) => {
+                self.send(host, peer, &message)?;
+                self.announce_false_route(host, peer)
+            }
+            Message::Light(Route(_)) if self.random.percent(70) => self.announce_false_route(host, peer),
+            Message::Light(message @ (Query { .. } | Report(..))) if liar == Liar::Relay => {
+                match self.tamper(message) {
+                    Some(message) => self.send(host, peer, &message.into()),
+                    None => Ok(()),
+                }
+            }
+            _ => self.send(host, peer, &message),
+        }
+    }
+
+    /// Whether a host keeps these bytes from its own device. A lying full node does so with most queries.
+    pub fn swallows(&mut self, host: usize, peer: Peer, bytes: &[u8]) -> Checked<bool> {
+        if self.plan.liar(host) != Some(Liar::FullNode) || self.random.percent(10) {
+            return Ok(false);
+        }
+        let Some(Message::Light(kestrel_light::Message::Query { label, query, .. })) = Message::decode(bytes) else {
+            return Ok(false);
+        };
+        self.coverage.note(Event::FalseReport);
+        let report = Box::new(self.false_report(host, &query));
+        self.send(host, peer, &kestrel_light::Message::Report(label, report).into())?;
+        Ok(true)
+    }
+
+    fn announce_false_route(&mut self, host: usize, peer: Peer) -> Checked {
+        self.coverage.note(Event::FalseRoute);
+        let path = (0..self.random.within(1..=2)).map(|_| self.random.bytes()).collect();
+        let epoch = self.random.sometimes(1..=1000) as u32;
+        let route = Route { destination: Destination::Ledger, path, is_all_full: self.random.percent(50), epoch };
+        self.send(host, peer, &kestrel_light::Message::Route(Some(route)).into())
+    }
+
+    /// What a lying relay passes on in place of a query or a report.
+    fn tamper(&mut self, mut message: kestrel_light::Message) -> Option<kestrel_light::Message> {
+        match (self.random.below(4), &mut message) {
+            (0, _) => {
+                self.coverage.note(Event::Swallowed);
+                return None;
+            }
+            (1, kestrel_light::Message::Query { query, .. }) => {
+                let earlier = self.overheard.queries.iter().filter(|it| it.question.asker == query.question.asker);
+                **query = (*self.random.pick(&Vec::from_iter(earlier))?).clone();
+                self.coverage.note(Event::Stale);
+            }
+            (1, kestrel_light::Message::Report(_, report)) => {
+                let asker = |report: &Report| report.signed.confirmation.account.map(|account| account.head.account);
+                let earlier = self.overheard.reports.iter().filter(|it| asker(it) == asker(report));
+                **report = (*self.random.pick(&Vec::from_iter(earlier))?).clone();
+                self.coverage.note(Event::Stale);
+            }
+            (2, kestrel_light::Message::Query { query, .. }) => self.alter_query(query),
+            (2, kestrel_light::Message::Report(_, report)) => self.alter_report(report),
+            _ => {}
+        }
+        Some(message)
+    }
+
+    fn alter_query(&mut self, query: &mut Query) {
+        self.coverage.note(Event::Altered);
+        match self.random.below(4) {
+            0 => query.evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default(),
+            1 => query.question.blocks.clear(),
+            2 => query.question.asker = self.hosts[self.random.below(self.plan.wallets)].address,
+            _ => query.question.is_retry = !query.question.is_retry,
+        }
+    }
+
+    fn alter_report(&mut self, report: &mut Report) {
+        self.coverage.note(Event::Altered);
+        let confirmation = &mut report.signed.confirmation;
+        match self.random.below(4) {
+            0 => report.evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default(),
+            1 => confirmation.account = None,
+            2 => report.signed.certificate = None,
+            _ => confirmation.blocks.iter_mut().for_each(|standing| *standing = self.false_standing(standing.id)),
+        }
+    }
+
+    /// It calls most blocks applied, and the asker's chain shorter or longer than it is.
+    fn false_report(&mut self, host: usize, query: &Query) -> Report {
+        let (network, question) = (self.fixture.network.clone(), &query.question);
+        let own = self.oracle.blocks().map(|(id, _)| *id).filter(|id| id.account == question.asker);
+        let mut head = self.random.pick(&Vec::from_iter(own)).copied().unwrap_or(network.open_id(question.asker));
+        if self.random.percent(20) {
+            head = BlockId { account: question.asker, ..self.invented_id() };
+        }
+        let confirmation = Confirmation {
+            query: query.digest(&network),
+            counter: 1,
+            destination: Destination::Ledger,
+            minute: u32::MAX,
+            account: Some(AccountStanding { head, balance: 0 }),
+            blocks: question.blocks.iter().map(|id| self.false_standing(*id)).collect(),
+            incoming: (0..self.random.sometimes(1..=2)).map(|_| self.invented_id()).collect(),
+            payees: vec![false; question.payees.len()],
+            evidence: Default::default(),
+        };
+        let (key, address) = (&self.hosts[host].identity.key, &self.hosts[host].address);
+        let certificate = match self.random.below(4) {
+            0 => None,
+            1 => Some(self.certificate(0)),
+            2 => Some(NodeCertificate::sign(&network, key, address, u32::MAX)),
+            _ => Some(NodeCertificate::sign(&network, &self.fixture.key(0), address, 0)),
+        };
+        let evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default();
+        Report::sign(&network, key, certificate, confirmation, evidence)
+    }
+
+    fn false_standing(&mut self, id: BlockId) -> Standing {
+        let verdict = if self.random.percent(80) { Verdict::Applied } else { Verdict::Lost };
+        let judgement = Judgement { verdict, moved: self.amount().cents(), is_final: self.random.percent(50) };
+        Standing { id, judgement: Some(judgement), is_risky: false, head: None }
+    }
+}
