@@ -35,7 +35,8 @@ pub struct Recalled {
     pub head: Option<BlockId>,
     /// If that is beyond her chain: a signed block or a leaf that shows it.
     pub evidence: Evidence,
-    /// Or else a checkpoint that names it, and those after that as far as one that is signed.
+    /// Or else a checkpoint that names it, and those after that as far as one that is signed. If the ledger's key has been
+    /// replaced, and these or a leaf may rest on the new one, the checkpoint that names that key goes before them.
     pub checkpoints: Vec<Checkpoint>,
 }
 
