@@ -34,12 +34,24 @@ pub(crate) struct Claims {
 impl Claims {
     pub fn new() -> Self {
         let (untraced, due, withheld, due_as_of, withheld_as_of) = Default::default();
-        Self { untraced, due, withheld, due_as_of, withheld_as_of, rate: Meter::new(BURST, Timer::ClaimRefill.period()) }
+        Self {
+            untraced,
+            due,
+            withheld,
+            due_as_of,
+            withheld_as_of,
+            rate: Meter::new(BURST, Timer::ClaimRefill.period()),
+        }
     }
 
     /// Whether she means to claim this send.
     pub fn is_due(&self, send: &BlockId) -> bool {
         self.due.contains(send)
+    }
+
+    /// Whether she has traced this send, and found it too risky to claim.
+    pub fn is_withheld(&self, send: &BlockId) -> bool {
+        self.withheld.contains(send)
     }
 
     /// Traces the sends that are new, and the others again if something has changed.
@@ -64,7 +76,11 @@ impl Claims {
             if !is_claimable(view, &send) {
                 continue;
             }
-            if is_safe(view, &send) { self.due.insert(send) } else { self.withheld.insert(send) };
+            if is_safe(view, &send) {
+                self.due.insert(send)
+            } else {
+                self.withheld.insert(send)
+            };
         }
         if !self.untraced.is_empty() {
             clock.wake_after(Timer::NextSlice);
