@@ -195,6 +195,7 @@ pub fn describe(network: &Network, message: &Message) -> String {
     let evidence = evidence_in(message).expect("all those messages have evidence");
     let bases = evidence.bases.iter().map(|base| match base {
         Base::Open(enrolment) => format!("open {:?}", enrolment.key.address()),
+        Base::Signer(enrolment) => format!("signer {:?}", enrolment.key.address()),
         Base::Leaf(_, proof) => format!("leaf {:?} at {}", proof.leaf.head, proof.number),
     });
     let runs = evidence.runs.iter().map(|run| {
