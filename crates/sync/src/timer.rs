@@ -260,8 +260,6 @@ timers! {
     FailedPacker = 10_000,
     /// After a bundle was over its packer's budget, that key's manifests are ignored for this long.
     DeclinedPacker = 60_000,
-    /// After a burst, one neighbour's manifests may push out one known bundle in this time.
-    EvictionRefill = 10_000,
 
     // Bundles that light wallets carry.
 

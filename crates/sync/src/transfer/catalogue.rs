@@ -60,21 +60,13 @@ impl<D: PieceStore> Transfers<D> {
         let is_trusted = packer == self.links[&peer].address || packer == lattice.network().ledger().address();
         let theirs = self.swarms.values().filter(|swarm| swarm.packer == packer && swarm.interest != Interest::Serve);
         let has_room = is_trusted || theirs.count() < MOST_A_PACKER;
-        if (is_requested || has_room && self.finds_place(clock, lattice, peer, manifest))
-            && manifest.is_authentic(lattice.network())
-        {
+        // Or else, with more bundles about than can be known, each would push out another for ever.
+        let is_worth_a_place =
+            self.swarms.len() < self.role.most_bundles() || manifest.sketch.missing_percent(lattice) > 0;
+        if (is_requested || has_room && is_worth_a_place) && manifest.is_authentic(lattice.network()) {
             self.insert(clock, PieceFile::empty(manifest.clone()), packer);
         }
         id
-    }
-
-    /// Whether a bundle that was not requested may be known. If it would push another out, its neighbour pays for that.
-    ///
-    /// The bundle that goes is announced again, and would push out another in its turn. With more bundles about than can
-    /// be known, only the neighbours' allowances bring that to an end.
-    fn finds_place(&mut self, clock: &Clock, lattice: &Lattice<impl BlockStore>, peer: Peer, new: &Manifest) -> bool {
-        self.swarms.len() < self.role.most_bundles()
-            || new.sketch.missing_percent(lattice) > 0 && self.evictions.take(clock.now(), self.links[&peer].address)
     }
 
     pub(super) fn is_refused(&self, clock: &Clock, id: BundleId) -> bool {

@@ -64,8 +64,6 @@ pub struct Transfers<D> {
     failures: VecDeque<Failure>,
     /// The packers whose manifests are not taken just now.
     declined: Meter,
-    /// The bundles that each neighbour's manifests have pushed out lately.
-    evictions: Meter,
     arrivals: VecDeque<Duration>,
     review: Review,
     out: Outbox,
@@ -105,7 +103,6 @@ impl<D: PieceStore> Transfers<D> {
             links: BTreeMap::new(),
             failures: VecDeque::new(),
             declined: Meter::new(1, Timer::DeclinedPacker.period()),
-            evictions: Meter::new(role.most_bundles() as u32, Timer::EvictionRefill.period()),
             arrivals: VecDeque::new(),
             review: Review::default(),
             out: Vec::new(),
