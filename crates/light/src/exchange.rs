@@ -44,6 +44,8 @@ struct Link {
     is_light: bool,
     offers: BTreeSet<Item>,
     offered_at: Option<Duration>,
+    /// What it has been offered by [`Exchange::offer_once`].
+    offered_once: BTreeSet<Item>,
     /// What it may be asked for.
     available: BTreeMap<Item, Fetch>,
     /// What it has been asked for, and when.
@@ -70,8 +72,9 @@ impl Default for Exchange {
 impl Exchange {
     /// A link has a light wallet at one end or both. `is_light` says whether the neighbour is one.
     pub fn link_up(&mut self, peer: Peer, address: Address, is_light: bool) {
-        let (offers, offered_at, available, asked, wants, root) = Default::default();
-        self.links.insert(peer, Link { address, is_light, offers, offered_at, available, asked, wants, root });
+        let (offers, offered_at, offered_once, available, asked, wants, root) = Default::default();
+        let link = Link { address, is_light, offers, offered_at, offered_once, available, asked, wants, root };
+        self.links.insert(peer, link);
     }
 
     /// A link has gone down.
@@ -93,6 +96,17 @@ impl Exchange {
     pub fn offer(&mut self, peer: Peer, items: impl IntoIterator<Item = Item>) {
         if let Some(link) = self.links.get_mut(&peer) {
             link.offers.extend(items);
+        }
+    }
+
+    /// Offers an item to one neighbour, unless it remembers doing so on this link.
+    pub fn offer_once(&mut self, peer: Peer, item: Item) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if link.offered_once.len() >= MOST_REMEMBERED {
+            link.offered_once.clear();
+        }
+        if link.offered_once.insert(item) {
+            link.offers.insert(item);
         }
     }
 

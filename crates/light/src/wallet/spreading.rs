@@ -143,13 +143,17 @@ impl LightWallet {
         }
     }
 
-    /// Answers a neighbour's offer of blocks that a leaf has settled, with an offer of that leaf.
+    /// Answers a neighbour's offer of an account's blocks with an offer of that account's leaf.
+    ///
+    /// An offer names only the last block. If that is beyond the leaf, the leaf may still settle those before it.
     pub fn hear_offer(&self, exchange: &mut Exchange, peer: Peer, items: &[Item]) {
         for item in items {
-            if let Item::Chain(id) = item
-                && self.held().covered_since(id).is_some()
-            {
-                exchange.offer(peer, self.leaf_offer(&id.account));
+            let Item::Chain(id) = item else { continue };
+            let Some(leaf) = self.leaf_offer(&id.account) else { continue };
+            if self.held().covered_since(id).is_some() {
+                exchange.offer(peer, [leaf]);
+            } else {
+                exchange.offer_once(peer, leaf);
             }
         }
     }
