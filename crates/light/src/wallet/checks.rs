@@ -18,6 +18,8 @@ pub(super) struct Checks {
     answers: BTreeMap<BlockId, (Standing, Arc<SignedConfirmation>)>,
     /// The payments that wait for an answer, and since when.
     pending: BTreeMap<BlockId, Duration>,
+    /// Those whose wait has begun, whether or not it is over.
+    asked: BTreeSet<BlockId>,
     /// Those that have not been asked about through every neighbour yet.
     unrepeated: BTreeSet<BlockId>,
 }
@@ -25,9 +27,10 @@ pub(super) struct Checks {
 impl Checks {
     /// A payment counts while a certified node may be in reach. Nothing changes if one has been asked about it before.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
-        if self.pending.contains_key(&send) || self.answers.contains_key(&send) {
+        if self.asked.contains(&send) || self.answers.contains_key(&send) {
             return;
         }
+        self.asked.insert(send);
         self.pending.insert(send, clock.now());
         self.unrepeated.insert(send);
         clock.wake_after(Timer::AskAround);
@@ -88,6 +91,7 @@ impl Checks {
     /// Forgets all but the payments that `matters`, and returns the records of those.
     pub fn compact(&mut self, matters: impl Fn(&BlockId) -> bool) -> Vec<Record> {
         self.answers.retain(|send, _| matters(send));
+        self.asked.retain(&matters);
         let mut statements = BTreeMap::new();
         for (_, signed) in self.answers.values() {
             statements.insert((signed.confirmation.query, signed.confirmation.counter), signed);
