@@ -57,10 +57,11 @@ impl Checks {
 
     /// Takes a certified node's word on the payments that `is_open`. Returns those of which it is news.
     ///
-    /// One node's warning is not undone by another's not knowing better.
+    /// One node's warning is not undone by another's not knowing better, and no payer can check her own payment.
     pub fn hear(&mut self, signed: &SignedConfirmation, is_open: impl Fn(&BlockId) -> bool) -> Vec<BlockId> {
         let (shared, mut news) = (Arc::new(signed.clone()), Vec::new());
-        for standing in signed.confirmation.blocks.iter().filter(|standing| is_open(&standing.id)) {
+        let signer = signed.key.address();
+        for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id) && it.id.account != signer) {
             let counts = match self.answers.get(&standing.id) {
                 None => true,
                 Some((old, _)) if old == standing => false,
