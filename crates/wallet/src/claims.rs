@@ -11,7 +11,7 @@ use kestrel_lattice::{Address, BlockId, Hash};
 use kestrel_sync::{Clock, Meter, Timer};
 
 use crate::provenance::Origin;
-use crate::{Check, View};
+use crate::{Check, Trace, View};
 
 /// So many payments are traced at a time, so that a heap of small ones cannot hold up the rest.
 const TRACED_AT_ONCE: usize = 256;
@@ -124,10 +124,11 @@ pub(crate) fn is_claimable(view: &dyn View, send: &BlockId) -> bool {
 }
 
 fn is_safe(view: &dyn View, send: &BlockId) -> bool {
-    if view.is_all_clean() {
-        return true;
-    }
-    let trace = view.trace(send);
+    view.is_all_clean() || is_safe_to_claim(&view.trace(send))
+}
+
+/// Whether she claims a payment with this trace by herself.
+pub(crate) fn is_safe_to_claim(trace: &Trace) -> bool {
     trace.funds.origin == Origin::Clean && matches!(trace.check, Check::Passed | Check::Unchecked)
 }
 

@@ -2,6 +2,7 @@
 
 use kestrel_lattice::{Address, BlockId, Verdict};
 
+use crate::claims::is_safe_to_claim;
 use crate::history::{Advice, AdviceContext, Direction, History, Money, State};
 use crate::{Check, Owner, Readiness, Trace, View};
 
@@ -109,9 +110,7 @@ impl<'a> Page<'a> {
             Direction::In => Some(self.advise(&id, &state)),
             Direction::Out | Direction::Mint => None,
         };
-        // A pending check ends within seconds, and a payment that she may have claimed before is never hers to force.
-        let is_her_choice =
-            advice.is_some_and(|(trace, _)| !matches!(trace.check, Check::Pending | Check::MaybeClaimed));
+        let is_her_choice = advice.is_some_and(|(trace, _)| is_owners_choice(&trace));
         let is_withheld = is_her_choice && state.moved > 0 && !claimed && self.owner.is_withheld(&id);
         let (turn, direction, cents, minute) = (entry.turn, entry.direction, entry.cents, payment.minute);
         Row { id, number, turn, direction, with: self.other_party(number), cents, minute, state, advice, is_withheld }
@@ -138,4 +137,10 @@ impl<'a> Page<'a> {
         let lost_for_good = money.lost_for_good - written_off;
         Money { lost: money.lost - written_off, lost_for_good, at_risk: money.at_risk - written_off, ..money }
     }
+}
+
+/// Whether only the owner's word would have a payment with this trace claimed now. A pending check ends within seconds,
+/// and she cannot force the claim of a payment that she may have claimed before.
+fn is_owners_choice(trace: &Trace) -> bool {
+    !is_safe_to_claim(trace) && !matches!(trace.check, Check::Pending | Check::MaybeClaimed)
 }
