@@ -62,7 +62,9 @@ impl Examiner {
         let response = self.http.execute(request).unwrap();
         assert_eq!(response.status(), status, "{verb} {path}");
         let fits = |pattern: &str| {
-            pattern == path || pattern.split_once('{').is_some_and(|(fixed, _)| path.starts_with(fixed))
+            let (wanted, given) = (pattern.split('/'), path.split('/'));
+            wanted.clone().count() == given.clone().count()
+                && wanted.zip(given).all(|(wanted, given)| wanted == given || wanted.starts_with('{'))
         };
         let (pattern, item) =
             self.description["paths"].as_object().unwrap().iter().find(|(pattern, _)| fits(pattern)).unwrap();
@@ -92,7 +94,12 @@ impl Examiner {
 #[test]
 fn the_description_is_true() {
     let mut town = Town::new();
-    let (payer, _) = town.start_both();
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    // Account 3 gives money to 4, and then forks.
+    let fork = "0,all,0,3,20,1\n0,all,3,4,9,1\n0,a,3,5,1,0\n0,b,3,5,2,0\n";
+    town.write("trace.csv", &format!("{}{fork}", town.read("trace.csv")));
+    town.run("forge trace.csv net --keys 1,2,4,5 --certify 1,2");
+    let (payer, neighbour) = town.start_both();
     let stall = town.run("key address --key net/keys/2.key");
     let mut api = Examiner::new(payer, town.read("net/all/api-token"));
     for operation in api.untried.clone() {
@@ -135,6 +142,7 @@ fn the_description_is_true() {
     assert_eq!((&last["payments"][0]["amount"], &last["next"]), (&json!(5000), &Value::Null));
     assert_eq!(api.check(api.request("put /v1/wallet/limit").json(&json!({ "limit": 3 })), 200)["limit"], 3);
     examine_requests(&mut api);
+    examine_claims(&mut api, &mut town, &neighbour);
     assert_eq!(api.untried, BTreeSet::new());
     examine_refusals(&api, &order(1));
 
@@ -182,6 +190,18 @@ fn the_description_of_the_console_is_true() {
         api.send(api.request(&format!("get /v1/export/{name}")), 200);
     }
     assert_eq!(api.untried, BTreeSet::new());
+}
+
+/// Has account 4 pass a known cheat's money on to the node, through its one neighbour.
+fn examine_claims(api: &mut Examiner, town: &mut Town, neighbour: &str) {
+    town.start("mule", &format!("key = 'net/keys/4.key'\ndata = 'net/a'\npeer = ['{neighbour}']"));
+    town.start("other", &format!("key = 'net/keys/5.key'\ndata = 'net/b'\npeer = ['{neighbour}']"));
+    crate::PATIENCE.until(|| api.bare("get /metrics").send().unwrap().text().unwrap().contains("known_cheats 1"));
+    let owner = town.run("key address --key net/keys/1.key");
+    let id = town.json(&format!("pay {owner} 9 --config mule.toml"))["id"].as_str().unwrap().to_owned();
+    crate::PATIENCE.until(|| api.get("history?limit=1", 200)["payments"][0]["withheld"] == true);
+    assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 200)["claimed"], true);
+    assert_eq!(api.post(&format!("history/{id}/claim"), Value::Null, 422)["code"], "not-claimable");
 }
 
 fn examine_requests(api: &mut Examiner) {

@@ -150,6 +150,7 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     let paid = pay(&payer, &to, 1250);
     let proof_time = u64::from(root.minute) * 60;
     let told = wait(&stall, &paid, json!({ "advice": "accept", "check": "unchecked", "stage": "provisional" }));
+    assert_eq!(get(&stall, &paid)["advice"], "accept", "its claim does not begin the wait for a check again");
     assert!(has(&told, &json!({ "covered": 1250, "origin": "clean", "saved": true, "proof_time": proof_time })));
     wait(&stall, "wallet", json!({ "money": { "balance": 1350, "provisional": 1350, "at_risk": 1350 } }));
     wait(&payer, "wallet", json!({ "money": { "balance": 3650, "final": 3650 } }));
@@ -187,7 +188,10 @@ fn trade_goes_on_three_days_from_a_gateway_until_a_newer_root_makes_a_proof_outd
     let stall = village.light("stall", 2, &[]);
     assert_eq!(get(&stall, &paid)["number"], told["number"]);
     let late = pay(&payer, &to, 7);
-    wait_and_watch(&stall, &late, json!({ "advice": "risky", "check": "outdated", "claimed": true }), never_accept);
+    wait_and_watch(&stall, &late, json!({ "advice": "risky", "check": "outdated", "withheld": true }), never_accept);
+    wait(&stall, "wallet", json!({ "may_sign": true, "money": { "balance": 1350, "unclaimed": 0, "at_risk": 1350 } }));
+    assert_eq!(stall.call(&format!("POST /v1/{late}/claim"), "").unwrap()["claimed"], true);
+    assert!(has(&get(&stall, &late), &json!({ "advice": "risky", "check": "outdated" })));
 }
 
 #[test]
@@ -270,7 +274,7 @@ fn a_risky_payment_stays_unclaimed_until_its_payee_claims_it_anyway() {
         let output = town.feed(&format!("{command} --data {data}"), "");
         assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains("can still be lost"));
         assert_eq!(town.json(&format!("balance --data {data}"))["balance"], first + second);
-        assert!(!town.run(&format!("history --data {data}")).contains("take it anyway"));
+        assert!(!town.run(&format!("history --data {data}")).contains(&command));
     }
 }
 
