@@ -283,6 +283,8 @@ timers! {
     LongestNextRequest = 3_600_000,
     /// A request that is due waits this long for a large bundle that other full nodes are supplying. It may be a cheat's.
     CarriedAfterMerge = 300_000,
+    /// It waits this long for a circuit to the same node, which is time for two batches.
+    CarriedAfterCircuit = 90_000,
     /// A piece of a carried bundle that has not come this long after the first request is asked of every neighbour.
     LatePiece = 10_000,
     /// The pause after a request that brought nothing. Each such request in a row doubles it.

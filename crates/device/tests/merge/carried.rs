@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::{Checkpoint, Ref};
 use kestrel_sync::transfer::{self, BundleId};
-use kestrel_sync::{Peer, session};
+use kestrel_sync::{Peer, Timer, session};
 
 use crate::rig::{FAST, History, Mesh, PEOPLE, SLOW};
 use crate::{SHARED, VALLEYS};
@@ -24,11 +24,12 @@ pub struct Traffic {
     forger: Option<usize>,
 }
 
-/// Full nodes with these histories, and then so many light wallets.
+/// Full nodes with these histories, and then so many light wallets, which drop all circuits.
 pub fn mesh(full: &[&History], light: usize) -> (Mesh, Rc<RefCell<Traffic>>) {
     let histories: Vec<_> = full.iter().copied().map(Some).chain(vec![None; light]).collect();
     let (mut mesh, traffic) = (Mesh::new(&histories), Rc::new(RefCell::new(Traffic::default())));
     (full.len()..histories.len()).for_each(|phone| mesh.make_light(phone));
+    mesh.has_circuits = false;
     let seen = traffic.clone();
     mesh.meddler = Box::new(move |from, mut message| {
         let mut seen = seen.borrow_mut();
@@ -74,16 +75,28 @@ pub fn wait(mesh: &mut Mesh, seconds: u64) {
 
 #[test]
 fn valleys_merge_through_three_wallets_and_a_bystander_carries_nothing() {
+    valleys_merge_through_three_wallets(false);
+}
+
+#[test]
+fn what_a_circuit_brings_is_not_carried_as_well() {
+    valleys_merge_through_three_wallets(true);
+}
+
+fn valleys_merge_through_three_wallets(has_circuits: bool) {
     let [(mut direct, _), (mut mesh, traffic)] = [0, 4].map(|light| {
         let (mut mesh, traffic) = self::mesh(&VALLEYS.each_ref(), light);
         (0..2).for_each(|phone| settle(&mut mesh, phone, &SHARED));
         (mesh, traffic)
     });
+    mesh.has_circuits = has_circuits;
     direct.join(0, 1, SLOW);
     chain(&mut mesh, &[0, 2, 3, 4, 1], SLOW);
     mesh.join(3, 5, SLOW);
     let (least, took) = (direct.until(agree), mesh.until(agree));
-    assert!(took < least + 8.0, "{took} s against {least} s");
+    // A reader first gives a circuit the time to open.
+    let grace = if has_circuits { 0.0 } else { Timer::CarriedGrace.period().as_secs_f64() };
+    assert!(took < least + grace + 8.0, "{took} s against {least} s");
     assert!(mesh.bytes_to(0) < direct.bytes_to(0) * 12 / 10, "{} against {}", mesh.bytes_to(0), direct.bytes_to(0));
     assert!(mesh.bytes_to(5) < 20_000, "{} bytes", mesh.bytes_to(5));
 

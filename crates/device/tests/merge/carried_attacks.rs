@@ -3,10 +3,12 @@
 //! Each attacker is a real device whose messages are changed on their way out.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use kestrel_device::Message;
+use kestrel_light::circuit::Cell;
 use kestrel_sync::{Peer, session, transfer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -142,4 +144,28 @@ fn a_walker_fetches_though_a_neighbour_of_the_packer_claims_a_path_to_the_reader
     visit(&mut mesh, PACKER);
     visit(&mut mesh, READER);
     assert!(agree(&mut mesh));
+}
+
+#[test]
+fn a_relay_that_lets_a_circuit_open_and_then_stalls_it_is_passed_over() {
+    const ATTACKER: usize = 4;
+    let mut mesh = two_nodes_and(3);
+    mesh.has_circuits = true;
+    let mut passed = BTreeMap::new();
+    mesh.meddler = Box::new(move |from, message| match &message {
+        Message::Light(kestrel_light::Message::Circuit(id, Cell::Data(_))) if from == ATTACKER => {
+            // Each end's greeting and the proof of its key get through.
+            let cells = passed.entry((id.number, id.is_senders)).or_insert(0);
+            *cells += 1;
+            if *cells <= 2 { vec![message] } else { Vec::new() }
+        }
+        Message::Session(_) if from == ATTACKER => Vec::new(),
+        _ => vec![message],
+    });
+    chain(&mut mesh, &[PACKER, ATTACKER, READER], FAST);
+    wait(&mut mesh, 5);
+    assert_eq!(mesh.phones[READER].circuits(), 1);
+    chain(&mut mesh, &[PACKER, 2, 3, READER], SLOW);
+    let took = mesh.until(agree);
+    assert!(took < 250.0, "{took} s");
 }

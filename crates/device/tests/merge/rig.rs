@@ -111,6 +111,8 @@ pub struct Mesh {
     wires: Vec<Wire>,
     pub now: Duration,
     pub meddler: Meddler,
+    /// Whether circuits get through. If not, only carried bundles join full nodes through light wallets.
+    pub has_circuits: bool,
     /// How often any phone has been woken.
     pub flushes: usize,
     orders: u64,
@@ -154,6 +156,7 @@ impl Mesh {
             wires: Vec::new(),
             now: Duration::ZERO,
             meddler: Box::new(|_, message| vec![message]),
+            has_circuits: true,
             flushes: 0,
             orders: 0,
             unsaved: BTreeMap::new(),
@@ -265,6 +268,9 @@ impl Mesh {
     }
 
     fn send(&mut self, from: usize, peer: Peer, message: Message) {
+        if !self.has_circuits && matches!(message, Message::Light(kestrel_light::Message::Circuit(..))) {
+            return;
+        }
         let wire = &mut self.wires[peer.0 as usize];
         let way = &mut wire.ways[usize::from(wire.ends[0] == from)];
         for message in (self.meddler)(from, message) {

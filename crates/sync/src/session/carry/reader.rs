@@ -43,7 +43,7 @@ struct Source {
     pause_until: Duration,
     /// When it last had its turn.
     asked_at: Option<Duration>,
-    /// Since when a request to it has been due, and has waited for a bundle that other full nodes are supplying.
+    /// Since when a request to it has been due, and has waited for a circuit or for another bundle.
     deferred_since: Option<Duration>,
 }
 
@@ -155,20 +155,25 @@ impl<D: PieceStore> Sessions<D> {
         }
 
         let mut due = Vec::new();
-        for (&packer, Held { advert, heard_at, .. }) in held.iter().filter(|(origin, _)| **origin != self.address) {
+        for (&packer, Held { advert, heard_at, path, .. }) in held.iter().filter(|(origin, _)| **origin != self.address)
+        {
             let (body, source) = (&advert.body, reader.sources.entry(packer).or_default());
             if body.digest == digest {
                 (source.mark, source.deferred_since) = (Some(body.mark), None);
                 continue;
             }
-            let is_linked = self.links.values().any(|link| link.session.address == packer);
+            let mut links = self.links.values().filter(|link| link.session.address == packer).peekable();
+            let has_circuit = links.peek().is_some_and(|link| link.trigger.is_relayed());
+            let is_linked = links.any(|link| !link.trigger.is_relayed());
             if source.open.is_some() || is_linked || cx.health.is_settling && !body.is_cut_off {
                 continue;
             }
             let is_for_samples = lacks_some(body);
+            // Along an unbroken path a circuit is about to open.
+            let has_no_other_way = self.links.is_empty() && !path.is_unbroken;
             // The samples can miss a few blocks. If both nodes stand still and apart, one of them must lack some.
             let is_due = match is_for_samples {
-                true => self.links.is_empty() || clock.expired(Timer::CarriedGrace, *heard_at),
+                true => has_no_other_way || clock.expired(Timer::CarriedGrace, *heard_at),
                 false => {
                     body.is_cut_off
                         && body.request_to(&self.address).is_none()
@@ -181,9 +186,12 @@ impl<D: PieceStore> Sessions<D> {
             if !is_due || !clock.reached(source.pause_until) || !cx.health.has_room {
                 continue;
             }
-            if self.transfers.is_fetching_uncarried(clock) {
+            // Any relay can stall a circuit, so that too is waited for only so long.
+            let is_fetching = self.transfers.is_fetching_uncarried(clock);
+            if is_fetching || has_circuit {
                 let since = *source.deferred_since.get_or_insert(clock.now());
-                if !clock.expired(Timer::CarriedAfterMerge, since) {
+                let wait = if is_fetching { Timer::CarriedAfterMerge } else { Timer::CarriedAfterCircuit };
+                if !clock.expired(wait, since) {
                     continue;
                 }
             }
