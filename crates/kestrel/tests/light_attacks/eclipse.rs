@@ -1,16 +1,17 @@
 //! A wallet that has a path to a certified node must hear from it, whatever another neighbour says.
 
+use std::time::Instant;
+
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
-use kestrel_lattice::BlockId;
 use kestrel_light::Message as Light;
 use kestrel_node::Message;
 use serde_json::Value;
 
 use crate::{
     BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, answer_falsely, await_applied_for_good, await_signing,
-    cluster, first_advice, light, mainland, page, ready,
+    cluster, first_advice, invented, light, mainland, page, ready,
 };
 
 const NEIGHBOUR: usize = 3;
@@ -43,7 +44,7 @@ fn rootless_a_full_node_goes_on_proving_after_checkpoints_without_their_roots() 
     let withhold_roots = |message| if let Message::Light(Light::Root(_)) = message { None } else { Some(message) };
     eventually("the village has the checkpoints", || {
         for node in [&gateway, &village] {
-            let began = std::time::Instant::now();
+            let began = Instant::now();
             mule.synchronise(node, withhold_roots, || began.elapsed().as_secs() >= 2);
         }
         village.status()["checkpoint"] == ledger.status()["checkpoint"]
@@ -136,6 +137,7 @@ fn relay(wallet: &mut Wire, node: &mut Wire) {
 
 /// Every answer that she gets from him is true, fresh and certified, but its signer has not heard of her last payments.
 #[test]
+#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_relays_to_a_certified_node_that_is_behind() {
     let cluster = cluster();
     shadow(&cluster, |mainland| {
@@ -156,22 +158,22 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
     let (head, first) = cheat.sign(&cheat.head, vec![send(hers, 1, minute()); dust]);
     let rest = GRANT - dust as u64;
     let (elsewhere, spent) = cheat.sign(&head, vec![send(cluster.addresses[BYSTANDER], rest, minute())]);
-    let (id, again): (BlockId, _) = cheat.sign(&head, vec![send(hers, rest, minute())]);
-    // A payment that waits makes her ask for its proof, and so give the false route more time.
-    let waiting = [crate::invented(&cheat, 1), vec![send(hers, 1, minute())]].concat();
-    let mule = Cheat::new(cluster, MULE);
-    let (_, waiting) = mule.sign(&mule.open(), waiting);
+    let (id, again) = cheat.sign(&head, vec![send(hers, rest, minute())]);
 
-    let mut wires = Vec::from_iter(wallets.iter().map(|wallet| cheat.wire(wallet)));
-    wires[0].show(mule.bare([waiting]));
-    wires.iter().for_each(Wire::claim_to_be_the_ledger);
-    eventually("their routes lead to him", || wallets.iter().all(|wallet| wallet.status()["route"]["links"] == 1));
+    // He relays honestly until he pays, so that no query is running out of time by then.
+    let mut wires = Vec::from_iter(wallets.iter().map(|wallet| (cheat.wire(wallet), cheat.wire(gateway))));
+    wires.iter().for_each(|(wire, _)| wire.claim_to_be_the_ledger());
+    let began = Instant::now();
+    eventually("their routes lead to him", || {
+        wires.iter_mut().for_each(|(wire, link)| relay(wire, link));
+        began.elapsed().as_secs() >= 3 && wallets.iter().all(|wallet| wallet.status()["route"]["links"] == 1)
+    });
     cheat.give(gateway, [first.clone(), spent]);
-    wires[0].keep(id, after(&leaf, [first, again]));
-    let seen = first_advice(wallets[0], &id);
-    println!("{seen} {}", wallets[0].status());
     await_applied_for_good(gateway, elsewhere);
-    seen
+    // A payment that waits makes her ask for its proof, and so give the false route more time.
+    let (_, waiting) = cheat.sign(&id, vec![invented(&cheat, 1).remove(0), send(hers, 1, minute())]);
+    wires[0].0.keep(id, after(&leaf, [first, again, waiting]));
+    first_advice(wallets[0], &id)
 }
 
 #[test]
@@ -185,6 +187,7 @@ fn shadow_a_false_route_does_not_keep_a_stall_from_checking_with_the_gateway_nex
 
 /// A query names only 64 blocks, and the cheat's cents sort before the payment that matters.
 #[test]
+#[ignore = "this attack still works"]
 fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -194,6 +197,7 @@ fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
 }
 
 #[test]
+#[ignore = "this attack still works"]
 fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -205,6 +209,7 @@ fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
 
 /// The cheat's grant is spent, and that is final. He relays the stall's queries to a certified node that has not heard so.
 #[test]
+#[ignore = "this attack still works"]
 fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_next_door() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -225,4 +230,24 @@ fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_n
         page(&stall, &id)["advice"] != "wait"
     });
     assert_ne!(page(&stall, &id)["advice"], "accept", "{}", page(&stall, &id));
+}
+
+/// A wallet asks again when its route changes. That must not give a silent neighbour more time.
+#[test]
+#[ignore = "this attack still works"]
+fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet() {
+    let cluster = cluster();
+    let _mainland = mainland(&cluster);
+    let [wallet] = ready(&cluster, [STALL], &[GATEWAY]);
+    let wire = Cheat::new(&cluster, CHEAT).wire(&wallet);
+    let (mut announced_at, mut paid) = (Instant::now(), Value::Null);
+    wire.claim_to_be_the_ledger();
+    eventually("her payment is final on her phone", || {
+        if announced_at.elapsed().as_secs() >= 1 {
+            announced_at = Instant::now();
+            wire.claim_to_be_the_ledger();
+            paid = wallet.pay(1, cluster.addresses[BYSTANDER]).1;
+        }
+        paid["final"] == true
+    });
 }

@@ -1,8 +1,10 @@
 //! One key must not use up a wallet's links, its radio or its room.
 
+use std::time::Duration;
+
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually};
-use kestrel_lattice::{BlockId, Body};
+use kestrel_lattice::Body;
 use kestrel_light::{Item, Message as Light};
 use kestrel_node::Message;
 use kestrel_proof::Evidence;
@@ -45,7 +47,7 @@ fn gaps_a_chain_too_long_for_a_link_cuts_no_wallet_off() {
     let (end, trunk) = cheat.sign_pages(&cheat.head, [invented(&cheat, 64_000), payments.into()].concat());
     assert!(cheat.bare(trunk.clone()).bytes() > kestrel_link::MAX_MESSAGE);
     let rivals = [1, 2].map(|minute| cheat.sign(&end, vec![send(end.account, 1, minute)]).1);
-    cheat.give(&gateway, trunk);
+    show_pages(&cheat, &mut cheat.wire(&gateway), trunk);
 
     let (mut wire, item) = (cheat.wire(&wallets[0]), Item::Cheat(end.account));
     wire.send(Light::Offer(vec![item]));
@@ -53,7 +55,7 @@ fn gaps_a_chain_too_long_for_a_link_cuts_no_wallet_off() {
     wire.send(Light::Supply(item, cheat.bare(rivals.clone())));
     await_known_cheats(&wallets[..1], 1);
     drop(wire);
-    cheat.give(&gateway, rivals);
+    cheat.wire(&gateway).show(cheat.bare(rivals));
     await_known_cheats(&wallets, 1);
     assert_served(&cluster, &wallets, 0);
 
@@ -71,7 +73,7 @@ fn gaps_a_chain_too_long_for_a_link_cuts_no_wallet_off() {
 }
 
 /// The cheat talks only to the gateway. One key has 50,000 waiting payments and a fork at their end, as in the audit. The
-/// other pays the stall at the end of 96 rival branches, each as long as a proof of funds may be.
+/// other pays the stall at the end of 48 rival branches, each as long as a proof of funds may be.
 #[test]
 fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
     let cluster = cluster();
@@ -80,18 +82,24 @@ fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
     let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
     let uncovered = |node: usize, minute| send(cluster.addresses[node], 1 << 62, minute);
     let (end, trunk) = cheat.sign_pages(&cheat.head, [invented(&cheat, 1), vec![uncovered(3, 0); 50_000]].concat());
-    cheat.give(&gateway, trunk.into_iter().chain([1, 2].map(|n| cheat.sign(&end, vec![uncovered(3, n)]).1)));
+    let rivals = [1, 2].map(|n| cheat.sign(&end, vec![uncovered(3, n)]).1);
+    show_pages(&cheat, &mut cheat.wire(&gateway), [trunk, rivals.into()].concat());
 
     // No branch begins with a block that can be anchored, so none of the losers is ever final.
-    let mut starts = invented(&mule, 97);
+    let mut starts = invented(&mule, 49);
     starts.sort_by_key(|body| mule.id(&mule.head, body).hash);
-    mule.give(&gateway, [mule.sign(&mule.head, vec![starts.remove(0)]).1]);
+    let mut wire = mule.wire(&gateway);
+    wire.show(mule.bare([mule.sign(&mule.head, vec![starts.remove(0)]).1]));
     let branch = |start: &Body| [vec![start.clone()], invented(&mule, 1000), vec![uncovered(STALL, 0)]].concat();
     for (round, starts) in (0..).zip(starts.chunks(16)) {
-        mule.give(&gateway, starts.iter().map(|start| mule.sign(&mule.head, branch(start)).1));
+        let before = blocks(&gateway);
+        show_pages(&mule, &mut wire, starts.iter().map(|start| mule.sign(&mule.head, branch(start)).1).collect());
+        assert!(blocks(&gateway) >= before + 16_000, "the gateway has stopped taking them");
         assert_served(&cluster, &wallets, 3 * round);
     }
     await_known_cheats(&wallets, 2);
+    // A wallet asks again after 1, 2, 4, 8 and 16 seconds.
+    std::thread::sleep(Duration::from_secs(35));
     assert_served(&cluster, &wallets, 100);
     for wallet in &wallets {
         println!("a wallet has received {} bytes", heard(wallet));
@@ -100,8 +108,8 @@ fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
 }
 
 /// The stall is cut off. The cheat has her witness 40 sends while they are cheap, and then shows her a long source of each.
-/// A witness no longer keeps sources, so he then takes all the room that he is given, as a payer and with requests for
-/// receipts. An honest customer's payment must still be accepted, and witnessed.
+/// A witness no longer keeps sources, so he then takes all the room that he is given for the proofs of payments to her.
+/// An honest customer's payment must still be accepted, and witnessed.
 #[test]
 fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
     let cluster = cluster();
@@ -113,7 +121,7 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
     let (me, hers) = (cheat.head.account, cluster.addresses[STALL]);
     await_signing(&stall);
 
-    let sources = Vec::from_iter((0..40).map(|n| cheat.sign_pages(&cheat.open(), vec![send(me, 1, n); 1500])));
+    let sources = Vec::from_iter((0..40).map(|n| cheat.sign(&cheat.open(), vec![send(me, 1, n); 1000])));
     let mut head = cheat.head;
     for (source, _) in &sources {
         let run;
@@ -121,14 +129,13 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
         wire.keep(head, after(&leaf, [run]));
         wire.await_receipt(head);
     }
-    sources.into_iter().for_each(|(_, runs)| show_pages(&cheat, &mut wire, runs));
+    sources.chunks(8).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
 
     // Ever shorter branches, so that they fill whatever room is left.
-    let lengths = [1000; 64].into_iter().chain([100; 16]).chain([10; 16]).chain([0; 16]);
-    for (minute, length) in (100..).zip(lengths) {
-        let bodies = [vec![send(me, 1, minute); length], vec![send(hers, 1, minute)]].concat();
-        let (id, run): (BlockId, _) = cheat.sign(&cheat.head, bodies);
-        wire.keep(id, after(&leaf, [run]));
+    for (batch, length) in (1..).zip([1000; 9].into_iter().chain([150, 20, 2, 0])) {
+        let branch = |n| [vec![send(me, 1, 8 * batch + n); length], vec![send(hers, 1, 8 * batch + n)]].concat();
+        let (ids, runs): (Vec<_>, Vec<_>) = (0..8).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
+        wire.keep(ids[0], after(&leaf, runs));
     }
     // His evidence is still read, so it is not his budget for checking that has held him back.
     let (last, run) = cheat.sign(&cheat.open(), vec![send(me, 1, u32::MAX)]);

@@ -8,7 +8,7 @@ use kestrel_lattice::{Aggregate, BlockId, Body, Hash, Proof};
 use kestrel_light::{Item, Message as Light, Want};
 use kestrel_sync::Run;
 
-use crate::{BYSTANDER, CHEAT, MULE, STALL, blocks, cluster, light, mainland, payment, ready, show_pages};
+use crate::{BYSTANDER, CHEAT, MULE, STALL, after, blocks, cluster, light, mainland, payment, ready, show_pages};
 
 /// More blocks than a full node once showed to link a fork to a leaf.
 const DEEP: usize = 300;
@@ -107,7 +107,7 @@ fn padded_a_long_proof_of_a_fork_reaches_every_light_wallet() {
 #[test]
 fn liar_no_forged_or_circular_proof_is_believed() {
     let cluster = cluster();
-    let _mainland = mainland(&cluster);
+    let [_ledger, gateway] = mainland(&cluster);
     let stall = light(&cluster, STALL, &[1]);
     let (me, mule) = (cluster.addresses[STALL], Cheat::new(&cluster, MULE));
     for (account, lie) in (13..).zip(0..4) {
@@ -135,8 +135,8 @@ fn liar_no_forged_or_circular_proof_is_believed() {
         cheat.sign(&cheat.head, vec![Body::Receive { source: promised }, send(mule.head.account, 9 * GRANT, 0)]);
     let bodies = vec![Body::Receive { source }, send(cheat.head.account, 9 * GRANT, 0), send(me, GRANT, minute())];
     let (id, back) = mule.sign(&mule.head, bodies);
-    cheat.wire(&stall).show(cheat.bare([there]));
-    mule.wire(&stall).show(mule.bare([back]));
+    cheat.wire(&stall).show(after(&cheat.wire(&gateway).leaf(cheat.head), [there]));
+    mule.wire(&stall).show(after(&mule.wire(&gateway).leaf(mule.head), [back]));
     eventually("she has heard of it", || payment(&stall, id)["verdict"].is_string());
     assert_ne!(payment(&stall, id)["verdict"], "applied");
 }

@@ -105,7 +105,7 @@ fn invented(cheat: &Cheat, count: usize) -> Vec<Body> {
     (1 << 30..).take(count).map(|seq| Body::Receive { source: BlockId { seq, ..cheat.head } }).collect()
 }
 
-/// Shows a wallet the cheat's runs, in messages that are as large as it takes.
+/// Shows a node the cheat's runs, in messages that are as large as it takes.
 fn show_pages(cheat: &Cheat, wire: &mut Wire, runs: Vec<Run>) {
     runs.chunks(3).for_each(|runs| wire.show(cheat.bare(runs.to_vec())));
     assert!(wire.is_up());
