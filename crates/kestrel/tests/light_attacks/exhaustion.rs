@@ -132,7 +132,7 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
     sources.chunks(8).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
 
     // Ever shorter branches, so that they fill whatever room is left.
-    for (batch, length) in (1..).zip([1000; 9].into_iter().chain([150, 20, 2, 0])) {
+    for (batch, length) in (1u32..).zip([1000; 9].into_iter().chain([150, 20, 2, 0])) {
         let branch = |n| [vec![send(me, 1, 8 * batch + n); length], vec![send(hers, 1, 8 * batch + n)]].concat();
         let (ids, runs): (Vec<_>, Vec<_>) = (0..8).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
         wire.keep(ids[0], after(&leaf, runs));
