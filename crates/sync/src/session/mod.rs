@@ -218,6 +218,9 @@ impl<D: PieceStore> Sessions<D> {
                 self.repairs.hear_request(cx, (peer, link.session.address), number, &request)
             }
             Message::Repair(number, repair) => self.repairs.hear_repair(cx, peer, number, repair),
+            // It would be dropped at once, the neighbour would announce it again, and so on for ever.
+            Message::Transfer(crate::transfer::Message::Manifest(manifest, ..))
+                if manifest.label.is_some_and(|label| self.is_withdrawn(&label)) => {}
             Message::Transfer(message) => self.transfers.receive(cx.clock, cx.lattice, peer, message),
         }
     }

@@ -43,7 +43,7 @@ pub struct Manifest {
     pub(super) index: BundleId,
     pub(super) sketch: Sketch,
     /// Only a bundle that light wallets carry has one.
-    pub(super) label: Option<Label>,
+    pub(crate) label: Option<Label>,
     /// The ledger has no enrolment.
     packer: Option<Enrolment>,
     signature: Signature,

@@ -107,6 +107,12 @@ impl<D: PieceStore> Sessions<D> {
         }
     }
 
+    /// Whether this node packed a bundle for a request that no longer stands. It keeps none of those, or one reader who
+    /// asks again and again would push out the bundles that wait for others.
+    pub(super) fn is_withdrawn(&self, label: &Label) -> bool {
+        label.packer == self.address && self.carry.flood.is_requested(label) == Some(false)
+    }
+
     /// Does a full node's part. Its advertisement leaves before any news of the bundles that this concerns.
     pub(super) fn poll_carry<S: BlockStore>(&mut self, cx: &mut Context<S>, digest: [u8; 8]) {
         // Part of a bundle is no state to speak of, and the ledger has no enrolment to sign with.
@@ -119,10 +125,7 @@ impl<D: PieceStore> Sessions<D> {
             cx.send(peer, message);
         }
         for it in self.transfers.carried().collect::<Vec<_>>() {
-            // Otherwise one reader who asks again and again would push out the bundles that wait for others.
-            let is_withdrawn =
-                it.label.packer == self.address && self.carry.flood.is_requested(&it.label) == Some(false);
-            if is_withdrawn {
+            if self.is_withdrawn(&it.label) {
                 self.transfers.remove(it.id);
             } else {
                 self.transfers.assign(cx.clock, cx.lattice, it.id, self.carry.duty_to(&self.address, &it.label));
