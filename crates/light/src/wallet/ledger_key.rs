@@ -53,9 +53,11 @@ impl LightWallet {
 
     pub(super) fn switch_ledger_key(&mut self, carrier: &Checkpoint) {
         let network = self.held().network().with_handover(Some(carrier));
-        self.payments.reopen_after(carrier.number - 1, network.open_id(self.me));
+        // Nothing rests on a void checkpoint unless the wallet has seen the root of one.
+        if self.root.take_if(|root| root.number >= carrier.number).is_some() {
+            self.payments.reopen_after(carrier.number - 1, network.open_id(self.me));
+        }
         self.holdings.held.follow(network);
-        self.root.take_if(|root| root.number >= carrier.number);
         self.asking.start_again();
         self.dead_tips.clear();
         (self.is_restored, self.equivocation) = (false, None);
