@@ -71,6 +71,8 @@ fn add_payment<P: Prover>(
         Some(Body::Send { to, .. }) => to,
         _ => send.account,
     };
+    // The cap is on proofs of funds. Leaves alone decide a settled send, and its payee has no other way to learn of that.
+    let most = if prover.is_settled(&payee, send) { most.max(PAGE_BYTES) } else { most };
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
     proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
 }
