@@ -35,6 +35,8 @@ pub struct Host {
     pub duties: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
     pub page: LightHistory,
+    /// For a light wallet, the payments that a fault has taken from its history.
+    pub lost_payments: BTreeSet<BlockId>,
     /// What its clients have asked for.
     pub orders: Vec<Order>,
     /// Those that it has taken on, and not answered yet.
@@ -83,6 +85,7 @@ impl Host {
             forgotten: BTreeSet::new(),
             duties: BTreeSet::new(),
             page: LightHistory::default(),
+            lost_payments: BTreeSet::new(),
             orders: Vec::new(),
             unanswered: Vec::new(),
             weights: [random.skewed(1..=30), random.skewed(1..=30)],

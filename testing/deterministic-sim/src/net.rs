@@ -150,7 +150,8 @@ impl World {
         self.coverage.note_if(is_withheld, Event::RootWithheld);
         let is_dropped = edge.link != Some(peer) || is_withheld || (is_cut || is_lost) && !self.plan.has_reliable_links;
         let described = || crate::light::describe(&self.fixture.network, message);
-        let fate = if is_dropped { " (lost)" } else { "" };
+        let backlog = edge.busy_until[side].saturating_sub(self.now).as_secs();
+        let fate = format_args!("{}, {} B behind {backlog} s", if is_dropped { " (lost)" } else { "" }, bytes.len());
         trace!(self, "  {} > {}{fate}: {}", self.hosts[from].name, self.hosts[to].name, described());
         self.coverage.note_if(is_lost && is_dropped, Event::Dropped);
         if is_dropped {

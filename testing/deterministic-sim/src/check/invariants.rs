@@ -138,8 +138,8 @@ impl World {
         let Message::Light(kestrel_light::Message::Supply(item, _)) = message else { return Ok(()) };
 
         if let Item::Payment(send) = item {
-            // The cap is on the proof. The payer's own chain is no proof of funds, and may go in its place.
-            let is_proof = evidence.runs.iter().any(|run| run.account != send.account);
+            // The cap is on the proof. The payer's own chain is no proof of funds, and nor are anchored blocks.
+            let is_proof = evidence.runs.iter().any(|run| run.account != send.account && run.proof.is_some());
             let (size, cap) = (evidence.bytes(), self.plan.config.proof_bytes);
             ensure!(
                 !is_proof || size <= cap,

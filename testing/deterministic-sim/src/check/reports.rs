@@ -79,7 +79,10 @@ impl World {
                 let chain = Vec::from_iter(self.oracle.chain(&standing.id).map(|(id, _)| (asker, *id)));
                 self.oracle.confirmations.held.extend(chain);
             }
-            self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
+            // A payer's word on her own payment is no check of it.
+            if standing.id.account != self.hosts[host].address {
+                self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
+            }
         }
         self.oracle.confirmations.reports.entry(confirmation.query).or_default().push(report.clone());
         Ok(())
