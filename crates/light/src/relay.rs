@@ -133,6 +133,8 @@ impl Relay {
         let mut out = Vec::new();
         let mut turns: VecDeque<Peer> =
             self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer).collect();
+        // Queries wait while there is no way on. To drop them would make every relay before this one blame the next.
+        turns.retain(|peer| router.next_hop_for(clock.now(), *peer).is_some());
         turns
             .make_contiguous()
             .sort_by_key(|peer| std::cmp::Reverse(self.relayed.left(clock.now(), &self.links[peer].address)));

@@ -244,7 +244,8 @@ impl Router {
     }
 
     /// A route that is longer than the one just lost may lead through a device that has not heard of the loss yet. So the
-    /// loss is announced first, and only then is such a route taken.
+    /// loss is announced first, and only then is such a route taken. A route that has only grown longer, or whose next hop
+    /// is penalised, is not lost. To withdraw it would cut off every device beyond, and silence their queries too.
     fn select(&mut self, now: Duration) {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
@@ -255,6 +256,7 @@ impl Router {
         self.hold_down.take_if(|(since, _)| now >= *since + Timer::RouteHoldDown.period());
         if let Some(old) = &old
             && self.hold_down.is_none()
+            && !candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination)
             && candidates.first().is_none_or(|best| best.route.metric() > old.route.metric())
         {
             self.hold_down = Some((now, old.route.metric()));

@@ -3,6 +3,9 @@
 //! It has one query open on its route. A full node goes on reporting changes to that, so a new one replaces it only when
 //! there is something new to ask, and never before the last has had its answer or its time. If the route is silent, the
 //! wallet also asks once through every neighbour that claims to have a route.
+//!
+//! When the route changes, the query is repeated, since a link that it crossed may be gone. That is not done at once. Most
+//! changes leave the old path standing, and a congested route changes faster than any answer comes back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +28,8 @@ pub(super) struct Queries {
     sent: BTreeMap<(u32, Peer), Sent>,
     /// The next hop, and the epoch of its route, when it last looked.
     route: Option<(Peer, u32, Destination)>,
+    /// Whether that has changed since the last query on the route.
+    is_rerouted: bool,
     /// How many queries in a row have had no answer on the route.
     silences: u32,
     /// Whether the route has failed since it last asked through every neighbour.
@@ -78,7 +83,7 @@ impl Queries {
         }
         let is_other_kind = route.map(|(.., destination)| destination) != self.route.map(|(.., it)| it);
         self.route = route;
-        self.sent.retain(|(label, _), _| *label == RETRY);
+        self.is_rerouted = true;
         is_other_kind
     }
 
@@ -97,8 +102,13 @@ impl Queries {
     }
 
     pub fn turn(&self, clock: &Clock) -> Turn {
-        let Some((peer, ..)) = self.route else { return Turn::Wait };
-        let Some(sent) = self.sent.get(&(ROUTED, peer)) else { return Turn::Due };
+        if self.route.is_none() {
+            return Turn::Wait;
+        }
+        let Some(sent) = self.routed() else { return Turn::Due };
+        if self.is_rerouted && clock.reached(sent.sent_at + self.with_backoff(Timer::QueryAgain.period())) {
+            return Turn::Due;
+        }
         if sent.due_at.is_some() || !clock.expired(Timer::QueryGap, sent.sent_at) {
             Turn::Wait
         } else if sent.reports == 0 || sent.reports == MOST_REPORTS || clock.expired(Timer::IdleQuery, sent.sent_at) {
@@ -128,13 +138,20 @@ impl Queries {
         asked: &Asked,
     ) -> Vec<(Peer, Message)> {
         let (label, digest) = (if query.question.is_retry { RETRY } else { ROUTED }, query.digest(network));
+        if label == ROUTED {
+            if self.routed().is_some_and(|sent| sent.due_at.is_some()) {
+                self.silences += 1;
+            }
+            self.sent.retain(|(label, _), _| *label == RETRY);
+            self.is_rerouted = false;
+        }
         let mut out = Vec::new();
         for (peer, route) in router.routed_neighbours() {
             let is_open = self.sent.get(&(label, peer)).is_some_and(|sent| sent.due_at.is_some());
             if is_open || label == ROUTED && Some(peer) != router.next_hop() {
                 continue;
             }
-            let due_at = clock.now() + router.timeout(peer, query) * (1 << self.silences.min(MOST_DOUBLINGS));
+            let due_at = clock.now() + self.with_backoff(router.timeout(peer, query));
             clock.reached(due_at);
             let (expected, sent_at, asked) = (query.question.expected_on(route), clock.now(), asked.clone());
             self.sent
@@ -167,5 +184,14 @@ impl Queries {
             self.has_failed |= destination > sent.expected;
         }
         Some(Answer { destination, asked: std::mem::take(&mut sent.asked) })
+    }
+
+    /// The last query that was sent on the route.
+    fn routed(&self) -> Option<&Sent> {
+        self.sent.iter().find(|((label, _), _)| *label == ROUTED).map(|(_, sent)| sent)
+    }
+
+    fn with_backoff(&self, time: Duration) -> Duration {
+        time * (1 << self.silences.min(MOST_DOUBLINGS))
     }
 }
