@@ -39,8 +39,11 @@ pub struct Builder<'a, P> {
     chains: BTreeMap<(BlockId, u32), BlockId>,
     /// The sends whose funds the reader holds already.
     pub(crate) known_funds: Option<&'a BTreeSet<BlockId>>,
+    /// The bases that take no bytes, since the reader holds them already.
+    free_bases: Option<&'a BTreeSet<BaseId>>,
     /// The sends whose funds are shown.
     pub(crate) proved: BTreeSet<BlockId>,
+    proved_anew: usize,
     /// All that has been added, in order, so that [`Builder::whole`] can take it back.
     added: Vec<Added>,
 }
@@ -75,7 +78,9 @@ impl<'a, P: Prover> Builder<'a, P> {
             ends: BTreeMap::new(),
             chains: BTreeMap::new(),
             known_funds: None,
+            free_bases: None,
             proved: BTreeSet::new(),
+            proved_anew: 0,
             added: Vec::new(),
         }
     }
@@ -85,10 +90,10 @@ impl<'a, P: Prover> Builder<'a, P> {
         self.is_known = Box::new(is_known);
     }
 
-    /// From now on, stops at these sends, whose proofs of funds the reader holds.
-    pub fn skip_funds(&mut self, sends: &'a BTreeSet<BlockId>) {
+    /// From now on, stops at these sends, whose proofs of funds the reader holds, and counts no bytes for their bases.
+    pub fn skip_funds(&mut self, sends: &'a BTreeSet<BlockId>, bases: &'a BTreeSet<BaseId>) {
         self.skip(|id| sends.contains(id));
-        self.known_funds = Some(sends);
+        (self.known_funds, self.free_bases) = (Some(sends), Some(bases));
     }
 
     /// Keeps every block's own proof, as a wallet does on its disk. A message needs only one for each page.
@@ -106,9 +111,14 @@ impl<'a, P: Prover> Builder<'a, P> {
         &self.proved
     }
 
-    /// How many of those the reader did not hold already.
+    /// The bases that it shows.
+    pub fn bases(&self) -> impl Iterator<Item = BaseId> {
+        self.bases.keys().copied()
+    }
+
+    /// How many of those sends the reader did not hold already.
     pub fn proved_anew(&self) -> usize {
-        self.proved.iter().filter(|send| !self.known_funds.is_some_and(|known| known.contains(send))).count()
+        self.proved_anew
     }
 
     /// Adds all that `add` does, or nothing if that fails or takes over `most_bytes` more.
@@ -117,12 +127,12 @@ impl<'a, P: Prover> Builder<'a, P> {
         most_bytes: usize,
         add: impl FnOnce(&mut Self) -> Result<T, TooLarge>,
     ) -> Result<T, TooLarge> {
-        let (bytes, count, limit) = (self.bytes, self.added.len(), self.most_bytes);
+        let (bytes, proved_anew, count, limit) = (self.bytes, self.proved_anew, self.added.len(), self.most_bytes);
         self.most_bytes = limit.min(bytes.saturating_add(most_bytes));
         let result = add(self);
         self.most_bytes = limit;
         if result.is_err() {
-            self.bytes = bytes;
+            (self.bytes, self.proved_anew) = (bytes, proved_anew);
             for added in self.added.split_off(count) {
                 match added {
                     Added::Base(id) => _ = self.bases.remove(&id),
@@ -140,7 +150,9 @@ impl<'a, P: Prover> Builder<'a, P> {
     /// Adds a base. Its lists will speak of `sends`, and show up to `others` more items.
     pub fn add_base(&mut self, id: BaseId, sends: &[BlockId], others: usize) -> Result<(), TooLarge> {
         if !self.bases.contains_key(&id) {
-            self.spend(if id.1 == 0 { OPEN_BYTES } else { LEAF_BYTES })?;
+            if !self.free_bases.is_some_and(|free| free.contains(&id)) {
+                self.spend(if id.1 == 0 { OPEN_BYTES } else { LEAF_BYTES })?;
+            }
             self.bases.insert(id, Shown::default());
             self.added.push(Added::Base(id));
         }
@@ -284,6 +296,7 @@ impl<'a, P: Prover> Builder<'a, P> {
     pub(crate) fn mark_proved(&mut self, send: BlockId) {
         if self.proved.insert(send) {
             self.added.push(Added::Proved(send));
+            self.proved_anew += usize::from(!self.known_funds.is_some_and(|known| known.contains(&send)));
         }
     }
 
@@ -387,7 +400,7 @@ impl<'a, P: Prover> Builder<'a, P> {
     }
 
     /// Fails at once if so many blocks could not fit.
-    fn spend_ahead(&self, blocks: usize) -> Result<(), TooLarge> {
+    pub(crate) fn spend_ahead(&self, blocks: usize) -> Result<(), TooLarge> {
         if blocks * BLOCK_BYTES > self.most_bytes { Err(TooLarge) } else { Ok(()) }
     }
 

@@ -106,6 +106,8 @@ impl<P: Prover> Builder<'_, P> {
         if matches!(sources, Sources::Fewest) && self.prover.needs_no_sources(send) {
             return Ok(Vec::new());
         }
+        // The whole chain is read to choose the sources, even if the reader holds it. So the cap bounds that work too.
+        self.spend_ahead((send.seq - start.head.seq) as usize)?;
         let chain = chain(self.prover, start, send);
         let mut chosen = match sources {
             Sources::Fewest => fewest_sources(self.prover, start, &chain),

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod claims;
+mod cost;
 mod ledger_key;
 mod limits;
 mod reports;

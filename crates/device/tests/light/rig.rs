@@ -1,7 +1,7 @@
 //! Devices that are woken only when they ask to be, joined by links with a delay.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_device::{Action, Device, Message, SettlementState};
 use kestrel_lattice::town::Town;
@@ -29,6 +29,8 @@ struct Node {
     kind: char,
     config: Config,
     started_at: Duration,
+    /// The real time that it has spent on orders, messages and flushes.
+    busy: Duration,
 }
 
 pub struct Mesh {
@@ -113,7 +115,7 @@ impl Mesh {
             device.set_settlement(SettlementState::Signing);
             device.set_minute(MINUTE);
         }
-        Node { device, disk, kind, config, started_at: self.now }
+        Node { device, disk, kind, config, started_at: self.now, busy: Duration::ZERO }
     }
 
     pub fn certificate(&self, node: usize, expires: u32) -> NodeCertificate {
@@ -240,7 +242,7 @@ impl Mesh {
 
     #[track_caller]
     pub fn submit(&mut self, payer: usize, order: &Order) -> Result<BlockId, Refusal> {
-        self.within(5, |mesh| mesh[payer].pay(order) != Err(Refusal::Checking));
+        self.within(5, |mesh| mesh.timed(payer, |device| device.pay(order)) != Err(Refusal::Checking));
         self[payer].pay(order)
     }
 
@@ -320,7 +322,7 @@ impl Mesh {
         while let Some((_, peer, to, bytes)) = self.flying.pop_front_if(|(at, ..)| *at <= self.now) {
             if self.links.contains_key(&peer) {
                 let now = self.now - self.nodes[to].started_at;
-                self[to].receive(peer, &bytes, now);
+                self.timed(to, |device| device.receive(peer, &bytes, now));
             }
         }
         if self.is_settling && self.now >= self.settled_at + CHECKPOINT_INTERVAL {
@@ -329,9 +331,23 @@ impl Mesh {
         for node in 0..self.nodes.len() {
             let now = self.now - self.nodes[node].started_at;
             if self[node].wake_at().is_some_and(|at| at <= now) {
-                self[node].flush(now).unwrap().into_iter().for_each(|action| self.act(node, action));
+                self.timed(node, |device| device.flush(now))
+                    .unwrap()
+                    .into_iter()
+                    .for_each(|action| self.act(node, action));
             }
         }
+    }
+
+    pub fn busy(&self, node: usize) -> Duration {
+        self.nodes[node].busy
+    }
+
+    fn timed<T>(&mut self, node: usize, work: impl FnOnce(&mut Device<MemoryDisk>) -> T) -> T {
+        let began = Instant::now();
+        let result = work(&mut self[node]);
+        self.nodes[node].busy += began.elapsed();
+        result
     }
 
     /// Plays the database's part.

@@ -17,7 +17,7 @@ use super::memory::RETURNED_BLOCKS;
 use super::queries::{Answer, Asked, Queries, Turn};
 use super::watch::{Watch, Watches, backoff};
 use super::{LightWallet, Record};
-use crate::query::{MOST_BLOCKS, MOST_WANTS};
+use crate::query::MOST_WANTS;
 use crate::relay::kilobytes;
 use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, Router, Standing, Want};
 
@@ -136,7 +136,7 @@ impl LightWallet {
         let due_at = match entry {
             _ if is_awaited => Duration::ZERO,
             // Her own leaf will settle it.
-            Some(_) => clock.now() + Timer::IdleQuery.period(),
+            Some(_) => clock.now() + self.asking.watches.idle_pause(),
             // Its own payer is probably delivering it at this moment.
             None => clock.now() + Timer::ProofRetry.period(),
         };
@@ -148,6 +148,16 @@ impl LightWallet {
             if self.asking.watches.get(&tip).is_none() {
                 self.watch(clock, tip);
                 self.spreading.note_unconfirmed(clock, account);
+            }
+        }
+    }
+
+    /// The owner's leaf shows only part of its lists. If that leaves a payment open, the next query asks about it.
+    pub(super) fn ask_about_covered_payments(&mut self) {
+        for (send, entry) in self.payments.open_entries() {
+            let own_block = if send.account == self.me { Some(*send) } else { entry.claim };
+            if own_block.is_some_and(|id| self.holdings.held.covered_since(&id).is_some()) {
+                self.asking.watches.add(*send, Duration::ZERO, false);
             }
         }
     }
@@ -266,7 +276,7 @@ impl LightWallet {
             return Vec::new();
         }
         let mut watches = std::mem::take(&mut self.asking.watches);
-        let blocks = watches.first(clock, MOST_BLOCKS, |id| self.matters(id));
+        let blocks = watches.first(clock, |id| self.matters(id));
         self.asking.watches = watches;
         let has_question = blocks.iter().any(|(_, is_due)| *is_due) || self.payees.unanswered().next().is_some();
 
@@ -474,6 +484,11 @@ impl LightWallet {
     fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
         let (wants, must_deliver) = (self.wants(clock, id, watch), self.must_deliver(id, watch));
         if wants.is_empty() && !must_deliver {
+            // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
+            let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
+            if watch.is_confirmed && is_claimed_or_own && !self.held().is_tip(id) {
+                return self.asking.watches.idle_pause();
+            }
             return backoff(Timer::QueryAgain, Timer::IdleQuery, watch.repeats);
         }
         // The owner's next leaf is likely to prove finality, and the blocks that are on their way to end a wait.

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Network};
-use kestrel_proof::{Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified};
+use kestrel_proof::{BaseId, Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified};
 use kestrel_sync::Config;
 
 use super::Record;
@@ -24,6 +24,8 @@ pub(super) struct Holdings {
     pub held: PartialLattice,
     /// The sends whose proofs of funds it keeps: the owner's open payments, and the sources that those rest on.
     proved: BTreeSet<BlockId>,
+    /// The bases of those proofs.
+    bases: BTreeSet<BaseId>,
     /// The bytes that each of those payments added.
     proof_bytes: Charges,
     /// The latest block of each branch that it has witnessed, and the bytes of its chain.
@@ -77,8 +79,17 @@ pub struct Usage {
 
 impl Holdings {
     pub fn new(network: Network) -> Self {
-        let (proved, proof_bytes, duties, touched) = Default::default();
-        Self { held: PartialLattice::new(network), proved, proof_bytes, duties, touched, changes: 0, kept_heap: 0 }
+        let (proved, bases, proof_bytes, duties, touched) = Default::default();
+        Self {
+            held: PartialLattice::new(network),
+            proved,
+            bases,
+            proof_bytes,
+            duties,
+            touched,
+            changes: 0,
+            kept_heap: 0,
+        }
     }
 
     pub fn insert(&mut self, evidence: &Verified) -> Changes {
@@ -97,7 +108,7 @@ impl Holdings {
         // One payer's latest send comes first, since its proof serves for those before it.
         pledges.sort_by_key(|pledge| Reverse(pledge.send));
         let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
-        builder.skip_funds(&self.proved);
+        builder.skip_funds(&self.proved, &self.bases);
         let mut refused = BTreeSet::new();
         for Pledge { payee, send, is_free, was_kept } in pledges {
             let is_unlimited = is_free || was_kept;
@@ -112,9 +123,10 @@ impl Holdings {
                 Err(TooLarge) => _ = refused.insert(send),
             }
         }
-        let proved = builder.proved().clone();
+        let (proved, bases) = (builder.proved().clone(), Vec::from_iter(builder.bases()));
         drop(builder);
         self.proved.extend(proved);
+        self.bases.extend(bases);
         refused
     }
 
@@ -170,14 +182,14 @@ impl Holdings {
     pub fn compact(&mut self, owned: &Owned, config: &Config) -> Vec<Record> {
         let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
         self.add_owned(&mut builder, owned);
-        let proved = builder.proved().clone();
+        let (proved, bases) = (builder.proved().clone(), builder.bases().collect());
         for duty in self.duties() {
             _ = builder.add_chain(duty);
         }
         self.add_carried(&mut builder, owned, config.light_carried_bytes);
         let evidence = builder.finish();
 
-        self.proved = proved;
+        (self.proved, self.bases) = (proved, bases);
         self.rebuild(&evidence);
         let duties = self.duties.charges.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
         Record::of_evidence(evidence).into_iter().chain(duties).collect()

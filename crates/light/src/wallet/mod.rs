@@ -212,7 +212,7 @@ impl LightWallet {
 
     /// Its owner's account.
     pub fn view(&self) -> LightView<'_> {
-        LightView(self)
+        LightView::new(self)
     }
 
     /// The payments from and to its owner.
@@ -335,6 +335,9 @@ impl LightWallet {
         }
         self.payments.mark_changes(&self.holdings.held, &changes);
         self.review(clock, false);
+        if changes.revised.contains(&self.me) {
+            self.ask_about_covered_payments();
+        }
         for account in &changes.accounts {
             self.watch_tips(clock, *account);
         }

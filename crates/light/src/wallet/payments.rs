@@ -46,6 +46,8 @@ pub(super) struct Payments {
     forgettable: BTreeSet<u32>,
     /// The open ones to her that are waiting and unclaimed.
     waiting: BTreeSet<BlockId>,
+    /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
+    unproved_claims: BTreeSet<BlockId>,
     next_number: u32,
     /// The sends to look at in the next review.
     stale: BTreeSet<BlockId>,
@@ -64,7 +66,7 @@ impl Entry {
 
 impl Payments {
     pub fn new(open: BlockId) -> Self {
-        let (entries, by_number, opened, forgettable, waiting, stale, unlisted) = Default::default();
+        let (entries, by_number, opened, forgettable, waiting, unproved_claims, stale, unlisted) = Default::default();
         let (owner, memory) = (open.account, Memory::new(open));
         Self {
             owner,
@@ -74,6 +76,7 @@ impl Payments {
             open: opened,
             forgettable,
             waiting,
+            unproved_claims,
             next_number: 0,
             stale,
             unlisted,
@@ -169,8 +172,12 @@ impl Payments {
         let held = &holdings.held;
         let reviewed: Vec<(BlockId, Entry)> =
             stale.iter().filter_map(|send| Some((*send, self.judge(held, send)?))).collect();
+        // The owner's own sends rest on the payments that she has claimed, and those have their own proofs kept.
+        let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
         let decided =
             reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
+        let decided =
+            decided.filter(|(_, entry)| has_unproved_claim || entry.terms.is_none_or(|it| it.to == self.owner));
         let pledges = decided.map(|(send, entry)| {
             let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
             let is_free = send.account == self.owner || entry.judgement.is_final;
@@ -227,6 +234,11 @@ impl Payments {
         let is_waiting = is_incoming && entry.claim.is_none() && entry.judgement == Judgement::WAITING;
         put(&mut self.open, send, entry.closed_at.is_none());
         put(&mut self.waiting, send, entry.closed_at.is_none() && is_waiting);
+        let is_unproved_claim = is_incoming
+            && entry.claim.is_some()
+            && entry.judgement.verdict != Verdict::Applied
+            && !entry.judgement.is_final;
+        put(&mut self.unproved_claims, send, entry.closed_at.is_none() && is_unproved_claim);
         put(&mut self.forgettable, entry.number, entry.closed_at.is_some() && !is_loss);
     }
 

@@ -3,6 +3,8 @@
 //! A payment's verdict is always read from its entry, never from the evidence directly, because an entry gets a verdict
 //! only once the wallet is bound to keep the proof of it.
 
+use std::cell::RefCell;
+
 use kestrel_lattice::{Address, Amount, BlockId, Keyring, Network, Verdict};
 use kestrel_proof::Prover;
 use kestrel_wallet::provenance::{Funds, Origin, Search, TRACE_BUDGET};
@@ -16,9 +18,18 @@ use super::{Entry, LightWallet};
 const OUTDATED_MINUTES: u32 = 24 * 60;
 
 /// One light wallet's account.
-pub struct LightView<'a>(pub(super) &'a LightWallet);
+///
+/// All the traces through one view share one budget.
+pub struct LightView<'a> {
+    wallet: &'a LightWallet,
+    search: RefCell<Search<LightChains<'a>>>,
+}
 
-impl LightView<'_> {
+impl<'a> LightView<'a> {
+    pub(super) fn new(wallet: &'a LightWallet) -> Self {
+        Self { wallet, search: RefCell::new(Search::through(LightChains(wallet), TRACE_BUDGET)) }
+    }
+
     fn payment_of(&self, send: &BlockId, entry: &Entry) -> Option<Payment> {
         let terms = entry.terms?;
         Some(Payment {
@@ -28,23 +39,23 @@ impl LightView<'_> {
             minute: Some(terms.minute),
             judgement: entry.judgement,
             claimed_at: entry.claim.map(|claim| claim.seq),
-            payer_cheated: self.0.cheats.contains(&send.account),
+            payer_cheated: self.wallet.cheats.contains(&send.account),
         })
     }
 
     fn funds(&self, send: &BlockId, entry: &Entry) -> Funds {
-        let wallet = self.0;
+        let wallet = self.wallet;
         if entry.judgement.is_final {
             Funds::settled(entry.judgement.moved)
         } else if wallet.held().judge_payment(&wallet.me, send) == entry.judgement {
-            Search::through(LightChains(wallet), TRACE_BUDGET).of(*send)
+            self.search.borrow_mut().of(*send)
         } else {
             Funds::none(Origin::Untraced)
         }
     }
 
     fn check(&self, send: &BlockId, entry: &Entry, funds: &Funds) -> Check {
-        let (wallet, held) = (self.0, self.0.held());
+        let (wallet, held) = (self.wallet, self.wallet.held());
         if entry.claim.is_none() && entry.judgement.moved > 0 && !wallet.payments.is_sure(held, send, entry) {
             return Check::MaybeClaimed;
         }
@@ -64,23 +75,23 @@ impl LightView<'_> {
 
 impl View for LightView<'_> {
     fn network(&self) -> &Network {
-        self.0.held().network()
+        self.wallet.held().network()
     }
 
     fn is_caught_up(&self) -> bool {
-        self.0.is_restored
+        self.wallet.is_restored
     }
 
     fn certified_answer(&self) -> CertifiedAnswer {
-        match self.0.asking.certified_head() {
+        match self.wallet.asking.certified_head() {
             Some(head) if self.holds(&head) => CertifiedAnswer::Agrees,
-            None if !self.0.asking.has_working_route() => CertifiedAnswer::None,
+            None if !self.wallet.asking.has_working_route() => CertifiedAnswer::None,
             _ => CertifiedAnswer::Pending,
         }
     }
 
     fn head(&self) -> Option<BlockId> {
-        let (wallet, held) = (self.0, self.0.held());
+        let (wallet, held) = (self.wallet, self.wallet.held());
         let head = held.head(&wallet.me)?;
         let has_later_block = held.tips(wallet.me).take_while(|tip| tip.seq > head.seq).any(|tip| !held.has_lost(&tip));
         let is_behind = wallet.asking.certified_head().is_some_and(|theirs| !self.holds(&theirs));
@@ -88,39 +99,39 @@ impl View for LightView<'_> {
     }
 
     fn holds(&self, id: &BlockId) -> bool {
-        self.0.held().is_rooted(id) || self.0.held().covered_since(id).is_some()
+        self.wallet.held().is_rooted(id) || self.wallet.held().covered_since(id).is_some()
     }
 
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
-        self.0.held().leads_to(earlier, later)
+        self.wallet.held().leads_to(earlier, later)
     }
 
     fn balance(&self) -> Balance {
-        let (held, me) = (self.0.held(), &self.0.me);
+        let (held, me) = (self.wallet.held(), &self.wallet.me);
         let proved = held.balance_after(&held.head(me).expect("a wallet holds its owner's open"));
         let settled = held.leaves(me).next().map_or(0, |proof| proof.leaf.balance);
         Balance { cents: proved.cents, settled, mintable: 0, has_waiting_send: proved.has_waiting_send }
     }
 
     fn is_proving_balance(&self) -> bool {
-        self.0.asking.awaits_proof_of_funds()
+        self.wallet.asking.awaits_proof_of_funds()
     }
 
     fn is_enrolled(&self, payee: &Address) -> Option<bool> {
-        self.0.payees.may_pay(payee)
+        self.wallet.payees.may_pay(payee)
     }
 
     fn payments_from(&self, seq: u32) -> Vec<(BlockId, Address, Amount)> {
-        let sent = self.0.payments.sent_from(seq).filter(|(_, entry)| entry.judgement.verdict != Verdict::Lost);
+        let sent = self.wallet.payments.sent_from(seq).filter(|(_, entry)| entry.judgement.verdict != Verdict::Lost);
         sent.filter_map(|(send, entry)| entry.terms.map(|terms| (*send, terms.to, terms.amount))).collect()
     }
 
     fn payment(&self, id: &BlockId) -> Option<Payment> {
-        self.payment_of(id, self.0.payments.get(id)?)
+        self.payment_of(id, self.wallet.payments.get(id)?)
     }
 
     fn trace(&self, send: &BlockId) -> Trace {
-        let Some(entry) = self.0.payments.get(send) else {
+        let Some(entry) = self.wallet.payments.get(send) else {
             return Trace { funds: Funds::none(Origin::Untraced), check: Check::Unchecked };
         };
         let funds = self.funds(send, entry);
@@ -132,31 +143,31 @@ impl View for LightView<'_> {
     }
 
     fn revision(&self) -> u64 {
-        self.0.revision
+        self.wallet.revision
     }
 
     fn is_forked(&self) -> bool {
-        self.0.cheats.contains(&self.0.me)
+        self.wallet.cheats.contains(&self.wallet.me)
     }
 
     fn is_disputed(&self) -> bool {
-        self.0.equivocation.is_some()
+        self.wallet.equivocation.is_some()
     }
 
     fn listed(&self, number: u32) -> Option<Payment> {
-        let (send, entry) = self.0.payments.by_number(number)?;
+        let (send, entry) = self.wallet.payments.by_number(number)?;
         self.payment_of(send, entry)
     }
 
     fn id_of(&self, number: u32) -> BlockId {
-        *self.0.payments.by_number(number).expect("the payment is listed").0
+        *self.wallet.payments.by_number(number).expect("the payment is listed").0
     }
 
     fn number_of(&self, id: &BlockId) -> Option<u32> {
-        Some(self.0.payments.get(id)?.number)
+        Some(self.wallet.payments.get(id)?.number)
     }
 
     fn next_number(&self) -> u32 {
-        self.0.payments.next_number()
+        self.wallet.payments.next_number()
     }
 }

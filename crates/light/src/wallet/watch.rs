@@ -7,6 +7,10 @@ use kestrel_lattice::BlockId;
 use kestrel_sync::{Clock, Timer};
 
 use crate::Standing;
+use crate::query::MOST_BLOCKS;
+
+/// A query is filled up to so many blocks with those that are not due, so that the node goes on reporting on them.
+const IDLE_BLOCKS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Watches {
@@ -53,11 +57,17 @@ impl Watches {
         self.set(id, watch, watch.due_at);
     }
 
-    /// The first so many blocks in order of urgency, each with whether it is due. Those that no longer `matter` go.
-    pub fn first(&mut self, clock: &Clock, most: usize, matters: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, bool)> {
+    /// How long a block may go unmentioned when nothing is awaited of it. The more there are, the longer that is, so that
+    /// a long partition does not cost ever more radio.
+    pub fn idle_pause(&self) -> Duration {
+        Timer::IdleQuery.period() * (1 + self.watches.len() / IDLE_BLOCKS) as u32
+    }
+
+    /// The blocks for the next query in order of urgency, each with whether it is due. Those that no longer `matter` go.
+    pub fn first(&mut self, clock: &Clock, matters: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, bool)> {
         let (mut first, mut over) = (Vec::new(), Vec::new());
         for (due_at, id) in &self.schedule {
-            if first.len() == most {
+            if first.len() >= if clock.reached(*due_at) { MOST_BLOCKS } else { IDLE_BLOCKS } {
                 break;
             } else if matters(id) {
                 first.push((*id, clock.reached(*due_at)));

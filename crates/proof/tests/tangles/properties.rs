@@ -87,8 +87,9 @@ fn check_proof(world: &World, held: &PartialLattice, payee: &Address, send: &Blo
 /// Adds to `proved` the sends whose proofs a wallet keeps for these payments.
 fn choose_sources(held: &PartialLattice, payments: &[(Address, BlockId)], proved: &mut BTreeSet<BlockId>) {
     for (payee, send) in payments {
+        let no_bases = BTreeSet::new();
         let mut builder = Builder::new(held, usize::MAX).keeping_signatures();
-        builder.skip_funds(proved);
+        builder.skip_funds(proved, &no_bases);
         builder.add_payment(payee, send, Sources::Fewest).unwrap();
         let more = builder.proved().clone();
         drop(builder);
