@@ -154,7 +154,7 @@ impl LightWallet {
         }
         let held = self.holdings.compact(&owned, &self.config);
         self.forget_watches();
-        self.look_at_all(clock, true);
+        self.look_at_all(clock, false);
 
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
