@@ -54,7 +54,7 @@ pub(crate) struct Comparison {
     answers: BTreeMap<Peer, (Address, Option<Answer>)>,
     /// Those who were in range when she last signed, and have not agreed yet. None if she remembers none.
     awaited: Option<BTreeSet<u64>>,
-    /// The highest block of hers that has been proved to exist.
+    /// The highest block of hers that has been proved to exist, until she has it back.
     proven: Option<BlockId>,
 }
 
@@ -105,6 +105,8 @@ impl Comparison {
 
     /// Moves on, if the answers and the time allow.
     pub fn poll(&mut self, clock: &Clock, view: &dyn View) {
+        // She has that block back. If its branch has lost, a light wallet will drop it again, and must not wait for it then.
+        self.proven.take_if(|proven| view.holds(proven));
         if matches!(self.stage, Stage::Compared) {
             return;
         }
