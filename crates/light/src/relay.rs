@@ -9,6 +9,7 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Hash, Network};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
+use crate::route::MOST_MISSES;
 use crate::{Destination, Message, Query, Report, Router};
 
 /// The labels below this are for the device's own queries.
@@ -56,6 +57,8 @@ struct Flow {
     sent_at: Duration,
     due_at: Option<Duration>,
     reports: u32,
+    /// How many queries in a row under this label have had no answer on this link in their time.
+    misses: u32,
 }
 
 impl Default for Relay {
@@ -106,11 +109,12 @@ impl Relay {
         let flow = self.flows.get_mut(&label).filter(|flow| flow.to == peer)?;
         let destination = report.verify(network, &flow.digest, flow.reports, minute)?;
         flow.reports = report.signed.confirmation.counter;
+        flow.misses = 0;
         if let Some(due_at) = flow.due_at.take() {
             self.unanswered.remove(&(due_at, label));
         }
         if destination <= flow.expected {
-            router.note_answer(peer);
+            router.note_answer(peer, flow.sent_at);
         } else {
             router.note_silence(clock.now(), peer);
         }
@@ -127,12 +131,17 @@ impl Relay {
             self.unanswered.pop_first();
             let flow = self.flows.get_mut(&label).expect("an unanswered query has a flow");
             flow.due_at = None;
-            router.note_silence(clock.now(), flow.to);
+            flow.misses += 1;
+            if flow.misses >= MOST_MISSES {
+                router.note_silence(clock.now(), flow.to);
+            }
         }
 
         let mut out = Vec::new();
         let mut turns: VecDeque<Peer> =
             self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer).collect();
+        // Queries wait while there is no way on. To drop them would make every relay before this one blame the next.
+        turns.retain(|peer| router.next_hop_for(clock.now(), *peer).is_some());
         turns
             .make_contiguous()
             .sort_by_key(|peer| std::cmp::Reverse(self.relayed.left(clock.now(), &self.links[peer].address)));
@@ -155,7 +164,7 @@ impl Relay {
         &mut self,
         clock: &Clock,
         network: &Network,
-        router: &Router,
+        router: &mut Router,
         from: Peer,
         Queued { label, hops_left, query, .. }: Queued,
     ) -> Option<(Peer, Message)> {
@@ -163,24 +172,21 @@ impl Relay {
         // One that ran out of hops further on would look like the next hop's silence.
         let route = router.heard(to).filter(|route| route.path.len() <= hops_left.into())?;
         let ours = self.label_for(clock, from, label);
-        let mut due_at = clock.now() + router.timeout(to, &query);
-        if let Some(old) = self.flows.remove(&ours)
-            && let Some(old_due_at) = old.due_at
-        {
+        let due_at = clock.now() + router.timeout(to, &query);
+        let old = self.flows.remove(&ours);
+        if let Some(old_due_at) = old.as_ref().and_then(|old| old.due_at) {
             self.unanswered.remove(&(old_due_at, ours));
-            // An asker that keeps asking must not hide the silence.
-            if old.to == to {
-                due_at = due_at.min(old_due_at);
-            }
         }
+        let misses = old.filter(|old| old.to == to).map_or(0, |old| old.misses);
         let expected = query.question.expected_on(route);
         let (digest, sent_at) = (query.digest(network), clock.now());
         self.flows.insert(
             ours,
-            Flow { from: (from, label), to, digest, expected, sent_at, due_at: Some(due_at), reports: 0 },
+            Flow { from: (from, label), to, digest, expected, sent_at, due_at: Some(due_at), reports: 0, misses },
         );
         self.unanswered.insert((due_at, ours));
         clock.reached(due_at);
+        router.note_query(clock, to, due_at);
         Some((to, Message::Query { label: ours, hops_left: hops_left - 1, query }))
     }
 

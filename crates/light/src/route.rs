@@ -4,6 +4,10 @@
 //! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. A neighbour through which
 //! queries go unanswered is avoided for a while, by every honest device on the way.
 //!
+//! Congestion makes answers late, and each change of route adds queries, so lateness alone must not change routes. A
+//! neighbour is penalised if it answers nothing at all in time, or if it leaves several queries of one asker unanswered in
+//! a row. Only the answer to a query that was sent afterwards lifts the penalty early.
+//!
 //! A neighbour that is on a device's route is told the best route that avoids it, as with BGP's "best external". Otherwise
 //! a false route would hide the true ones, since a full node that has been drawn to it sends no query that would test it.
 
@@ -24,6 +28,8 @@ const MOST_TIMED_HOPS: usize = 16;
 /// It gets the time of one more link for each so many bytes, and a report with proofs is taken to have this many.
 const BYTES_A_HOP: usize = 8 << 10;
 const PROOFS_BYTES: usize = 64 << 10;
+/// So many unanswered queries of one asker in a row are held against a neighbour that answers others.
+pub(crate) const MOST_MISSES: u32 = 3;
 /// The most keys whose silences are remembered.
 const MOST_PENALTIES: usize = 256;
 
@@ -66,6 +72,8 @@ pub struct Router {
     me: [u8; 4],
     links: BTreeMap<Peer, Link>,
     penalties: BTreeMap<Address, Penalty>,
+    /// When each neighbour that has been sent a query must have answered one. Neither a new route nor a new link moves that.
+    answers_due: BTreeMap<Address, Duration>,
     selected: Option<Selected>,
     /// When its route was lost, and how good that was.
     hold_down: Option<(Duration, Metric)>,
@@ -87,6 +95,7 @@ struct Link {
 
 struct Penalty {
     silences: u32,
+    since: Duration,
     until: Duration,
 }
 
@@ -128,8 +137,8 @@ impl Route {
 impl Router {
     /// The router of the device with this address.
     pub fn new(me: Address) -> Self {
-        let (links, penalties, selected, hold_down, routed_since, ability, review_at) = Default::default();
-        Self { me: short(&me), links, penalties, selected, hold_down, routed_since, ability, review_at }
+        let (links, penalties, answers_due, selected, hold_down, routed_since, ability, review_at) = Default::default();
+        Self { me: short(&me), links, penalties, answers_due, selected, hold_down, routed_since, ability, review_at }
     }
 
     /// A link has come up.
@@ -201,34 +210,52 @@ impl Router {
         Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32
     }
 
-    /// A query on this link has not been answered in time by a node as good as its route claims.
-    pub fn note_silence(&mut self, now: Duration, peer: Peer) {
+    /// A query has been sent on this link, and should be answered by this time.
+    pub fn note_query(&mut self, clock: &Clock, peer: Peer, due_at: Duration) {
         let Some(link) = self.links.get(&peer) else { return };
-        if self.penalties.len() >= MOST_PENALTIES {
-            self.penalties.retain(|_, penalty| penalty.until > now);
-        }
-        let penalty = self.penalties.entry(link.address).or_insert(Penalty { silences: 0, until: now });
-        if penalty.until <= now {
-            let period = Timer::RoutePenalty.period().saturating_mul(3u32.saturating_pow(penalty.silences));
-            penalty.until = now + period.min(Timer::LongestRoutePenalty.period());
-            penalty.silences = (penalty.silences + 1).min(u8::MAX.into());
-            self.review_at = Some(Duration::ZERO);
-        }
+        let earliest = self.answers_due.entry(link.address).or_insert(due_at);
+        *earliest = due_at.min(*earliest);
+        clock.reached(*earliest);
     }
 
-    /// One has been.
-    pub fn note_answer(&mut self, peer: Peer) {
+    /// A query that was sent on this link at `sent_at` has been answered by a node as good as its route claims.
+    pub fn note_answer(&mut self, peer: Peer, sent_at: Duration) {
         let Some(address) = self.links.get(&peer).map(|link| link.address) else { return };
-        let Some(penalty) = self.penalties.get_mut(&address) else { return };
-        *penalty = Penalty { silences: penalty.silences.saturating_sub(1), until: Duration::ZERO };
+        self.answers_due.remove(&address);
+        let Some(penalty) = self.penalties.get_mut(&address).filter(|penalty| penalty.since <= sent_at) else { return };
+        penalty.silences = penalty.silences.saturating_sub(1);
+        penalty.until = Duration::ZERO;
         if penalty.silences == 0 {
             self.penalties.remove(&address);
         }
         self.review_at = Some(Duration::ZERO);
     }
 
+    /// An answer on this link has come from a worse node than its route claims, or one asker's answers do not come.
+    pub fn note_silence(&mut self, now: Duration, peer: Peer) {
+        if let Some(link) = self.links.get(&peer) {
+            self.penalise(now, link.address);
+        }
+    }
+
+    fn penalise(&mut self, now: Duration, address: Address) {
+        if self.penalties.len() >= MOST_PENALTIES {
+            self.penalties.retain(|_, penalty| penalty.until > now);
+        }
+        let penalty = self.penalties.entry(address).or_insert(Penalty { silences: 0, since: now, until: now });
+        if penalty.until <= now {
+            let period = Timer::RoutePenalty.period().saturating_mul(3u32.saturating_pow(penalty.silences));
+            let until = now + period.min(Timer::LongestRoutePenalty.period());
+            *penalty = Penalty { silences: (penalty.silences + 1).min(u8::MAX.into()), since: now, until };
+            self.review_at = Some(Duration::ZERO);
+        }
+    }
+
     /// Chooses a route, and returns the announcements that are due.
     pub fn poll(&mut self, clock: &Clock, ability: Ability) -> Vec<(Peer, Message)> {
+        for (address, _) in Vec::from_iter(self.answers_due.extract_if(.., |_, due_at| clock.reached(*due_at))) {
+            self.penalise(clock.now(), address);
+        }
         if self.ability == ability && self.review_at.is_none_or(|at| !clock.reached(at)) {
             return Vec::new();
         }
@@ -244,7 +271,8 @@ impl Router {
     }
 
     /// A route that is longer than the one just lost may lead through a device that has not heard of the loss yet. So the
-    /// loss is announced first, and only then is such a route taken.
+    /// loss is announced first, and only then is such a route taken. A route that has only grown longer, or whose next hop
+    /// is penalised, is not lost. To withdraw it would cut off every device beyond, and silence their queries too.
     fn select(&mut self, now: Duration) {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
@@ -255,6 +283,7 @@ impl Router {
         self.hold_down.take_if(|(since, _)| now >= *since + Timer::RouteHoldDown.period());
         if let Some(old) = &old
             && self.hold_down.is_none()
+            && !candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination)
             && candidates.first().is_none_or(|best| best.route.metric() > old.route.metric())
         {
             self.hold_down = Some((now, old.route.metric()));

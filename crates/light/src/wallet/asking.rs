@@ -284,7 +284,7 @@ impl LightWallet {
     fn send_query(
         &mut self,
         clock: &Clock,
-        router: &Router,
+        router: &mut Router,
         blocks: &[(BlockId, bool)],
         is_retry: bool,
     ) -> Vec<(Peer, Message)> {

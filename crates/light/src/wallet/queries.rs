@@ -3,6 +3,9 @@
 //! It has one query open on its route. A full node goes on reporting changes to that, so a new one replaces it only when
 //! there is something new to ask, and never before the last has had its answer or its time. If the route is silent, the
 //! wallet also asks once through every neighbour that claims to have a route.
+//!
+//! When the route changes, the query is repeated, since a link that it crossed may be gone. That is not done at once. Most
+//! changes leave the old path standing, and a congested route changes faster than any answer comes back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
 use crate::query::MOST_REPORTS;
+use crate::route::MOST_MISSES;
 use crate::{Destination, Message, Query, Report, Router, Want};
 
 /// The labels of the query on the route, and of those through every neighbour.
@@ -25,6 +29,8 @@ pub(super) struct Queries {
     sent: BTreeMap<(u32, Peer), Sent>,
     /// The next hop, and the epoch of its route, when it last looked.
     route: Option<(Peer, u32, Destination)>,
+    /// Whether that has changed since the last query on the route.
+    is_rerouted: bool,
     /// How many queries in a row have had no answer on the route.
     silences: u32,
     /// Whether the route has failed since it last asked through every neighbour.
@@ -78,27 +84,33 @@ impl Queries {
         }
         let is_other_kind = route.map(|(.., destination)| destination) != self.route.map(|(.., it)| it);
         self.route = route;
-        self.sent.retain(|(label, _), _| *label == RETRY);
+        self.is_rerouted = true;
         is_other_kind
     }
 
-    /// Tells the router of the queries whose time is up.
+    /// Gives up on the queries whose time is up.
     pub fn expire(&mut self, clock: &Clock, router: &mut Router) {
         self.sent.retain(|(_, peer), _| router.heard(*peer).is_some());
         for ((label, peer), sent) in &mut self.sent {
-            if sent.due_at.take_if(|at| clock.reached(*at)).is_some() {
-                router.note_silence(clock.now(), *peer);
-                if *label == ROUTED {
-                    self.silences += 1;
-                    self.has_failed = true;
+            let has_expired = sent.due_at.take_if(|at| clock.reached(*at)).is_some();
+            if has_expired && *label == ROUTED {
+                self.silences += 1;
+                self.has_failed = true;
+                if self.silences >= MOST_MISSES {
+                    router.note_silence(clock.now(), *peer);
                 }
             }
         }
     }
 
     pub fn turn(&self, clock: &Clock) -> Turn {
-        let Some((peer, ..)) = self.route else { return Turn::Wait };
-        let Some(sent) = self.sent.get(&(ROUTED, peer)) else { return Turn::Due };
+        if self.route.is_none() {
+            return Turn::Wait;
+        }
+        let Some(sent) = self.routed() else { return Turn::Due };
+        if self.is_rerouted && clock.reached(sent.sent_at + self.with_backoff(Timer::QueryAgain.period())) {
+            return Turn::Due;
+        }
         if sent.due_at.is_some() || !clock.expired(Timer::QueryGap, sent.sent_at) {
             Turn::Wait
         } else if sent.reports == 0 || sent.reports == MOST_REPORTS || clock.expired(Timer::IdleQuery, sent.sent_at) {
@@ -123,20 +135,29 @@ impl Queries {
         &mut self,
         clock: &Clock,
         network: &Network,
-        router: &Router,
+        router: &mut Router,
         query: &Query,
         asked: &Asked,
     ) -> Vec<(Peer, Message)> {
         let (label, digest) = (if query.question.is_retry { RETRY } else { ROUTED }, query.digest(network));
+        if label == ROUTED {
+            if self.routed().is_some_and(|sent| sent.due_at.is_some()) {
+                self.silences += 1;
+            }
+            self.sent.retain(|(label, _), _| *label == RETRY);
+            self.is_rerouted = false;
+        }
         let mut out = Vec::new();
-        for (peer, route) in router.routed_neighbours() {
+        let expectations = router.routed_neighbours().map(|(peer, route)| (peer, query.question.expected_on(route)));
+        for (peer, expected) in Vec::from_iter(expectations) {
             let is_open = self.sent.get(&(label, peer)).is_some_and(|sent| sent.due_at.is_some());
             if is_open || label == ROUTED && Some(peer) != router.next_hop() {
                 continue;
             }
-            let due_at = clock.now() + router.timeout(peer, query) * (1 << self.silences.min(MOST_DOUBLINGS));
+            let due_at = clock.now() + self.with_backoff(router.timeout(peer, query));
             clock.reached(due_at);
-            let (expected, sent_at, asked) = (query.question.expected_on(route), clock.now(), asked.clone());
+            router.note_query(clock, peer, due_at);
+            let (sent_at, asked) = (clock.now(), asked.clone());
             self.sent
                 .insert((label, peer), Sent { digest, expected, sent_at, due_at: Some(due_at), reports: 0, asked });
             out.push((peer, Message::Query { label, hops_left: u8::MAX, query: Box::new(query.clone()) }));
@@ -158,7 +179,7 @@ impl Queries {
         let destination = report.verify(network, &sent.digest, sent.reports, minute)?;
         (sent.reports, sent.due_at) = (report.signed.confirmation.counter, None);
         if destination <= sent.expected {
-            router.note_answer(peer);
+            router.note_answer(peer, sent.sent_at);
         } else {
             router.note_silence(clock.now(), peer);
         }
@@ -167,5 +188,14 @@ impl Queries {
             self.has_failed |= destination > sent.expected;
         }
         Some(Answer { destination, asked: std::mem::take(&mut sent.asked) })
+    }
+
+    /// The last query that was sent on the route.
+    fn routed(&self) -> Option<&Sent> {
+        self.sent.iter().find(|((label, _), _)| *label == ROUTED).map(|(_, sent)| sent)
+    }
+
+    fn with_backoff(&self, time: Duration) -> Duration {
+        time * (1 << self.silences.min(MOST_DOUBLINGS))
     }
 }
