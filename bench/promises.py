@@ -21,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-NEED_MORE_THAN_ONE_SHARED_MACHINE = {"peak", "power-cuts", "power-cuts-bulk", "whole-valley"}
+NEED_MORE_THAN_ONE_SHARED_MACHINE = {"peak", "power-cuts", "power-cuts-bulk", "road", "whole-valley"}
 
 
 def all_names():
