@@ -244,9 +244,7 @@ impl<D: Disk> Device<D> {
         self.poll_owner();
         self.commit();
 
-        if !self.cx.storage_full {
-            self.give_receipts();
-        }
+        self.give_receipts();
         self.role.poll(&mut self.cx)?;
         self.keep_promises();
         self.send_on_circuits();
@@ -270,6 +268,7 @@ impl<D: Disk> Device<D> {
                 self.answer_recall(peer, height);
                 Ok(())
             }
+            kestrel_wallet::Message::NoRoom => self.hear_no_room(peer),
             kestrel_wallet::Message::Recalled(recalled) => self.hear_recalled(peer, recalled),
         }
     }

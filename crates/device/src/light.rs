@@ -239,8 +239,12 @@ impl<D: Disk> Role<D> for Light<D> {
         self.wallet.held().holds(id)
     }
 
-    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) -> Keeping {
+        if self.wallet.is_too_long_to_keep(&id) {
+            return Keeping::Full;
+        }
         cx.exchange.fetch(peer, Item::Chain(id));
+        Keeping::Fetching
     }
 
     fn keep(&mut self, cx: &mut Context<D>, _: Peer, id: BlockId, _: Duration) -> Keeping {

@@ -104,7 +104,7 @@ pub(crate) trait Role<D: Disk> {
     fn holds_for_witness(&self, id: &BlockId) -> bool;
 
     /// See [`kestrel_wallet::Store::fetch`].
-    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) -> Keeping;
 
     /// See [`kestrel_wallet::Store::keep`].
     fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping;

@@ -7,7 +7,7 @@ use kestrel_lattice::{Address, BlockId};
 use kestrel_proof::{Builder, Evidence, Prover, Sources, TooLarge};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Keep, KeepRequest, Keeping, Message, Receipt, Store};
+use kestrel_wallet::{Answer, Keep, KeepRequest, Keeping, Message, Receipt, Store};
 
 use crate::role::Role;
 use crate::{Action, Context, Device, Offence};
@@ -45,7 +45,14 @@ impl<D: Disk> Device<D> {
         Ok(())
     }
 
-    /// A certified node has said that it holds this block of the owner's durably.
+    pub(crate) fn hear_no_room(&mut self, peer: Peer) -> Result<(), Offence> {
+        if let Some(account) = &mut self.account {
+            account.owner.note_no_room(peer);
+        }
+        Ok(())
+    }
+
+    /// A full node has signed that it holds this block of the owner's durably.
     pub(crate) fn note_confirmed(&mut self, id: BlockId, node: Address) {
         if let Some(entry) = self.owner().and_then(|owner| owner.saved_entry(&*self.role.view(), id, node)) {
             self.record_saved(entry);
@@ -100,11 +107,15 @@ impl<D: Disk> Device<D> {
         let asking = self.cx.neighbours.iter().filter(|(_, it)| !it.witnessing.is_idle()).map(|(peer, _)| *peer);
         for peer in Vec::from_iter(asking) {
             let mut witnessing = std::mem::take(&mut self.cx.neighbour(peer).witnessing);
-            let kept = witnessing.take_kept(&mut Witness { role: &mut *self.role, cx: &mut self.cx, peer });
+            let answer = witnessing.answer(&mut Witness { role: &mut *self.role, cx: &mut self.cx, peer });
             self.cx.neighbour(peer).witnessing = witnessing;
-            if let Some(id) = kept {
-                let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
-                self.cx.promises.push(Action::Send(peer, receipt.into()));
+            match answer {
+                Some(Answer::Receipt(id)) => {
+                    let receipt = Message::Receipt(Receipt::sign(&self.cx.identity.key, id));
+                    self.cx.promises.push(Action::Send(peer, receipt.into()));
+                }
+                Some(Answer::NoRoom) => self.cx.send(peer, Message::NoRoom),
+                None => {}
             }
         }
     }
@@ -126,11 +137,11 @@ impl<D: Disk> Store for Witness<'_, D> {
         self.role.holds_for_witness(id)
     }
 
-    fn fetch(&mut self, id: BlockId) {
-        self.role.fetch_for_witness(self.cx, self.peer, id);
+    fn fetch(&mut self, id: BlockId) -> Keeping {
+        if self.cx.storage_full { Keeping::Full } else { self.role.fetch_for_witness(self.cx, self.peer, id) }
     }
 
     fn keep(&mut self, id: BlockId, since: Duration) -> Keeping {
-        self.role.keep(self.cx, self.peer, id, since)
+        if self.cx.storage_full { Keeping::Full } else { self.role.keep(self.cx, self.peer, id, since) }
     }
 }

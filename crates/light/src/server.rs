@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{
-    Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, NodeCertificate, Ref, SecretKey, Verdict,
+    Acct, Address, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, NodeCertificate, Ref, SecretKey, Verdict,
 };
-use kestrel_proof::{Builder, Evidence, FullProver, Prover};
+use kestrel_proof::{Base, Builder, Evidence, FullProver, Prover};
 use kestrel_sync::{Clock, Peer, Timer};
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
@@ -30,6 +30,8 @@ pub struct Answerer<'a, S> {
     pub prover: FullProver<'a, S>,
     /// Its key.
     pub key: &'a SecretKey,
+    /// Its enrolment.
+    pub enrolment: Option<&'a Enrolment>,
     /// Its certificate.
     pub certificate: Option<NodeCertificate>,
     /// How far its own route goes.
@@ -157,7 +159,12 @@ impl Subscription {
         if !has_new_leaf && self.last.as_ref().is_some_and(says_the_same) {
             return None;
         }
-        let evidence = self.evidence(node, has_new_leaf);
+        let mut evidence = self.evidence(node, has_new_leaf);
+        // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
+        let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
+        if node.certificate.is_none() && blocks.iter().any(is_witness) {
+            evidence.bases.extend(node.enrolment.map(|enrolment| Base::Signer(Box::new(enrolment.clone()))));
+        }
         self.question.leaf = leaf;
         let confirmation = Confirmation {
             query: self.digest,

@@ -6,8 +6,9 @@ use kestrel_lattice::{Address, Block, BlockId, Enrolment, Proof, Run};
 
 use crate::{Base, BaseId, Evidence, Prover, Start};
 
-/// At most the bytes of a block, of a run's header and signature, and of each key under an aggregate signature.
-pub(crate) const BLOCK_BYTES: usize = 72;
+/// At most the bytes of a block in evidence.
+pub const BLOCK_BYTES: usize = 72;
+/// The same for a run's header and signature, and for each key under an aggregate signature.
 const RUN_BYTES: usize = 190;
 const SIGNER_BYTES: usize = 460;
 /// About the bytes of a leaf with its key and its root, of an `open`, and of an item in a leaf's list.

@@ -38,4 +38,4 @@ pub use orders::{Order, Refusal};
 pub use owner::{Owner, Placement};
 pub use readiness::Readiness;
 pub use view::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
-pub use witness::{KeepRequest, Keeping, Store, Witnessing};
+pub use witness::{Answer, KeepRequest, Keeping, Store, Unsaved, Witnessing};

@@ -15,6 +15,8 @@ pub enum Message {
     Recall(u32),
     /// The answer. If the sender has not caught up, it answers again when it has.
     Recalled(Recalled),
+    /// I have no room to be your witness now.
+    NoRoom,
 }
 
 /// A request for a receipt.

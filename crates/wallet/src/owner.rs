@@ -14,7 +14,7 @@ use crate::history::{History, observe};
 use crate::orders::Orders;
 use crate::readiness::Comparison;
 use crate::witness::Witnesses;
-use crate::{Check, KeepRequest, Listing, LogEntry, Order, Readiness, Refusal, View};
+use crate::{Check, KeepRequest, Listing, LogEntry, Order, Readiness, Refusal, Unsaved, View};
 
 /// The most neighbours that she remembers across a restart. With more in range, she remembers none.
 const MOST_NEIGHBOURS: usize = 32;
@@ -206,6 +206,16 @@ impl Owner {
     /// A neighbour has shown that it holds this block of hers.
     pub fn note_witnessed(&mut self, peer: Peer, id: &BlockId) {
         self.witnesses.note_height(peer, id.seq.saturating_add(1), 0);
+    }
+
+    /// A neighbour has said that it has no room to be her witness.
+    pub fn note_no_room(&mut self, peer: Peer) {
+        self.witnesses.note_no_room(peer);
+    }
+
+    /// If one of her payments is not saved, why that is.
+    pub fn why_unsaved(&self) -> Option<Unsaved> {
+        if self.orders.unsaved().is_empty() { None } else { Some(self.witnesses.why_unsaved()) }
     }
 
     /// The entry for another device's word that it holds this block durably, if that saves any payment.

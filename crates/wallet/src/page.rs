@@ -4,7 +4,7 @@ use kestrel_lattice::{Address, BlockId, Verdict};
 
 use crate::claims::is_safe_to_claim;
 use crate::history::{Advice, AdviceContext, Direction, History, Money, State};
-use crate::{Check, Owner, Readiness, Trace, View};
+use crate::{Check, Owner, Readiness, Trace, Unsaved, View};
 
 /// How much the owner will risk on provisional money, in cents.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub struct Summary {
     pub readiness: Readiness,
     /// Whether one of her payments waits for its money. She cannot pay until that is decided.
     pub has_waiting_send: bool,
+    /// If one of her payments is not saved, why that is.
+    pub unsaved: Option<Unsaved>,
     /// Whether her own key has signed two blocks with one sequence number.
     pub is_forked: bool,
     /// Whether the ledger has contradicted itself.
@@ -82,6 +84,7 @@ impl<'a> Page<'a> {
             money: if is_caught_up { Some(self.money()) } else { None },
             readiness: self.owner.readiness(&*self.view),
             has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
+            unsaved: self.owner.why_unsaved(),
             is_forked: self.view.is_forked(),
             is_disputed: self.view.is_disputed(),
             next_number: self.view.next_number(),

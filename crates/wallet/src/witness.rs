@@ -35,6 +35,17 @@ impl KeepRequest {
     }
 }
 
+/// Why the owner's latest payment is not saved yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Unsaved {
+    /// No other device is in range.
+    Alone,
+    /// Every neighbour has said that it has no room. A full node anywhere on her route can still save it.
+    NoRoom,
+    /// Her neighbours have been asked, and have not answered yet.
+    Asking,
+}
+
 /// The payer's side: how far each neighbour has got as her witness.
 #[derive(Default)]
 pub(crate) struct Witnesses(BTreeMap<Peer, Witness>);
@@ -46,6 +57,8 @@ struct Witness {
     height: u32,
     /// It has shown that it lacks little of her chain, and so can be a witness at little cost.
     is_current: bool,
+    /// Its last answer was that it has no room.
+    has_no_room: bool,
     /// Since when a payment has waited that it was not asked to keep.
     spared_since: Option<Duration>,
     /// The last block that it was asked to keep, and when.
@@ -56,8 +69,8 @@ struct Witness {
 
 impl Witnesses {
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        let (is_light, height, is_current, spared_since, asked, paid) = Default::default();
-        self.0.insert(peer, Witness { address, is_light, height, is_current, spared_since, asked, paid });
+        let (is_light, height, is_current, has_no_room, spared_since, asked, paid) = Default::default();
+        self.0.insert(peer, Witness { address, is_light, height, is_current, has_no_room, spared_since, asked, paid });
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -75,8 +88,22 @@ impl Witnesses {
     /// A neighbour holds her chain, which is `ours` long, below `height`.
     pub fn note_height(&mut self, peer: Peer, height: u32, ours: u32) {
         if let Some(witness) = self.0.get_mut(&peer) {
-            witness.height = height;
+            (witness.height, witness.has_no_room) = (height, false);
             witness.is_current = height.saturating_add(SPARE_BLOCKS) >= ours;
+        }
+    }
+
+    pub fn note_no_room(&mut self, peer: Peer) {
+        self.0.entry(peer).and_modify(|witness| witness.has_no_room = true);
+    }
+
+    pub fn why_unsaved(&self) -> Unsaved {
+        if self.0.is_empty() {
+            Unsaved::Alone
+        } else if self.0.values().all(|witness| witness.has_no_room) {
+            Unsaved::NoRoom
+        } else {
+            Unsaved::Asking
         }
     }
 
@@ -95,6 +122,7 @@ impl Witnesses {
         next_hop: Option<Peer>,
     ) -> Vec<KeepRequest> {
         let is_first_choice = |peer: Peer, it: &Witness| match it.is_light {
+            _ if it.has_no_room => false,
             true => Some(peer) == next_hop || unsaved.get(&newest) == Some(&it.address),
             false => it.is_current,
         };
@@ -153,8 +181,8 @@ pub trait Store {
     /// Whether it holds this block, and could show another device that it is authentic.
     fn holds(&self, id: &BlockId) -> bool;
 
-    /// Asks the neighbour for a block and its chain.
-    fn fetch(&mut self, id: BlockId);
+    /// Asks the neighbour for a block and its chain, unless there would be no room to keep them.
+    fn fetch(&mut self, id: BlockId) -> Keeping;
 
     /// Takes on the duty of keeping a held block. The oldest unanswered request came at `since`.
     fn keep(&mut self, id: BlockId, since: Duration) -> Keeping;
@@ -165,10 +193,19 @@ pub trait Store {
 pub enum Keeping {
     /// It does. The receipt may leave once the store is synced.
     Kept,
-    /// It is fetching the sends that the payment's money comes from.
+    /// It is fetching the block, or the sends that the payment's money comes from.
     Fetching,
     /// It has no room.
     Full,
+}
+
+/// A witness's answer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    /// A receipt for this block is due, once the store is synced.
+    Receipt(BlockId),
+    /// It has no room now. It will answer again if it gets some.
+    NoRoom,
 }
 
 /// The witness's side: what one neighbour has asked it to keep, and has no receipt for yet.
@@ -196,34 +233,35 @@ impl Witnessing {
         self.requests.is_empty()
     }
 
-    /// The latest request that has been met, if any has. Otherwise it asks for what is lacking.
-    pub fn take_kept(&mut self, store: &mut impl Store) -> Option<BlockId> {
+    /// Answers the latest request that can be met, if any can. Otherwise it asks for what is lacking.
+    pub fn answer(&mut self, store: &mut impl Store) -> Option<Answer> {
         let (&(_, since), &(newest, _)) = self.requests.front().zip(self.requests.back())?;
         let clock = store.clock();
         let has_paused = |since: Option<Duration>| since.is_none_or(|at| clock.expired(Timer::WitnessRefetch, at));
-        let Some(index) = self.requests.iter().rposition(|(id, _)| store.holds(id)) else {
-            if has_paused(self.fetched_at) {
-                self.fetched_at = Some(clock.now());
-                clock.wake_after(Timer::WitnessRefetch);
-                store.fetch(newest);
-            }
-            return None;
-        };
         if !has_paused(self.full_at) {
             return None;
         }
-        let (id, _) = self.requests[index];
-        match store.keep(id, since) {
+        let held = self.requests.iter().rposition(|(id, _)| store.holds(id));
+        let keeping = match held {
+            Some(index) => store.keep(self.requests[index].0, since),
+            None if has_paused(self.fetched_at) => {
+                self.fetched_at = Some(clock.now());
+                clock.wake_after(Timer::WitnessRefetch);
+                store.fetch(newest)
+            }
+            None => Keeping::Fetching,
+        };
+        match keeping {
             Keeping::Kept => {
-                self.requests.drain(..=index);
-                self.fetched_at = None;
-                Some(id)
+                (self.fetched_at, self.full_at) = (None, None);
+                self.requests.drain(..=held?).next_back().map(|(id, _)| Answer::Receipt(id))
             }
             Keeping::Fetching => None,
             Keeping::Full => {
+                let is_news = self.full_at.is_none();
                 self.full_at = Some(store.clock().now());
                 store.clock().wake_after(Timer::WitnessRefetch);
-                None
+                if is_news { Some(Answer::NoRoom) } else { None }
             }
         }
     }

@@ -408,11 +408,11 @@ impl<D: Disk> Role<D> for Full<D> {
         self.lattice.find(id).is_some_and(|at| self.lattice.is_provable(at))
     }
 
-    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
-        if self.sender(cx, peer).allowance == 0 || self.lattice.find(&id).is_some() {
-            return;
+    fn fetch_for_witness(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) -> Keeping {
+        if self.sender(cx, peer).allowance > 0 && self.lattice.find(&id).is_none() {
+            if cx.is_light(peer) { cx.exchange.fetch(peer, Item::Chain(id)) } else { self.gossip.fetch(peer, id) }
         }
-        if cx.is_light(peer) { cx.exchange.fetch(peer, Item::Chain(id)) } else { self.gossip.fetch(peer, id) }
+        Keeping::Fetching
     }
 
     fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kestrel_lattice::Verdict;
 use kestrel_sync::Config;
+use kestrel_wallet::Unsaved;
 
 use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
@@ -163,4 +164,21 @@ fn compaction_and_power_cuts_never_take_back_a_verdict_or_money() {
         mesh.wait(2);
         mesh.assert_nobody_cheated();
     }
+}
+
+#[test]
+fn a_witness_with_no_room_says_so_and_any_full_node_beyond_it_saves_the_payment() {
+    let (mut mesh, uncertified) = (Mesh::new("LFll"), 1);
+    mesh.configure(WALLET, Config { light_witnessed_bytes: 0, ..Config::DEFAULT });
+    let send = mesh.pay(PAYER, uncertified, 1);
+    assert_eq!(mesh[PAYER].owner().unwrap().why_unsaved(), Some(Unsaved::Alone));
+
+    mesh.join(PAYER, WALLET);
+    mesh.within(1, |mesh| mesh[PAYER].owner().unwrap().why_unsaved() == Some(Unsaved::NoRoom));
+    mesh.throughout(5, |mesh| !mesh.is_saved(PAYER, &send));
+
+    mesh.join(WALLET, uncertified);
+    mesh.within(2, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.cut_power(uncertified);
+    assert!(mesh.is_applied(uncertified, &send));
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Verdict};
-use kestrel_proof::{Builder, Evidence, Judgement, PartialLattice, Verified};
+use kestrel_proof::{Base, Builder, Evidence, Judgement, PartialLattice, Verified};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::View;
 
@@ -57,7 +57,7 @@ pub(super) struct Asking {
 pub struct Received {
     /// What it proved.
     pub evidence: Verified,
-    /// Her blocks that a certified node holds durably, the highest first, each with that node's address.
+    /// Her blocks that the node holds durably, the highest first, each with that node's address.
     pub confirmed: Vec<(BlockId, Address)>,
 }
 
@@ -387,6 +387,13 @@ impl LightWallet {
             self.hear_standing(clock, standing, &answer);
         }
         self.charge_for_waste(clock, &answer.asked, bytes);
+        // Any enrolled device can be a witness.
+        let mut enrolments = received.evidence.bases().iter().filter_map(Base::enrolment);
+        if is_certified || enrolments.any(|enrolment| enrolment.key == signed.key) {
+            let held = confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
+            received.confirmed = held.map(|standing| (standing.id, signed.key.address())).collect();
+            received.confirmed.sort_by(|one, other| other.cmp(one));
+        }
         if !is_certified {
             return received;
         }
@@ -399,9 +406,6 @@ impl LightWallet {
             self.records.push(Record::Confirmation(Box::new(signed.clone())));
             self.revision += 1;
         }
-        let held = confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
-        received.confirmed = held.map(|standing| (standing.id, signed.key.address())).collect();
-        received.confirmed.sort_by(|one, other| other.cmp(one));
         received
     }
 

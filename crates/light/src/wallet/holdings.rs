@@ -9,7 +9,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Network};
-use kestrel_proof::{BaseId, Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified};
+use kestrel_proof::{
+    BLOCK_BYTES, BaseId, Builder, Changes, Evidence, PartialLattice, Prover, Sources, TooLarge, Verified,
+};
 use kestrel_sync::Config;
 
 use super::Record;
@@ -161,6 +163,11 @@ impl Holdings {
         // What it inherits may have been anchored since, so if that does not fit, the chain is counted afresh.
         price(inherited, &|id| self.is_duty(id) || self.proved.contains(id))
             .or_else(|| price(0, &|id| self.proved.contains(id)))
+    }
+
+    pub fn is_too_long_for_duty(&self, id: &BlockId, config: &Config) -> bool {
+        let blocks = self.held.newest(&id.account).map_or(0, |base| id.seq.saturating_sub(base.head.seq));
+        blocks as usize * BLOCK_BYTES > config.light_witnessed_bytes / SHARE
     }
 
     pub fn add_duty(&mut self, id: BlockId, bytes: usize) {

@@ -299,6 +299,11 @@ impl LightWallet {
         }
     }
 
+    /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
+    pub fn is_too_long_to_keep(&self, id: &BlockId) -> bool {
+        self.holdings.is_too_long_for_duty(id, &self.config)
+    }
+
     /// Binds itself to keep a held block and its chain as a witness, if there is room.
     pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
         if self.held().is_anchored(&id) || self.holdings.is_duty(&id) {

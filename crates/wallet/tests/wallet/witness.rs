@@ -4,7 +4,7 @@ use std::time::Duration;
 use kestrel_lattice::BlockId;
 use kestrel_lattice::town::Town;
 use kestrel_sync::{Clock, Peer};
-use kestrel_wallet::{Keeping, Store, Witnessing};
+use kestrel_wallet::{Answer, Keeping, Store, Witnessing};
 
 use crate::signing::order;
 use crate::{HOUR, Wallet, record, wallet};
@@ -91,8 +91,9 @@ impl Store for Shelf {
         self.held.contains(id)
     }
 
-    fn fetch(&mut self, id: BlockId) {
+    fn fetch(&mut self, id: BlockId) -> Keeping {
         self.fetched.push(id);
+        Keeping::Fetching
     }
 
     fn keep(&mut self, _: BlockId, _: Duration) -> Keeping {
@@ -105,15 +106,15 @@ fn a_witness_fetches_what_it_lacks_and_gives_a_receipt_only_for_what_it_has_room
     let [first, second] = [1, 2].map(|seq| BlockId { seq, ..BlockId::FIRST });
     let (mut witnessing, mut shelf) = (Witnessing::default(), Shelf::default());
     [first, second].into_iter().for_each(|id| witnessing.add(&shelf.clock, id));
-    assert_eq!([(); 2].map(|()| witnessing.take_kept(&mut shelf)), [None; 2]);
+    assert_eq!([(); 2].map(|()| witnessing.answer(&mut shelf)), [None; 2]);
     assert_eq!(shelf.fetched, [second]);
 
     (shelf.held, shelf.is_full) = (BTreeSet::from([first]), true);
-    assert_eq!(witnessing.take_kept(&mut shelf), None);
+    assert_eq!([(); 2].map(|()| witnessing.answer(&mut shelf)), [Some(Answer::NoRoom), None]);
     shelf.is_full = false;
     shelf.clock.advance(HOUR);
-    assert_eq!(witnessing.take_kept(&mut shelf), Some(first));
-    assert_eq!((witnessing.take_kept(&mut shelf), &shelf.fetched[..]), (None, &[second; 2][..]));
+    assert_eq!(witnessing.answer(&mut shelf), Some(Answer::Receipt(first)));
+    assert_eq!((witnessing.answer(&mut shelf), &shelf.fetched[..]), (None, &[second; 2][..]));
     shelf.held.insert(second);
-    assert_eq!((witnessing.take_kept(&mut shelf), witnessing.is_idle()), (Some(second), true));
+    assert_eq!((witnessing.answer(&mut shelf), witnessing.is_idle()), (Some(Answer::Receipt(second)), true));
 }

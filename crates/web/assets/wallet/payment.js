@@ -131,7 +131,9 @@ function sent(payment) {
   const headline = { sending: ["wait", "sending", t("stage-sending")], rejected: ["refuse", "no", t("stage-rejected")] };
   const isWaiting = payment.verdict === "waiting";
   // A light wallet seldom learns whether the payee has collected it.
-  const means = isWaiting ? "waiting" : payment.stage === "saved" && state.wallet.light ? "saved-light" : payment.stage;
+  const whyUnsaved = ["alone", "no-room"].includes(state.wallet.unsaved) ? `sending-${state.wallet.unsaved}` : "sending";
+  const meanings = { sending: whyUnsaved, saved: state.wallet.light ? "saved-light" : "saved" };
+  const means = isWaiting ? "waiting" : (meanings[payment.stage] ?? payment.stage);
   return [
     banner(...(headline[payment.stage] ?? (isWaiting ? ["wait", "wait", t("advice-wait")] : ["paid", "saved", t("paid")])), payment),
     payment.stage === "rejected" ? rejection(payment) : [h("ol.track", {}, TRACK.map(step)), h("p", {}, t(`means-${means}`))],

@@ -6,7 +6,7 @@ use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, History};
 use kestrel_wallet::page::{Limit, Page, Row};
 use kestrel_wallet::provenance::Origin;
-use kestrel_wallet::{Check, Readiness};
+use kestrel_wallet::{Check, Readiness, Unsaved};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -35,6 +35,8 @@ pub struct Summary {
     may_sign: bool,
     /// Whether one of the owner's payments waits for its money to arrive. She cannot pay until that is decided.
     waiting: bool,
+    /// If one of her payments is not saved, why: `alone`, `no-room` on any neighbour, or still `asking` them.
+    unsaved: Option<&'static str>,
     /// Whether the owner's own key has signed two blocks with one sequence number.
     forked: bool,
     peers: usize,
@@ -157,6 +159,11 @@ impl<'a> View<'a> {
             payments: account.next_number,
             may_sign: account.readiness == Readiness::Ready,
             waiting: account.has_waiting_send,
+            unsaved: account.unsaved.map(|why| match why {
+                Unsaved::Alone => "alone",
+                Unsaved::NoRoom => "no-room",
+                Unsaved::Asking => "asking",
+            }),
             forked: account.is_forked,
             peers: device.peers().len(),
             older_peers: device.incompatible_peers().older,
