@@ -55,7 +55,7 @@ impl LightWallet {
         let network = self.held().network().with_handover(Some(carrier));
         // Nothing rests on a void checkpoint unless the wallet has seen the root of one.
         if self.root.take_if(|root| root.number >= carrier.number).is_some() {
-            self.payments.reopen_after(carrier.number - 1, network.open_id(self.me));
+            self.payments.reopen_after(carrier.number.saturating_sub(1), network.open_id(self.me));
         }
         self.holdings.held.follow(network);
         self.asking.start_again();
