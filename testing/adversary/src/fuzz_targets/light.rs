@@ -17,7 +17,7 @@ thread_local! {
     static ALL: Lattice<MemoryStore> = WORLD.lattice(usize::MAX);
     static PROOFS: Vec<Evidence> = proofs();
     /// A light wallet that has been restored, and has paid.
-    static USED: MemoryDisk = {
+    pub static USED: MemoryDisk = {
         let disk = MemoryDisk::default();
         let mut pair = Pair::light(disk.clone(), WITNESS);
         for request in 0..4 {
@@ -162,7 +162,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
 }
 
 /// Panics if the victim or the node beyond it holds what nobody signed, or if the victim has been led to cheat.
-fn check_victim(pair: &mut Pair) {
+pub fn check_victim(pair: &mut Pair) {
     let (victim, signers) = (WORLD.people[VICTIM].address(), [VICTIM, CHEAT, WITNESS]);
     while !pair.devices[0].review_history() {}
     for device in pair.upstream.iter().chain(&pair.devices[..1]) {

@@ -1,5 +1,6 @@
 //! Every reader of a peer's, a disk's or a client's bytes. A target panics if it finds a fault.
 
+mod circuit;
 mod disk;
 mod http;
 mod light;
@@ -17,7 +18,7 @@ pub struct Target {
 }
 
 /// All of them.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 17] = [
     Target { name: "link", run: wire::link, seeds: wire::link_seeds },
     Target { name: "message", run: peer::message, seeds: peer::message_seeds },
     Target { name: "cheat", run: peer::cheat, seeds: scripts },
@@ -32,6 +33,7 @@ pub const TARGETS: [Target; 16] = [
     Target { name: "asker", run: light::asker, seeds: scripts },
     Target { name: "light-message", run: light::message, seeds: light::message_seeds },
     Target { name: "light-records", run: light::records, seeds: light::record_seeds },
+    Target { name: "circuit", run: circuit::far_end, seeds: circuit::seeds },
     Target { name: "light-log", run: light::log, seeds: scripts },
     Target { name: "http", run: http::request, seeds: http::request_seeds },
 ];

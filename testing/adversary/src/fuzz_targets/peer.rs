@@ -19,7 +19,7 @@ use crate::input::Input;
 use crate::world::{CHEAT, PEOPLE, VICTIM, WITNESS, WORLD};
 
 const STEP: Duration = Duration::from_millis(400);
-const UPLINK: Peer = Peer(u64::MAX);
+const UPLINK: Peer = Peer(1 << 32);
 
 /// The victim and one neighbour at a time.
 pub struct Pair {
@@ -30,6 +30,8 @@ pub struct Pair {
     pub signs_again: bool,
     /// All that the victim has had from its neighbour.
     pub heard: Vec<Vec<u8>>,
+    /// All that the victim has sent it.
+    pub said: Vec<Message>,
     link: Peer,
     now: Duration,
     /// What a cheat that is a light wallet has signed behind its own device's back.
@@ -83,8 +85,8 @@ impl Pair {
     }
 
     fn of(devices: [Device<MemoryDisk>; 2], now: Duration) -> Self {
-        let (heard, signed) = Default::default();
-        let mut pair = Self { devices, upstream: None, signs_again: false, link: Peer(0), now, heard, signed };
+        let (heard, said, signed) = Default::default();
+        let mut pair = Self { devices, upstream: None, signs_again: false, link: Peer(0), now, heard, said, signed };
         pair.relink();
         pair
     }
@@ -101,6 +103,9 @@ impl Pair {
         for (link, message) in sent(&mut self.devices[0], self.now) {
             let upstream = self.upstream.as_mut().filter(|_| link == UPLINK);
             upstream.unwrap_or(&mut self.devices[1]).receive(link, &message.encode(), self.now);
+            if link != UPLINK {
+                self.said.push(message);
+            }
         }
     }
 
@@ -210,7 +215,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
 }
 
 /// What two honest devices seldom say, with ordinary numbers and with the largest.
-fn rare_messages() -> Vec<Message> {
+pub fn rare_messages() -> Vec<Message> {
     let (lattice, checkpoints) = (WORLD.lattice(usize::MAX), WORLD.checkpoints.iter().map(|(_, it)| it.clone()));
     let mut gossip = vec![gossip::Message::Checkpoints(checkpoints.collect())];
     for (at, number) in [(WORLD.shared - 1, 1), (WORLD.blocks.len() - 2, u64::MAX)] {
