@@ -1,6 +1,7 @@
 //! A wallet that has a path to a certified node must hear from it, whatever another neighbour says.
 
-use std::time::Instant;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
@@ -232,22 +233,32 @@ fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_n
     assert_ne!(page(&stall, &id)["advice"], "accept", "{}", page(&stall, &id));
 }
 
-/// A wallet asks again when its route changes. That must not give a silent neighbour more time.
-#[test]
-#[ignore = "this attack still works"]
-fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet() {
+/// The wallet is next to the gateway. Once a second, the cheat does `first` and announces his silent route anew. A wallet
+/// asks again when its route changes, and that must not give him more time.
+fn keep_changing_the_route(first: impl Fn(&Wire)) {
     let cluster = cluster();
     let _mainland = mainland(&cluster);
     let [wallet] = ready(&cluster, [STALL], &[GATEWAY]);
     let wire = Cheat::new(&cluster, CHEAT).wire(&wallet);
-    let (mut announced_at, mut paid) = (Instant::now(), Value::Null);
     wire.claim_to_be_the_ledger();
     eventually("her payment is final on her phone", || {
-        if announced_at.elapsed().as_secs() >= 1 {
-            announced_at = Instant::now();
-            wire.claim_to_be_the_ledger();
-            paid = wallet.pay(1, cluster.addresses[BYSTANDER]).1;
-        }
-        paid["final"] == true
+        sleep(Duration::from_secs(1));
+        first(&wire);
+        wire.claim_to_be_the_ledger();
+        wallet.pay(1, cluster.addresses[BYSTANDER]).1["final"] == true
+    });
+}
+
+#[test]
+fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet() {
+    keep_changing_the_route(|_| {});
+}
+
+#[test]
+#[ignore = "this attack still works"]
+fn shadow_nor_does_one_that_keeps_being_withdrawn() {
+    keep_changing_the_route(|wire| {
+        wire.send(Light::Route(None));
+        sleep(Duration::from_millis(50));
     });
 }

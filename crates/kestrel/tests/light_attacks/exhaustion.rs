@@ -85,21 +85,22 @@ fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
     let rivals = [1, 2].map(|n| cheat.sign(&end, vec![uncovered(3, n)]).1);
     show_pages(&cheat, &mut cheat.wire(&gateway), [trunk, rivals.into()].concat());
 
-    // No branch begins with a block that can be anchored, so none of the losers is ever final.
+    // The branches follow a send that waits, so the ledger anchors none of them, and no loser is final.
+    let (fork, stem) = mule.sign(&mule.head, [invented(&mule, 1), vec![uncovered(BYSTANDER, 0)]].concat());
     let mut starts = invented(&mule, 49);
-    starts.sort_by_key(|body| mule.id(&mule.head, body).hash);
+    starts.sort_by_key(|body| mule.id(&fork, body).hash);
     let mut wire = mule.wire(&gateway);
-    wire.show(mule.bare([mule.sign(&mule.head, vec![starts.remove(0)]).1]));
+    wire.show(mule.bare([stem, mule.sign(&fork, vec![starts.remove(0)]).1]));
     let branch = |start: &Body| [vec![start.clone()], invented(&mule, 1000), vec![uncovered(STALL, 0)]].concat();
     for (round, starts) in (0..).zip(starts.chunks(16)) {
         let before = blocks(&gateway);
-        show_pages(&mule, &mut wire, starts.iter().map(|start| mule.sign(&mule.head, branch(start)).1).collect());
+        show_pages(&mule, &mut wire, starts.iter().map(|start| mule.sign(&fork, branch(start)).1).collect());
         assert!(blocks(&gateway) >= before + 16_000, "the gateway has stopped taking them");
         assert_served(&cluster, &wallets, 3 * round);
     }
     await_known_cheats(&wallets, 2);
-    // A wallet asks again after 1, 2, 4, 8 and 16 seconds.
-    std::thread::sleep(Duration::from_secs(35));
+    // A wallet asks again after 1, 2, 4 and 8 seconds.
+    std::thread::sleep(Duration::from_secs(20));
     assert_served(&cluster, &wallets, 100);
     for wallet in &wallets {
         println!("a wallet has received {} bytes", heard(wallet));
@@ -129,12 +130,12 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
         wire.keep(head, after(&leaf, [run]));
         wire.await_receipt(head);
     }
-    sources.chunks(8).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
+    sources.chunks(6).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
 
     // Ever shorter branches, so that they fill whatever room is left.
-    for (batch, length) in (1u32..).zip([1000; 9].into_iter().chain([150, 20, 2, 0])) {
+    for (batch, length) in (1u32..).zip([1000; 11].into_iter().chain([150, 20, 2, 0])) {
         let branch = |n| [vec![send(me, 1, 8 * batch + n); length], vec![send(hers, 1, 8 * batch + n)]].concat();
-        let (ids, runs): (Vec<_>, Vec<_>) = (0..8).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
+        let (ids, runs): (Vec<_>, Vec<_>) = (0..6).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
         wire.keep(ids[0], after(&leaf, runs));
     }
     // His evidence is still read, so it is not his budget for checking that has held him back.
