@@ -14,6 +14,7 @@ use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
 use crate::query::MOST_REPORTS;
+use crate::route::MOST_MISSES;
 use crate::{Destination, Message, Query, Report, Router, Want};
 
 /// The labels of the query on the route, and of those through every neighbour.
@@ -87,15 +88,16 @@ impl Queries {
         is_other_kind
     }
 
-    /// Tells the router of the queries whose time is up.
+    /// Gives up on the queries whose time is up.
     pub fn expire(&mut self, clock: &Clock, router: &mut Router) {
         self.sent.retain(|(_, peer), _| router.heard(*peer).is_some());
         for ((label, peer), sent) in &mut self.sent {
-            if sent.due_at.take_if(|at| clock.reached(*at)).is_some() {
-                router.note_silence(clock.now(), *peer);
-                if *label == ROUTED {
-                    self.silences += 1;
-                    self.has_failed = true;
+            let has_expired = sent.due_at.take_if(|at| clock.reached(*at)).is_some();
+            if has_expired && *label == ROUTED {
+                self.silences += 1;
+                self.has_failed = true;
+                if self.silences >= MOST_MISSES {
+                    router.note_silence(clock.now(), *peer);
                 }
             }
         }
@@ -133,7 +135,7 @@ impl Queries {
         &mut self,
         clock: &Clock,
         network: &Network,
-        router: &Router,
+        router: &mut Router,
         query: &Query,
         asked: &Asked,
     ) -> Vec<(Peer, Message)> {
@@ -146,14 +148,16 @@ impl Queries {
             self.is_rerouted = false;
         }
         let mut out = Vec::new();
-        for (peer, route) in router.routed_neighbours() {
+        let expectations = router.routed_neighbours().map(|(peer, route)| (peer, query.question.expected_on(route)));
+        for (peer, expected) in Vec::from_iter(expectations) {
             let is_open = self.sent.get(&(label, peer)).is_some_and(|sent| sent.due_at.is_some());
             if is_open || label == ROUTED && Some(peer) != router.next_hop() {
                 continue;
             }
             let due_at = clock.now() + self.with_backoff(router.timeout(peer, query));
             clock.reached(due_at);
-            let (expected, sent_at, asked) = (query.question.expected_on(route), clock.now(), asked.clone());
+            router.note_query(clock, peer, due_at);
+            let (sent_at, asked) = (clock.now(), asked.clone());
             self.sent
                 .insert((label, peer), Sent { digest, expected, sent_at, due_at: Some(due_at), reports: 0, asked });
             out.push((peer, Message::Query { label, hops_left: u8::MAX, query: Box::new(query.clone()) }));
@@ -175,7 +179,7 @@ impl Queries {
         let destination = report.verify(network, &sent.digest, sent.reports, minute)?;
         (sent.reports, sent.due_at) = (report.signed.confirmation.counter, None);
         if destination <= sent.expected {
-            router.note_answer(peer);
+            router.note_answer(peer, sent.sent_at);
         } else {
             router.note_silence(clock.now(), peer);
         }
