@@ -32,8 +32,8 @@ fn force_compaction(cluster: &Cluster, account: usize, wallet: &Process) {
     assert!(blocks(wallet) < 18_000, "the wallet has not compacted");
 }
 
-/// The audit's payment has 18,000 blocks before its signature. The cheat also tries that in pages of which only the last
-/// is signed, and then the longest tail that a message may have, at two stalls beside the gateway.
+/// The audit's payment has 18,000 blocks before its signature. Cheats also try one block too many, and pages of which
+/// only the last is signed. Then one tries the longest tail that a message may have, at two stalls beside the gateway.
 #[test]
 fn tail_one_sum_buys_goods_once_beside_a_gateway() {
     let cluster = cluster();
@@ -42,13 +42,16 @@ fn tail_one_sum_buys_goods_once_beside_a_gateway() {
     let cheat = Cheat::new(&cluster, CHEAT);
     let leaf = cheat.wire(&gateway).leaf(cheat.head);
 
-    let (id, whole) = with_tail(&cheat, &cluster, 2, 18_000);
-    let (_, mut pages) = cheat.sign_pages(&cheat.head, whole.bodies.clone());
-    pages.iter_mut().rev().skip(1).for_each(|run| run.proof = None);
-    let mut wire = cheat.wire(&stalls[0]);
-    pages.chunks(3).for_each(|runs| wire.keep(id, after(&leaf, runs.to_vec())));
-    wire.keep(id, after(&leaf, [whole]));
-    assert_eq!(payment(&stalls[0], id)["verdict"].as_str(), None);
+    for (account, length) in [(13, 18_000), (14, Run::PAGE as usize)] {
+        let cheat = Cheat::new(&cluster, account);
+        let (leaf, mut wire) = (cheat.wire(&gateway).leaf(cheat.head), cheat.wire(&stalls[0]));
+        let (id, whole) = with_tail(&cheat, &cluster, 2, length);
+        let (_, mut pages) = cheat.sign_pages(&cheat.head, whole.bodies.clone());
+        pages.iter_mut().rev().skip(1).for_each(|run| run.proof = None);
+        pages.chunks(3).for_each(|runs| wire.keep(id, after(&leaf, runs.to_vec())));
+        wire.keep(id, after(&leaf, [whole]));
+        assert_eq!(payment(&stalls[0], id)["verdict"].as_str(), None, "a tail of {length}");
+    }
 
     let (first, run) = with_tail(&cheat, &cluster, 3, Run::PAGE as usize - 1);
     cheat.wire(&stalls[1]).keep(first, after(&leaf, [run]));

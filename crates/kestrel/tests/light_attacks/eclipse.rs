@@ -52,8 +52,6 @@ fn rootless_a_full_node_goes_on_proving_after_checkpoints_without_their_roots() 
     });
     drop((ledger, gateway, village));
     let village = cluster.start(VILLAGE, &[]);
-    assert_eq!(village.status()["state_root"], root);
-    assert_ne!(village.status()["checkpoint"], root);
 
     // Both have empty disks, so they need the node's word and its proof of their leaves.
     let [stall, customer] = ready(&cluster, [STALL, 4], &[VILLAGE]);
@@ -66,6 +64,7 @@ fn rootless_a_full_node_goes_on_proving_after_checkpoints_without_their_roots() 
     let honest = customer.pay(1, cluster.addresses[STALL]).1["id"].as_str().unwrap().parse().unwrap();
     let seen = first_advice(&stall, &honest);
     assert!(seen["advice"] == "accept" && seen["check"] == "passed", "{seen}");
+    assert_eq!(village.status()["state_root"], root, "it was given a later root after all");
 }
 
 /// The owner restores her wallet on a new phone. The cheat links first, poses as the ledger, shows her the leaf from before

@@ -44,7 +44,10 @@ fn gaps_a_chain_too_long_for_a_link_cuts_no_wallet_off() {
     let wallets = ready(&cluster, [2, 3], &[GATEWAY]);
     let cheat = Cheat::new(&cluster, CHEAT);
     let payments = [2, 3, 6].map(|node| send(cluster.addresses[node], 2 * GRANT, minute()));
-    let (end, trunk) = cheat.sign_pages(&cheat.head, [invented(&cheat, 64_000), payments.into()].concat());
+    // The chain begins with a send that waits, so no leaf will stand for any of it.
+    let stem = [invented(&cheat, 1), vec![send(cheat.head.account, 2 * GRANT, 0)]].concat();
+    let claims = invented(&cheat, 64_001).split_off(1);
+    let (end, trunk) = cheat.sign_pages(&cheat.head, [stem, claims, payments.into()].concat());
     assert!(cheat.bare(trunk.clone()).bytes() > kestrel_link::MAX_MESSAGE);
     let rivals = [1, 2].map(|minute| cheat.sign(&end, vec![send(end.account, 1, minute)]).1);
     show_pages(&cheat, &mut cheat.wire(&gateway), trunk);
