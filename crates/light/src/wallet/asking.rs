@@ -17,7 +17,7 @@ use super::memory::RETURNED_BLOCKS;
 use super::queries::{Answer, Asked, Queries, Turn};
 use super::watch::{Watch, Watches, backoff};
 use super::{LightWallet, Record};
-use crate::query::MOST_WANTS;
+use crate::query::{MOST_BLOCKS, MOST_WANTS};
 use crate::relay::kilobytes;
 use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, Router, Standing, Want};
 
@@ -285,7 +285,9 @@ impl LightWallet {
             out.extend(self.send_query(clock, router, &blocks, false));
         }
         if must_retry {
-            out.extend(self.send_query(clock, router, &blocks, true));
+            // It goes through every neighbour, and most often because links are congested, so it must be small.
+            let slow = Vec::from_iter(slow.into_iter().take(MOST_BLOCKS).map(|send| (send, true)));
+            out.extend(self.send_query(clock, router, &slow, true));
         }
         out
     }
@@ -299,7 +301,10 @@ impl LightWallet {
         is_retry: bool,
     ) -> Vec<(Peer, Message)> {
         let due = Vec::from_iter(blocks.iter().filter(|(_, is_due)| *is_due).map(|(id, _)| *id));
-        let (asked, evidence) = self.gather(clock, &due);
+        let (mut asked, evidence) = self.gather(clock, &due);
+        if is_retry {
+            asked.wants.clear();
+        }
         let question = Question {
             challenge: self.asking.challenge(),
             asker: self.me,
