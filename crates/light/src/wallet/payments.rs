@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Record;
 use super::holdings::{Holdings, Pledge};
-use super::memory::Memory;
+use super::memory::{Memory, RETURNED_BLOCKS};
 
 /// So many payments to the owner may be listed as waiting and unclaimed: of one payer, and in all.
 const MOST_WAITING_A_PAYER: usize = 16;
@@ -358,9 +358,14 @@ impl Payments {
         if self.forgettable.len() <= most {
             return;
         }
-        while self.forgettable.len() > most - most / 8
-            && let Some(send) = self.forgettable.pop_first().and_then(|number| self.by_number.remove(&number))
-        {
+        // After a lost disk, a retry of one of her latest payments is recognised only by its entry.
+        let first_recent = self.memory.read_to.seq.saturating_sub(RETURNED_BLOCKS.into());
+        let may_go = |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
+        let excess = self.forgettable.len() - (most - most / 8);
+        let oldest = Vec::from_iter(self.forgettable.iter().copied().filter(may_go).take(excess));
+        for number in oldest {
+            self.forgettable.remove(&number);
+            let send = self.by_number.remove(&number).expect("a forgettable entry is numbered");
             let entry = self.entries.remove(&send).expect("a numbered entry is held");
             self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten"));
             self.unlisted.remove(&entry.number);
