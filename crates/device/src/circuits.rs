@@ -13,8 +13,6 @@ use kestrel_sync::{Peer, Timer, gossip};
 
 use crate::{Action, Device, Lane, Message};
 
-/// The links that are circuits are numbered from here, far above the numbers of real links.
-const FIRST_PEER: u64 = 1 << 63;
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
 const MOST_QUEUED: usize = 8 << 20;
 
@@ -50,7 +48,7 @@ impl Circuits {
             splicer: Splicer::default(),
             ends: BTreeMap::new(),
             nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
-            next_peer: FIRST_PEER,
+            next_peer: Peer::FIRST_CIRCUIT.0,
             opened: None,
             next_at: Duration::ZERO,
             failures: 0,
@@ -63,10 +61,6 @@ impl Circuits {
             self.switch.close(&leg);
         }
     }
-}
-
-pub(crate) fn is_circuit(peer: Peer) -> bool {
-    peer.0 >= FIRST_PEER
 }
 
 impl End {
@@ -167,7 +161,7 @@ impl<D: Disk> Device<D> {
     /// Ends a flush. What the role has said on circuits is signed and cut into cells, and the cells that are due go out.
     pub(crate) fn send_on_circuits(&mut self) {
         let is_on_circuit =
-            |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if is_circuit(*peer));
+            |action: &mut Action| matches!(action, Action::Send(peer, _) | Action::Close(peer) if peer.is_circuit());
         for action in Vec::from_iter(self.cx.actions.extract_if(.., is_on_circuit)) {
             let Action::Send(peer, message) = action else { continue };
             let Some((&leg, end)) = self.circuits.ends.iter_mut().find(|(_, end)| end.peer == Some(peer)) else {

@@ -210,14 +210,14 @@ impl<D: Disk> Device<D> {
         (neighbour.heard_at, self.sleep.has_news) = (Some(now), true);
         let key = neighbour.key;
         let message = Message::decode(bytes);
-        if !circuits::is_circuit(peer) {
+        if !peer.is_circuit() {
             *self.heard.entry(message.as_ref().map_or("garbled", Message::purpose)).or_default() += bytes.len() as u64;
         }
         tracing::trace!(link = peer.0, bytes = bytes.len(), "heard {:.120}", format!("{message:?}"));
         let handled = match message {
             None => Err(Offence::Garbled),
             Some(Message::Optional { .. }) => Ok(()),
-            Some(message) if circuits::is_circuit(peer) && !message.is_between_full_nodes() => Ok(()),
+            Some(message) if peer.is_circuit() && !message.is_between_full_nodes() => Ok(()),
             Some(Message::Owner(message)) => self.receive_for_owner(peer, message),
             Some(Message::Light(message)) => self.receive_for_light_wallets(peer, message, bytes.len()),
             Some(message) => self.role.receive(&mut self.cx, peer, message),

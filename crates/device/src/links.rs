@@ -8,7 +8,6 @@ use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::Witnessing;
 
-use crate::circuits::is_circuit;
 use crate::{Action, Context, Device, recall};
 
 /// A key may link up this many times at once, and then once in each [`Timer::LinkUpRefill`].
@@ -60,7 +59,7 @@ impl<D: Disk> Device<D> {
             .insert(peer, Neighbour { key, address, is_light: false, heard_at: None, recall, witnessing });
         self.tell_ledger_key(peer);
         self.role.link_up(&mut self.cx, peer);
-        if !is_circuit(peer) {
+        if !peer.is_circuit() {
             self.cx.router.link_up(peer, address);
             self.cx.relay.link_up(peer, address);
             self.circuits.switch.link_up(peer, address);
@@ -86,7 +85,7 @@ impl<D: Disk> Device<D> {
 
     /// The keys at the other ends of its links, circuits aside.
     pub fn peers(&self) -> impl ExactSizeIterator<Item = &PublicKey> {
-        let links = self.cx.neighbours.iter().filter(|(peer, _)| !is_circuit(**peer));
+        let links = self.cx.neighbours.iter().filter(|(peer, _)| !peer.is_circuit());
         Vec::from_iter(links.map(|(_, neighbour)| &neighbour.key)).into_iter()
     }
 

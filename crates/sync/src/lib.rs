@@ -28,3 +28,13 @@ pub use timer::{Clock, Timer};
 /// The other end of one link. A device that comes back is a new peer, so nothing is assumed of what it remembers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Peer(pub u64);
+
+impl Peer {
+    /// Circuits are numbered from here, far above the numbers of real links.
+    pub const FIRST_CIRCUIT: Self = Self(1 << 63);
+
+    /// Whether light wallets relay this link. Sessions are then all that moves blocks on it.
+    pub fn is_circuit(self) -> bool {
+        self >= Self::FIRST_CIRCUIT
+    }
+}

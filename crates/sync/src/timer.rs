@@ -118,7 +118,7 @@ timers! {
     /// A circuit is closed after this long with no message. Its ends reconcile more often than that.
     IdleCircuit = 900_000,
     /// A wallet between two full nodes' routes joins them after this long. Each refusal makes that eight times as long,
-    Splice = 200,
+    Splice = 100,
     /// up to this.
     LongestSplice = 1_800_000,
     /// A full node stops answering queries that it can pass on, once its blocks have waited this long for a checkpoint.

@@ -33,7 +33,6 @@ use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, R
 
 use self::roots::{FullNeighbour, Roots};
 use self::settlement::SettlementState;
-use crate::circuits::is_circuit;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
@@ -282,10 +281,9 @@ impl<D: Disk> Role<D> for Full<D> {
     fn link_up(&mut self, cx: &mut Context<D>, peer: Peer) {
         let address = cx.address_of(peer);
         self.gossip.link_up(&cx.clock, peer, address, kestrel_sync::Role::of(self.lattice.network(), &address));
-        if is_circuit(peer) {
-            return self.sessions.relayed_link_up(&cx.clock, &self.lattice, peer, address);
+        if !peer.is_circuit() {
+            self.feed.link_up(peer);
         }
-        self.feed.link_up(peer);
         self.sessions.link_up(&cx.clock, &self.lattice, peer, address);
     }
 

@@ -1,6 +1,7 @@
 //! A full node's part in its sessions: the jobs that it hands out, the disk, and how they bear on the gossip.
 
 use kestrel_lattice::Lattice;
+use kestrel_light::Destination;
 use kestrel_store::{Disk, File, Log};
 use kestrel_sync::Timer;
 use kestrel_sync::bundle::Admission;
@@ -8,7 +9,6 @@ use kestrel_sync::session::{self, Finished, Health, Job, Output, Sessions};
 use kestrel_sync::transfer::Progress;
 
 use super::Full;
-use crate::circuits::is_circuit;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device};
 
@@ -68,8 +68,8 @@ impl<D: Disk> Full<D> {
             if self.gossip.drop_backlog(peer, most) {
                 self.sessions.fall_behind(peer);
             }
-            self.gossip.hold(peer, is_circuit(peer) || self.sessions.is_paused_by(peer));
-            if is_circuit(peer) {
+            self.gossip.hold(peer, peer.is_circuit() || self.sessions.is_paused_by(peer));
+            if peer.is_circuit() {
                 self.gossip.drop_held(peer);
             }
             self.gossip.pause(peer, cx.storage_full || self.sessions.is_catching_up(&cx.clock, peer));
@@ -115,7 +115,8 @@ impl<D: Disk> Full<D> {
 
     fn health(&self, cx: &Context<D>) -> Health {
         let is_fed = self.feed.is_flowing(&cx.clock);
-        let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| is_circuit(*peer));
+        let has_circuit = cx.neighbours.keys().next_back().is_some_and(|peer| peer.is_circuit());
+        let reaches_ledger = cx.router.route().is_some_and(|route| route.destination == Destination::Ledger);
         let has_counted_lately =
             || self.counted.1.is_some_and(|at| !cx.clock.reached(at + 2 * Timer::LongestBatch.period()));
         Health {
@@ -123,7 +124,7 @@ impl<D: Disk> Full<D> {
             vouches: self.vouches(),
             has_room: !cx.storage_full,
             is_fed,
-            is_settling: is_fed || has_circuit && has_counted_lately(),
+            is_settling: is_fed || has_circuit && reaches_ledger && has_counted_lately(),
             is_behind: self.roots.newest().is_some_and(|root| root.number > self.lattice.last_checkpoint().0),
         }
     }

@@ -173,22 +173,15 @@ impl<D: PieceStore> Sessions<D> {
 
     /// A link has come up.
     pub fn link_up<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, peer: Peer, address: Address) {
-        let goes_first = self.address < address;
-        let trigger = Trigger::new(self.role, Role::of(lattice.network(), &address), !goes_first, lattice.len());
+        // On a circuit, the end with the higher address is the first to hear the other's status.
+        let goes_first = if peer.is_circuit() { self.address > address } else { self.address < address };
+        let trigger = if peer.is_circuit() {
+            Trigger::relayed(!goes_first)
+        } else {
+            Trigger::new(self.role, Role::of(lattice.network(), &address), !goes_first, lattice.len())
+        };
         self.links.insert(peer, Link { session: Session::new(peer, address, goes_first), trigger, has_rewound: false });
         self.transfers.link_up(clock, peer, address);
-    }
-
-    /// The same for a link that light wallets relay. Sessions are all that moves blocks on it.
-    pub fn relayed_link_up<S: BlockStore>(
-        &mut self,
-        clock: &Clock,
-        lattice: &Lattice<S>,
-        peer: Peer,
-        address: Address,
-    ) {
-        self.link_up(clock, lattice, peer, address);
-        self.link(peer).trigger = Trigger::relayed(self.address > address);
     }
 
     /// A link has gone down.

@@ -99,6 +99,8 @@ impl Swarm {
         let member = self.members.entry(peer).or_default();
         // A piece has to arrive whole at each light wallet on its way, so each of those takes more to keep busy.
         let relays = member.state().and_then(|state| state.distance).filter(|_| self.duty.is_some()).unwrap_or(0);
+        // A circuit passes pieces on in small cells, but its round trip is long.
+        let relays = relays.max(peer.is_circuit().into());
         let window = (member.pipeline.window(clock.now()) + PIECES_A_RELAY * usize::from(relays)).min(WIDEST_WINDOW);
         let (room, is_source) = (member.pipeline.requests.len()..window, !member.needs());
         if is_source {
