@@ -9,6 +9,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
 | | [lien](lien.md) | Money that comes after a forced send is forfeited, in logarithmic time. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
+| | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
 | | [archive](archive.md) | Settled history takes about 20 bytes a block, and leaves the heap. A whole month, measured. |
