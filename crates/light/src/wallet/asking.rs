@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Verdict};
-use kestrel_proof::{Builder, Evidence, Judgement, PartialLattice, Verified};
+use kestrel_proof::{Base, Builder, Evidence, Judgement, PartialLattice, Verified};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::View;
 
@@ -17,7 +17,7 @@ use super::memory::RETURNED_BLOCKS;
 use super::queries::{Answer, Asked, Queries, Turn};
 use super::watch::{Watch, Watches, backoff};
 use super::{LightWallet, Record};
-use crate::query::MOST_WANTS;
+use crate::query::{MOST_BLOCKS, MOST_WANTS};
 use crate::relay::kilobytes;
 use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, Router, Standing, Want};
 
@@ -57,7 +57,7 @@ pub(super) struct Asking {
 pub struct Received {
     /// What it proved.
     pub evidence: Verified,
-    /// Her blocks that a certified node holds durably, the highest first, each with that node's address.
+    /// Her blocks that the node holds durably, the highest first, each with that node's address.
     pub confirmed: Vec<(BlockId, Address)>,
 }
 
@@ -285,7 +285,9 @@ impl LightWallet {
             out.extend(self.send_query(clock, router, &blocks, false));
         }
         if must_retry {
-            out.extend(self.send_query(clock, router, &blocks, true));
+            // It goes through every neighbour, and most often because links are congested, so it must be small.
+            let slow = Vec::from_iter(slow.into_iter().take(MOST_BLOCKS).map(|send| (send, true)));
+            out.extend(self.send_query(clock, router, &slow, true));
         }
         out
     }
@@ -299,7 +301,10 @@ impl LightWallet {
         is_retry: bool,
     ) -> Vec<(Peer, Message)> {
         let due = Vec::from_iter(blocks.iter().filter(|(_, is_due)| *is_due).map(|(id, _)| *id));
-        let (asked, evidence) = self.gather(clock, &due);
+        let (mut asked, evidence) = self.gather(clock, &due);
+        if is_retry {
+            asked.wants.clear();
+        }
         let question = Question {
             challenge: self.asking.challenge(),
             asker: self.me,
@@ -387,6 +392,13 @@ impl LightWallet {
             self.hear_standing(clock, standing, &answer);
         }
         self.charge_for_waste(clock, &answer.asked, bytes);
+        // Any enrolled device can be a witness.
+        let mut enrolments = received.evidence.bases().iter().filter_map(Base::enrolment);
+        if is_certified || enrolments.any(|enrolment| enrolment.key == signed.key) {
+            let held = confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
+            received.confirmed = held.map(|standing| (standing.id, signed.key.address())).collect();
+            received.confirmed.sort_by(|one, other| other.cmp(one));
+        }
         if !is_certified {
             return received;
         }
@@ -399,9 +411,6 @@ impl LightWallet {
             self.records.push(Record::Confirmation(Box::new(signed.clone())));
             self.revision += 1;
         }
-        let held = confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
-        received.confirmed = held.map(|standing| (standing.id, signed.key.address())).collect();
-        received.confirmed.sort_by(|one, other| other.cmp(one));
         received
     }
 
