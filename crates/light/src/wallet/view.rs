@@ -92,7 +92,8 @@ impl View for LightView<'_> {
 
     fn head(&self) -> Option<BlockId> {
         let (wallet, held) = (self.wallet, self.wallet.held());
-        let head = held.head(&wallet.me)?;
+        // A payee's leaf can show that her branch is dead, before she has seen the one that beat it.
+        let head = held.head(&wallet.me).filter(|head| !held.has_lost(head))?;
         let has_later_block = held.tips(wallet.me).take_while(|tip| tip.seq > head.seq).any(|tip| !held.has_lost(&tip));
         let is_behind = wallet.asking.certified_head().is_some_and(|theirs| !self.holds(&theirs));
         if has_later_block || is_behind || wallet.payments.memory.missing.is_some() { None } else { Some(head) }
