@@ -58,6 +58,11 @@ impl World {
             (host.key, host.address, host.identity) = (identity.key.public(), identity.address(), identity.clone());
             host.backups.clear();
         }
+        // Left to chance, a wallet would seldom come back with a disk from before the new key, and on slow links.
+        for _ in 0..self.random.within(0..=3) {
+            let (host, delay) = (self.wallet(0), self.random.millis(2000..=12_000));
+            self.after(delay, move |world| if world.is_healed { Ok(()) } else { world.mislead_host(host) });
+        }
         Ok(())
     }
 

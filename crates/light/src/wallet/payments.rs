@@ -360,7 +360,8 @@ impl Payments {
         }
         // After a lost disk, a retry of one of her latest payments is recognised only by its entry.
         let first_recent = self.memory.read_to.seq.saturating_sub(RETURNED_BLOCKS.into());
-        let may_go = |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
+        let may_go =
+            |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
         let excess = self.forgettable.len() - (most - most / 8);
         let oldest = Vec::from_iter(self.forgettable.iter().copied().filter(may_go).take(excess));
         for number in oldest {
