@@ -87,7 +87,7 @@ impl<D: Disk> Device<D> {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             if is_unanswered && self.circuits.opened == Some(leg) {
-                self.cx.router.note_silence(clock.now(), leg.peer);
+                self.cx.router.note_failure(clock.now(), leg.peer);
             }
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
             if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {

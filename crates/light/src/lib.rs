@@ -15,6 +15,7 @@ pub mod circuit;
 mod exchange;
 mod item;
 mod message;
+mod penalties;
 mod query;
 mod relay;
 mod route;

@@ -8,7 +8,7 @@ use kestrel_lattice::{Address, BlockId, Domain, Hash, Network, NodeCertificate, 
 use kestrel_proof::{Evidence, Judgement};
 use serde::{Deserialize, Serialize};
 
-use crate::{Destination, Route, Want};
+use crate::{Destination, Want};
 
 /// The most blocks that a query asks about, and that a confirmation lists as payments to the asker.
 pub(crate) const MOST_BLOCKS: usize = 64;
@@ -117,13 +117,6 @@ pub struct Standing {
     pub is_risky: bool,
     /// If the node lacks the block, the last winner of its account.
     pub head: Option<BlockId>,
-}
-
-impl Question {
-    /// The worst node whose answer shows that this route is what it claims to be.
-    pub(crate) fn expected_on(&self, route: &Route) -> Destination {
-        if self.is_retry { route.destination.max(Destination::Certified) } else { route.destination }
-    }
 }
 
 impl Query {

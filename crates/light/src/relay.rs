@@ -9,8 +9,9 @@ use std::time::Duration;
 use kestrel_lattice::{Address, Hash, Network};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use crate::route::MOST_MISSES;
-use crate::{Destination, Message, Query, Report, Router};
+use crate::penalties::MOST_MISSES;
+use crate::route::Expected;
+use crate::{Message, Query, Report, Router};
 
 /// The labels below this are for the device's own queries.
 pub(crate) const FIRST_LABEL: u32 = 2;
@@ -52,9 +53,7 @@ struct Flow {
     from: (Peer, u32),
     to: Peer,
     digest: Hash,
-    /// The worst node whose answer shows that the route works.
-    expected: Destination,
-    sent_at: Duration,
+    expected: Expected,
     due_at: Option<Duration>,
     reports: u32,
     /// How many queries in a row under this label have had no answer on this link in their time.
@@ -113,11 +112,7 @@ impl Relay {
         if let Some(due_at) = flow.due_at.take() {
             self.unanswered.remove(&(due_at, label));
         }
-        if destination <= flow.expected {
-            router.note_answer(peer, flow.sent_at);
-        } else {
-            router.note_silence(clock.now(), peer);
-        }
+        router.note_answer(clock.now(), peer, &flow.expected, destination);
         let (from, label) = flow.from;
         self.relayed.spend(clock.now(), self.links.get(&from)?.address, kilobytes(report.evidence.bytes()));
         Some((from, Message::Report(label, report)))
@@ -133,7 +128,7 @@ impl Relay {
             flow.due_at = None;
             flow.misses += 1;
             if flow.misses >= MOST_MISSES {
-                router.note_silence(clock.now(), flow.to);
+                router.note_failure(clock.now(), flow.to);
             }
         }
 
@@ -141,7 +136,7 @@ impl Relay {
         let mut turns: VecDeque<Peer> =
             self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer).collect();
         // Queries wait while there is no way on. To drop them would make every relay before this one blame the next.
-        turns.retain(|peer| router.next_hop_for(clock.now(), *peer).is_some());
+        turns.retain(|peer| router.next_hop_for(*peer).is_some());
         turns
             .make_contiguous()
             .sort_by_key(|peer| std::cmp::Reverse(self.relayed.left(clock.now(), &self.links[peer].address)));
@@ -168,25 +163,21 @@ impl Relay {
         from: Peer,
         Queued { label, hops_left, query, .. }: Queued,
     ) -> Option<(Peer, Message)> {
-        let to = router.next_hop_for(clock.now(), from)?;
+        let to = router.next_hop_for(from)?;
         // One that ran out of hops further on would look like the next hop's silence.
         let route = router.heard(to).filter(|route| route.path.len() <= hops_left.into())?;
-        let ours = self.label_for(clock, from, label);
-        let due_at = clock.now() + router.timeout(to, &query);
+        let (ours, expected) = (self.label_for(clock, from, label), Expected::of(clock.now(), route, &query));
+        let due_at = clock.now() + router.note_query(clock, to, &query);
         let old = self.flows.remove(&ours);
         if let Some(old_due_at) = old.as_ref().and_then(|old| old.due_at) {
             self.unanswered.remove(&(old_due_at, ours));
         }
         let misses = old.filter(|old| old.to == to).map_or(0, |old| old.misses);
-        let expected = query.question.expected_on(route);
-        let (digest, sent_at) = (query.digest(network), clock.now());
-        self.flows.insert(
-            ours,
-            Flow { from: (from, label), to, digest, expected, sent_at, due_at: Some(due_at), reports: 0, misses },
-        );
+        let digest = query.digest(network);
+        self.flows
+            .insert(ours, Flow { from: (from, label), to, digest, expected, due_at: Some(due_at), reports: 0, misses });
         self.unanswered.insert((due_at, ours));
         clock.reached(due_at);
-        router.note_query(clock, to, due_at);
         Some((to, Message::Query { label: ours, hops_left: hops_left - 1, query }))
     }
 
@@ -195,10 +186,11 @@ impl Relay {
         if let Some(ours) = self.links[&from].labels.get(&label) {
             return *ours;
         }
-        self.forget(|flow| clock.now() > flow.sent_at + Timer::QueryLifetime.period());
+        self.forget(|flow| clock.now() > flow.expected.sent_at() + Timer::QueryLifetime.period());
         let labels = &self.links[&from].labels;
         if labels.len() >= MOST_FLOWS {
-            let oldest = labels.values().filter_map(|ours| self.flows.get(ours)).min_by_key(|flow| flow.sent_at);
+            let oldest =
+                labels.values().filter_map(|ours| self.flows.get(ours)).min_by_key(|flow| flow.expected.sent_at());
             let oldest = oldest.map(|flow| flow.from);
             self.forget(|flow| Some(flow.from) == oldest);
         }

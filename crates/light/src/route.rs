@@ -1,12 +1,8 @@
 //! Finds the way to the ledger, or failing that to the nearest certified node, or failing that to any full node.
 //!
 //! It is a path-vector protocol, as BGP is: a route lists the devices on it, so none takes a route through itself. A route
-//! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. A neighbour through which
-//! queries go unanswered is avoided for a while, by every honest device on the way.
-//!
-//! Congestion makes answers late, and each change of route adds queries, so lateness alone must not change routes. A
-//! neighbour is penalised if it answers nothing at all in time, or if it leaves several queries of one asker unanswered in
-//! a row. Only the answer to a query that was sent afterwards lifts the penalty early.
+//! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. Every honest device on the way
+//! penalises a neighbour through which queries fail, and each link has a cost, as in Babel.
 //!
 //! A neighbour that is on a device's route is told the best route that avoids it, as with BGP's "best external". Otherwise
 //! a false route would hide the true ones, since a full node that has been drawn to it sends no query that would test it.
@@ -19,6 +15,7 @@ use kestrel_lattice::bounded::at_most;
 use kestrel_sync::{Clock, Peer, Timer};
 use serde::{Deserialize, Serialize};
 
+use crate::penalties::Penalties;
 use crate::{Message, Query};
 
 /// The most devices on a route.
@@ -28,10 +25,6 @@ const MOST_TIMED_HOPS: usize = 16;
 /// It gets the time of one more link for each so many bytes, and a report with proofs is taken to have this many.
 const BYTES_A_HOP: usize = 8 << 10;
 const PROOFS_BYTES: usize = 64 << 10;
-/// So many unanswered queries of one asker in a row are held against a neighbour that answers others.
-pub(crate) const MOST_MISSES: u32 = 3;
-/// The most keys whose silences are remembered.
-const MOST_PENALTIES: usize = 256;
 
 /// What lies at the end of a route. The best sorts first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,8 +45,8 @@ pub struct Route {
     /// The first four bytes of each address on it, from that end to the sender.
     #[serde(deserialize_with = "at_most::<_, _, LONGEST>")]
     pub path: Vec<[u8; 4]>,
-    /// Whether all those are full nodes that keep up with each other.
-    pub is_all_full: bool,
+    /// The sum of the costs of its links. A link costs 1 unless queries have lately failed on it.
+    pub cost: u16,
     /// Changes whenever a link on it does, so that the wallets beyond repeat their queries.
     pub epoch: u32,
 }
@@ -63,17 +56,15 @@ pub struct Route {
 pub struct Ability {
     /// What it is, if it is a full node that has caught up and has room.
     pub destination: Option<Destination>,
-    /// Whether it is such a node, and keeps up with the next one on its route.
-    pub is_in_step: bool,
+    /// Its link to the ledger, if it is a certified gateway and keeps up with that.
+    pub uplink: Option<Peer>,
 }
 
 /// One device's routes.
 pub struct Router {
     me: [u8; 4],
     links: BTreeMap<Peer, Link>,
-    penalties: BTreeMap<Address, Penalty>,
-    /// When each neighbour that has been sent a query must have answered one. Neither a new route nor a new link moves that.
-    answers_due: BTreeMap<Address, Duration>,
+    penalties: Penalties,
     selected: Option<Selected>,
     /// When its route was lost, and how good that was.
     hold_down: Option<(Duration, Metric)>,
@@ -85,7 +76,7 @@ pub struct Router {
 }
 
 /// The lower, the better.
-type Metric = (Destination, usize);
+type Metric = (Destination, u16);
 
 struct Link {
     address: Address,
@@ -93,10 +84,13 @@ struct Link {
     told: Option<Route>,
 }
 
-struct Penalty {
-    silences: u32,
-    since: Duration,
-    until: Duration,
+/// What the answer to a query must show of the route on which it was sent.
+pub(crate) struct Expected {
+    sent_at: Duration,
+    /// Where the route claimed to end.
+    claimed: Destination,
+    /// The least that an honest route gives. A retry is answered by the first certified node on the way.
+    at_least: Destination,
 }
 
 #[derive(Clone)]
@@ -104,10 +98,27 @@ struct Selected {
     /// None if this device is the end of the route.
     next_hop: Option<Peer>,
     route: Route,
-    is_penalised: bool,
+    is_avoided: bool,
+}
+
+impl Expected {
+    pub fn of(now: Duration, route: &Route, query: &Query) -> Self {
+        let claimed = route.destination;
+        let at_least = if query.question.is_retry { claimed.max(Destination::Certified) } else { claimed };
+        Self { sent_at: now, claimed, at_least }
+    }
+
+    pub fn sent_at(&self) -> Duration {
+        self.sent_at
+    }
 }
 
 impl Destination {
+    /// Whether light wallets rely on its word: it is the ledger, or a certified node.
+    pub fn is_trusted(self) -> bool {
+        self != Self::Full
+    }
+
     /// Its name over HTTP.
     pub fn name(self) -> &'static str {
         match self {
@@ -125,7 +136,7 @@ impl Route {
     }
 
     fn metric(&self) -> Metric {
-        (self.destination, self.path.len())
+        (self.destination, self.cost)
     }
 
     /// Whether the device with this address is on it.
@@ -137,8 +148,16 @@ impl Route {
 impl Router {
     /// The router of the device with this address.
     pub fn new(me: Address) -> Self {
-        let (links, penalties, answers_due, selected, hold_down, routed_since, ability, review_at) = Default::default();
-        Self { me: short(&me), links, penalties, answers_due, selected, hold_down, routed_since, ability, review_at }
+        Self {
+            me: short(&me),
+            links: BTreeMap::new(),
+            penalties: Penalties::default(),
+            selected: None,
+            hold_down: None,
+            routed_since: Duration::ZERO,
+            ability: Ability::default(),
+            review_at: None,
+        }
     }
 
     /// A link has come up.
@@ -172,15 +191,21 @@ impl Router {
         self.selected.as_ref()?.next_hop
     }
 
-    /// Whether its route leads to a certified node or the ledger, and has not been silent lately.
+    /// Whether its route leads to a certified node or the ledger, through a neighbour that is not being avoided.
     pub fn is_working(&self) -> bool {
-        self.selected.as_ref().is_some_and(|it| it.route.destination <= Destination::Certified && !it.is_penalised)
+        self.selected.as_ref().is_some_and(|it| it.route.destination.is_trusted() && !it.is_avoided)
+    }
+
+    /// Whether any neighbour that is not being avoided claims such a route.
+    pub fn has_route_to_try(&self) -> bool {
+        self.routed_neighbours().any(|(peer, route)| route.destination.is_trusted() && !self.is_avoided(peer))
     }
 
     /// Whether queries end here, or are passed on.
+    ///
+    /// A node signs that it reaches the ledger only if its own link does, since any other route is a neighbour's word.
     pub fn answers(&self) -> bool {
-        let is_certified = self.ability.destination.is_some_and(|it| it <= Destination::Certified);
-        self.selected.as_ref().is_some_and(|it| it.next_hop.is_none() || is_certified && it.route.is_all_full)
+        self.selected.as_ref().is_some_and(|it| it.next_hop.is_none() || it.next_hop == self.ability.uplink)
     }
 
     /// A neighbour's route.
@@ -194,120 +219,104 @@ impl Router {
     }
 
     /// Whether one neighbour's queries end here. They do if the best route that avoids that neighbour does.
-    pub fn answers_for(&self, now: Duration, from: Peer) -> bool {
-        self.answers() || self.route_for(now, from).is_some_and(|it| it.next_hop.is_none())
+    pub fn answers_for(&self, from: Peer) -> bool {
+        self.answers() || self.route_for(from).is_some_and(|it| it.next_hop.is_none())
     }
 
     /// The link on which to pass on a neighbour's query. It does not lead back to that neighbour.
-    pub fn next_hop_for(&self, now: Duration, from: Peer) -> Option<Peer> {
-        self.route_for(now, from)?.next_hop
+    pub fn next_hop_for(&self, from: Peer) -> Option<Peer> {
+        self.route_for(from)?.next_hop
     }
 
-    /// How long the answer to a query on this link may take.
-    pub fn timeout(&self, peer: Peer, query: &Query) -> Duration {
+    /// A query has been sent on this link. Returns how long its answer may take.
+    pub fn note_query(&mut self, clock: &Clock, peer: Peer, query: &Query) -> Duration {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
-        Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32
+        let time = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
+        self.penalties.expect_answer(clock, self.links[&peer].address, clock.now() + time);
+        time
     }
 
-    /// A query has been sent on this link, and should be answered by this time.
-    pub fn note_query(&mut self, clock: &Clock, peer: Peer, due_at: Duration) {
-        let Some(link) = self.links.get(&peer) else { return };
-        let earliest = self.answers_due.entry(link.address).or_insert(due_at);
-        *earliest = due_at.min(*earliest);
-        clock.reached(*earliest);
-    }
-
-    /// A query that was sent on this link at `sent_at` has been answered by a node as good as its route claims.
-    pub fn note_answer(&mut self, peer: Peer, sent_at: Duration) {
-        let Some(address) = self.links.get(&peer).map(|link| link.address) else { return };
-        self.answers_due.remove(&address);
-        let Some(penalty) = self.penalties.get_mut(&address).filter(|penalty| penalty.since <= sent_at) else { return };
-        penalty.silences = penalty.silences.saturating_sub(1);
-        penalty.until = Duration::ZERO;
-        if penalty.silences == 0 {
-            self.penalties.remove(&address);
+    /// A query on this link has been answered by this kind of node. Returns whether that is as good as was expected.
+    pub(crate) fn note_answer(
+        &mut self,
+        now: Duration,
+        peer: Peer,
+        expected: &Expected,
+        answerer: Destination,
+    ) -> bool {
+        let Some(link) = self.links.get(&peer) else { return false };
+        if answerer > expected.at_least {
+            self.penalties.note_failure(now, link.address);
+            return false;
         }
-        self.review_at = Some(Duration::ZERO);
+        self.penalties.note_answer(&link.address, expected.sent_at, answerer <= expected.claimed);
+        true
     }
 
-    /// An answer on this link has come from a worse node than its route claims, or one asker's answers do not come.
-    pub fn note_silence(&mut self, now: Duration, peer: Peer) {
+    /// The answers that were due through this link do not come.
+    pub fn note_failure(&mut self, now: Duration, peer: Peer) {
         if let Some(link) = self.links.get(&peer) {
-            self.penalise(now, link.address);
-        }
-    }
-
-    fn penalise(&mut self, now: Duration, address: Address) {
-        if self.penalties.len() >= MOST_PENALTIES {
-            self.penalties.retain(|_, penalty| penalty.until > now);
-        }
-        let penalty = self.penalties.entry(address).or_insert(Penalty { silences: 0, since: now, until: now });
-        if penalty.until <= now {
-            let period = Timer::RoutePenalty.period().saturating_mul(3u32.saturating_pow(penalty.silences));
-            let until = now + period.min(Timer::LongestRoutePenalty.period());
-            *penalty = Penalty { silences: (penalty.silences + 1).min(u8::MAX.into()), since: now, until };
-            self.review_at = Some(Duration::ZERO);
+            self.penalties.note_failure(now, link.address);
         }
     }
 
     /// Chooses a route, and returns the announcements that are due.
     pub fn poll(&mut self, clock: &Clock, ability: Ability) -> Vec<(Peer, Message)> {
-        for (address, _) in Vec::from_iter(self.answers_due.extract_if(.., |_, due_at| clock.reached(*due_at))) {
-            self.penalise(clock.now(), address);
-        }
-        if self.ability == ability && self.review_at.is_none_or(|at| !clock.reached(at)) {
+        let has_changed = self.penalties.poll(clock) || self.ability != ability;
+        if !has_changed && self.review_at.is_none_or(|at| !clock.reached(at)) {
             return Vec::new();
         }
         self.ability = ability;
         self.select(clock.now());
         let out = self.announce(clock.now());
 
-        let penalties = self.links.values().filter_map(|link| self.penalties.get(&link.address)).map(|it| it.until);
         let hold_down = self.hold_down.map(|(since, _)| since + Timer::RouteHoldDown.period());
-        let timers = penalties.chain(hold_down).chain([self.routed_since + Timer::RouteAnnounce.period()]);
+        let timers = hold_down.into_iter().chain([self.routed_since + Timer::RouteAnnounce.period()]);
         self.review_at = timers.filter(|at| !clock.reached(*at)).min();
         out
     }
 
-    /// A route that is longer than the one just lost may lead through a device that has not heard of the loss yet. So the
-    /// loss is announced first, and only then is such a route taken. A route that has only grown longer, or whose next hop
-    /// is penalised, is not lost. To withdraw it would cut off every device beyond, and silence their queries too.
+    /// A route that is worse than the one just lost may lead through a device that has not heard of the loss yet. So the
+    /// loss is announced first, and only then is such a route taken. A route that has only grown dearer is not lost, and
+    /// one that was being avoided is no loss.
     fn select(&mut self, now: Duration) {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
-        let rank = |it: &Selected| (it.is_penalised, it.route.metric(), it.next_hop != current);
-        let mut candidates = Vec::from_iter(self.candidates(now));
-        candidates.sort_by_key(rank);
+        let mut candidates = Vec::from_iter(self.candidates());
+        candidates.sort_by_key(|it| (it.is_avoided, it.route.metric(), it.next_hop != current));
 
-        self.hold_down.take_if(|(since, _)| now >= *since + Timer::RouteHoldDown.period());
-        if let Some(old) = &old
-            && self.hold_down.is_none()
-            && !candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination)
-            && candidates.first().is_none_or(|best| best.route.metric() > old.route.metric())
-        {
-            self.hold_down = Some((now, old.route.metric()));
+        if self.hold_down.is_some_and(|(since, _)| now >= since + Timer::RouteHoldDown.period()) {
+            self.hold_down = None;
+        }
+        if let Some(old) = old.as_ref().filter(|old| !old.is_avoided) {
+            let stands =
+                candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination);
+            let has_equal = candidates.first().is_some_and(|best| best.route.metric() <= old.route.metric());
+            if !stands && !has_equal && self.hold_down.is_none() {
+                self.hold_down = Some((now, old.route.metric()));
+            }
         }
         let is_feasible =
             |it: &Selected| it.next_hop.is_none() || self.hold_down.is_none_or(|(_, lost)| it.route.metric() <= lost);
-        let wants_other = candidates.first().is_some_and(|best| !best.is_penalised);
-        self.selected = candidates.into_iter().find(|it| is_feasible(it) && !(wants_other && it.is_penalised));
+        let has_choice = candidates.first().is_some_and(|best| !best.is_avoided);
+        self.selected = candidates.into_iter().find(|it| is_feasible(it) && !(has_choice && it.is_avoided));
         if old.is_none() && self.selected.is_some() {
             self.routed_since = now;
         }
     }
 
     /// The route through each neighbour that has one, and the one that ends here.
-    fn candidates(&self, now: Duration) -> impl Iterator<Item = Selected> {
+    fn candidates(&self) -> impl Iterator<Item = Selected> {
         let own = self.ability.destination.map(|destination| {
-            let route = Route { destination, path: vec![self.me], is_all_full: true, epoch: 0 };
-            Selected { next_hop: None, route, is_penalised: false }
+            let route = Route { destination, path: vec![self.me], cost: 0, epoch: 0 };
+            Selected { next_hop: None, route, is_avoided: false }
         });
-        self.routed_neighbours().map(move |(peer, it)| self.via(now, peer, it)).chain(own)
+        self.routed_neighbours().map(|(peer, heard)| self.via(peer, heard)).chain(own)
     }
 
     /// The route that a neighbour is told of, and that its queries take: this device's own, unless that leads back.
-    fn route_for(&self, now: Duration, neighbour: Peer) -> Option<Selected> {
+    fn route_for(&self, neighbour: Peer) -> Option<Selected> {
         let address = self.links.get(&neighbour)?.address;
         let leads_on = |it: &Selected| {
             let is_other = |peer: Peer| self.heard(peer).is_some() && self.links[&peer].address != address;
@@ -315,25 +324,27 @@ impl Router {
         };
         match &self.selected {
             Some(selected) if leads_on(selected) => Some(selected.clone()),
-            _ => self.candidates(now).filter(|it| leads_on(it) && !it.is_penalised).min_by_key(|it| it.route.metric()),
+            _ => self.candidates().filter(|it| leads_on(it) && !it.is_avoided).min_by_key(|it| it.route.metric()),
         }
     }
 
-    fn via(&self, now: Duration, peer: Peer, heard: &Route) -> Selected {
+    fn via(&self, peer: Peer, heard: &Route) -> Selected {
+        let answers_here = self.ability.uplink == Some(peer);
         let route = Route {
             destination: heard.destination,
             path: [heard.path.as_slice(), &[self.me]].concat(),
-            is_all_full: heard.is_all_full && self.ability.is_in_step,
-            epoch: heard.epoch.rotate_left(5) ^ (peer.0 as u32).wrapping_mul(2) ^ u32::from(self.ability.is_in_step),
+            cost: heard.cost.saturating_add(self.penalties.cost(&self.links[&peer].address)),
+            // It mixes in this link, and whether queries end here, so that it changes when either does.
+            epoch: heard.epoch.rotate_left(5) ^ (peer.0 as u32).wrapping_mul(2) ^ u32::from(answers_here),
         };
-        Selected { next_hop: Some(peer), route, is_penalised: self.is_penalised(now, peer) }
+        Selected { next_hop: Some(peer), route, is_avoided: self.is_avoided(peer) }
     }
 
     fn announce(&mut self, now: Duration) -> Vec<(Peer, Message)> {
         let is_ripe = self.selected.is_some() && now >= self.routed_since + Timer::RouteAnnounce.period();
         let mut out = Vec::new();
         for peer in Vec::from_iter(self.links.keys().copied()) {
-            let route = self.route_for(now, peer).map(|it| it.route);
+            let route = self.route_for(peer).map(|it| it.route);
             let link = self.links.get_mut(&peer).expect("it was just listed");
             // A route that the neighbour knows already is not withdrawn while it stands, or the two could flap for ever.
             let route = if is_ripe || link.told == route { route } else { None };
@@ -345,8 +356,8 @@ impl Router {
         out
     }
 
-    fn is_penalised(&self, now: Duration, peer: Peer) -> bool {
-        self.penalties.get(&self.links[&peer].address).is_some_and(|penalty| penalty.until > now)
+    fn is_avoided(&self, peer: Peer) -> bool {
+        self.penalties.is_avoided(&self.links[&peer].address)
     }
 }
 

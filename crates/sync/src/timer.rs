@@ -85,6 +85,8 @@ timers! {
     ItemRequest = 15_000,
     /// The advice on a payment, and its claim, wait this long for a certified node that is in reach.
     Check = 5_000,
+    /// They wait at most this long while some route to such a node has yet to fail.
+    LongestCheck = 60_000,
     /// A wallet that has lost its disk waits this long for a certified node that is not far behind the newest root.
     FreshRoot = 60_000,
     /// A wallet asks for the proof of what a confirmation says after this long, and then after twice as long each time.
@@ -109,6 +111,8 @@ timers! {
     RoutePenalty = 10_000,
     /// up to this.
     LongestRoutePenalty = 600_000,
+    /// Each such failure also doubles the cost of its link, which is halved again after this long without one.
+    RouteCostFades = 300_000,
     /// A device that has lost its route takes no longer one for this long, since that may be an echo of the lost one.
     RouteHoldDown = 500,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.

@@ -128,8 +128,7 @@ impl Wire {
 
     /// Announces a route that no honest one beats: it says that it is the ledger. Each call has another epoch.
     pub fn claim_to_be_the_ledger(&self) {
-        let route =
-            Route { destination: Destination::Ledger, path: vec![[0; 4]], is_all_full: true, epoch: rand::random() };
+        let route = Route { destination: Destination::Ledger, path: vec![[0; 4]], cost: 0, epoch: rand::random() };
         self.send(Light::Route(Some(route)));
     }
 

@@ -59,7 +59,7 @@ impl World {
         self.coverage.note(Event::FalseRoute);
         let path = (0..self.random.within(1..=2)).map(|_| self.random.bytes()).collect();
         let epoch = self.random.sometimes(1..=1000) as u32;
-        let route = Route { destination: Destination::Ledger, path, is_all_full: self.random.percent(50), epoch };
+        let route = Route { destination: Destination::Ledger, path, cost: self.random.percent(50).into(), epoch };
         self.send(host, peer, &kestrel_light::Message::Route(Some(route)).into())
     }
 

@@ -78,7 +78,7 @@ impl<D: Disk> Full<D> {
     }
 
     pub fn is_certified(&self) -> bool {
-        self.serving.destination.is_some_and(|destination| destination <= Destination::Certified)
+        self.serving.destination.is_some_and(|destination| destination.is_trusted())
     }
 
     pub(super) fn review_ability(&mut self, cx: &Context<D>) -> Ability {
@@ -94,13 +94,16 @@ impl<D: Disk> Full<D> {
         } else {
             Some(Destination::Full)
         };
-        let is_in_step = self.is_in_step(cx) && self.serving.destination.is_some();
-        Ability { destination: self.serving.destination, is_in_step }
+        let ledger = self.lattice.network().ledger();
+        let uplink = cx.neighbours.iter().find(|(peer, it)| it.key == *ledger && cx.router.next_hop() == Some(**peer));
+        let uplink = uplink.map(|(peer, _)| *peer);
+        let keeps_up = uplink.is_some() && self.keeps_up(cx) && self.is_certified();
+        Ability { destination: self.serving.destination, uplink: if keeps_up { uplink } else { None } }
     }
 
-    /// Whether blocks that it takes reach the next node on its route, and that node's checkpoints come back, without
-    /// delay. If not, it passes queries on instead of answering them.
-    fn is_in_step(&mut self, cx: &Context<D>) -> bool {
+    /// Whether the blocks that a gateway takes reach the ledger, and its checkpoints come back, without delay. If not, the
+    /// gateway passes queries on instead of answering them.
+    fn keeps_up(&mut self, cx: &Context<D>) -> bool {
         let (serving, now, checkpoint) = (&mut self.serving, cx.clock.now(), self.lattice.last_checkpoint().0);
         if serving.settled.0 != checkpoint || self.lattice.provisional() == 0 {
             (serving.settled, serving.waiting_since) = ((checkpoint, self.lattice.len()), None);
@@ -111,17 +114,15 @@ impl<D: Disk> Full<D> {
         let is_behind = self.roots.newest().is_some_and(|root| root.number > checkpoint + BEHIND);
         serving.behind_since = if is_behind { serving.behind_since.or(Some(now)) } else { None };
 
-        let Some(next_hop) = cx.router.next_hop().and_then(|peer| cx.neighbours.get(&peer)) else { return true };
-        let expects_checkpoints = cx.router.route().is_some_and(|route| route.destination == Destination::Ledger);
         let is_stalled = serving.waiting_since.is_some_and(|at| cx.clock.expired(Timer::SettlementStall, at));
         let lags = serving.behind_since.is_some_and(|at| cx.clock.expired(Timer::Retry, at));
-        !(next_hop.is_light || expects_checkpoints && (is_stalled || lags))
+        !is_stalled && !lags
     }
 
     /// Whether a query ends here.
     pub(super) fn answers(&self, cx: &Context<D>, peer: Peer, query: &Query) -> bool {
         let Some(destination) = self.serving.destination else { return false };
-        cx.router.answers_for(cx.clock.now(), peer) || query.question.is_retry && destination <= Destination::Certified
+        cx.router.answers_for(peer) || query.question.is_retry && destination.is_trusted()
     }
 }
 

@@ -175,8 +175,10 @@ fn a_wallet_whose_route_is_silent_finds_a_certified_node_behind_another_neighbou
     mesh.within(1, |mesh| mesh.is_applied(WALLET, &send));
     mesh.cut_off(PAYER);
     assert_eq!((mesh.check(WALLET, &send), mesh.is_claimed(WALLET, &send)), (Check::Pending, false));
+    mesh.within(2, |mesh| mesh.is_applied(GATEWAY, &send));
+    // That node is cut off, and the ledger may know better. While a neighbour claims a way there, the check takes its 5 s.
+    mesh.throughout(2, |mesh| mesh.check(WALLET, &send) == Check::Pending);
     mesh.within(2, |mesh| mesh.check(WALLET, &send) == Check::Passed && mesh.is_claimed(WALLET, &send));
-    assert!(mesh.is_applied(GATEWAY, &send));
 }
 
 #[test]

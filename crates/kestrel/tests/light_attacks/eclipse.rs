@@ -137,7 +137,6 @@ fn relay(wallet: &mut Wire, node: &mut Wire) {
 
 /// Every answer that she gets from him is true, fresh and certified, but its signer has not heard of her last payments.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_relays_to_a_certified_node_that_is_behind() {
     let cluster = cluster();
     shadow(&cluster, |mainland| {
@@ -187,7 +186,6 @@ fn shadow_a_false_route_does_not_keep_a_stall_from_checking_with_the_gateway_nex
 
 /// A query names only 64 blocks, and the cheat's cents sort before the payment that matters.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -197,7 +195,6 @@ fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -209,7 +206,6 @@ fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
 
 /// The cheat's grant is spent, and that is final. He relays the stall's queries to a certified node that has not heard so.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_next_door() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -254,7 +250,6 @@ fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_keeps_being_withdrawn() {
     keep_changing_the_route(|wire| {
         wire.send(Light::Route(None));

@@ -191,7 +191,7 @@ impl Switch {
 
     fn accept(&mut self, clock: &Clock, router: &Router, leg: Leg, hops_left: u8, can_end: bool) -> bool {
         let payer = self.links[&leg.peer];
-        let next_hop = router.next_hop_for(clock.now(), leg.peer).filter(|_| hops_left > 0);
+        let next_hop = router.next_hop_for(leg.peer).filter(|_| hops_left > 0);
         if !can_end && next_hop.is_none() || !self.opens.take(clock.now(), payer) {
             return false;
         }

@@ -186,7 +186,9 @@ impl LightWallet {
             None if self.asking.incoming.contains(id) => return true,
             _ => {}
         }
-        let awaits_leaf = self.held().is_tip(id) && self.held().covered_since(id).is_none();
+        // The leaf of a block that was brought from where the ledger is out of reach may have to be taken back there.
+        let is_uncovered_tip = self.held().is_tip(id) && self.held().covered_since(id).is_none();
+        let awaits_leaf = is_uncovered_tip && (id.account == self.me || self.spreading.is_from_afar(&id.account));
         awaits_leaf || self.is_unsettled_tip(id) || self.holdings.is_duty(id) || self.lacks_own(id)
     }
 
@@ -238,13 +240,9 @@ impl LightWallet {
 
 /// Queries.
 impl LightWallet {
-    /// Begins to ask whether an address is enrolled, if a full node is next door and the wallet does not know.
+    /// Begins to ask whether an address is enrolled, if a certified node is in reach and the wallet does not know.
     pub fn look_up_payee(&mut self, clock: &Clock, router: &Router, payee: Address) {
-        let is_next_door = router
-            .next_hop()
-            .and_then(|peer| router.heard(peer))
-            .is_some_and(|it| it.path.len() == 1 || it.is_all_full);
-        if is_next_door && router.is_working() && self.held().key_of(&payee).is_none() {
+        if router.is_working() && self.held().key_of(&payee).is_none() {
             self.payees.look_up(clock, payee);
         }
     }
@@ -254,9 +252,9 @@ impl LightWallet {
         if self.asking.queries.follow_route(router) {
             self.asking.watches.restart(clock.now());
         }
+        self.checks.follow_routes(clock, router);
         self.asking.has_working_route = router.is_working();
-        self.asking.hears_of_certified_node =
-            router.routed_neighbours().any(|(_, it)| it.destination <= Destination::Certified);
+        self.asking.hears_of_certified_node = router.routed_neighbours().any(|(_, it)| it.destination.is_trusted());
     }
 
     /// The queries that are due. They may leave once the owner's wallet log is synced.
@@ -264,8 +262,10 @@ impl LightWallet {
         self.asking.queries.expire(clock, router);
         self.payees.poll(clock);
         self.poll_restoring(clock);
-        let (ended, slow) = self.checks.poll(clock);
-        self.revision += ended.len() as u64;
+        if self.checks.end_waits(clock) {
+            self.revision += 1;
+        }
+        let slow = self.checks.take_slow(clock);
         for send in &slow {
             self.asking.watches.add(*send, Duration::ZERO, true);
         }
@@ -377,7 +377,7 @@ impl LightWallet {
             return Received::default();
         };
         let Report { signed, evidence } = report;
-        let (confirmation, is_certified) = (&signed.confirmation, answer.destination <= Destination::Certified);
+        let (confirmation, is_certified) = (&signed.confirmation, answer.destination.is_trusted());
         let bytes = evidence.bytes();
         // False evidence is the signer's doing, and the neighbour may be an honest relay.
         let evidence =
@@ -424,7 +424,7 @@ impl LightWallet {
     fn hear_account(&mut self, clock: &Clock, confirmation: &Confirmation, destination: Destination) {
         let head = confirmation.account.map(|account| account.head).filter(|head| head.account == self.me);
         self.asking.reported_head = head;
-        if destination <= Destination::Certified {
+        if destination.is_trusted() {
             let head = head.unwrap_or(self.held().network().open_id(self.me));
             let is_behind =
                 self.asking.certified_head().is_some_and(|old| old.seq > head.seq && !self.view().holds(&old));
@@ -455,7 +455,7 @@ impl LightWallet {
         let mut watch = old;
         watch.standing = Some(*standing);
         if let Some(theirs) = standing.judgement
-            && answer.destination <= Destination::Certified
+            && answer.destination.is_trusted()
         {
             if !watch.is_confirmed {
                 watch.is_confirmed = true;

@@ -10,7 +10,7 @@ use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Check;
 
 use super::Record;
-use crate::{SignedConfirmation, Standing};
+use crate::{Destination, Router, SignedConfirmation, Standing};
 
 #[derive(Default)]
 pub(super) struct Checks {
@@ -18,10 +18,14 @@ pub(super) struct Checks {
     answers: BTreeMap<BlockId, (Standing, Arc<SignedConfirmation>)>,
     /// The payments that wait for an answer, and since when.
     pending: BTreeMap<BlockId, Duration>,
-    /// Those that have not been asked about through every neighbour yet.
-    unrepeated: BTreeSet<BlockId>,
+    /// When it last asked about them through every neighbour.
+    asked_around_at: Option<Duration>,
     /// Those whose wait is over.
     ended: BTreeSet<BlockId>,
+    /// The best node to which a neighbour claims a route.
+    best: Option<Destination>,
+    /// Since when every route to a certified node has been silent, or there has been none.
+    silent_since: Option<Duration>,
 }
 
 impl Checks {
@@ -31,8 +35,25 @@ impl Checks {
             return;
         }
         self.pending.insert(send, clock.now());
-        self.unrepeated.insert(send);
         clock.wake_after(Timer::AskAround);
+    }
+
+    /// Takes note of what the neighbours claim, and which of them have been silent.
+    pub fn follow_routes(&mut self, clock: &Clock, router: &Router) {
+        self.best = router.routed_neighbours().map(|(_, route)| route.destination).min();
+        if router.has_route_to_try() {
+            self.silent_since = None;
+        } else {
+            self.silent_since.get_or_insert(clock.now());
+        }
+    }
+
+    /// Whether there is an answer that no other need be awaited for. A node that has the payment may still be taking in its
+    /// sources, and one that is cut off may not know what the ledger does.
+    fn is_answered(&self, send: &BlockId) -> bool {
+        let Some((standing, signed)) = self.answers.get(send) else { return false };
+        let is_decided = standing.judgement.is_some_and(|judgement| judgement.verdict != Verdict::Waiting);
+        is_decided && (warns(standing) || self.best.is_none_or(|best| signed.confirmation.destination <= best))
     }
 
     /// What is known of a provisional payment that has this verdict here. None if no certified node has answered.
@@ -42,9 +63,7 @@ impl Checks {
     pub fn of(&self, send: &BlockId, ours: Judgement, base: u32) -> Option<Check> {
         let standing = self.answers.get(send).map(|(standing, _)| standing);
         let theirs = standing.and_then(|standing| standing.judgement).map(|judgement| judgement.verdict);
-        // A node that has the payment may still be taking in its sources.
-        let is_undecided = theirs.is_none_or(|verdict| verdict == Verdict::Waiting);
-        if is_undecided && self.pending.contains_key(send) {
+        if !self.is_answered(send) && self.pending.contains_key(send) {
             return Some(Check::Pending);
         }
         let standing = standing?;
@@ -63,7 +82,7 @@ impl Checks {
         for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id) && it.id.account != signer) {
             let counts = match self.answers.get(&standing.id) {
                 None => true,
-                Some((old, _)) if old == standing => false,
+                Some((old, by)) if old == standing => signed.confirmation.destination < by.confirmation.destination,
                 Some((_, by)) if by.key == signed.key => true,
                 Some((old, _)) => !warns(old) && (standing.judgement.is_some() || standing.is_risky),
             };
@@ -75,18 +94,41 @@ impl Checks {
         news
     }
 
-    /// Ends the waits that are over. Returns those payments, and the ones to ask about through every neighbour now.
-    pub fn poll(&mut self, clock: &Clock) -> (Vec<BlockId>, Vec<BlockId>) {
-        let is_answered = |send: &BlockId| {
-            let judgement = self.answers.get(send).and_then(|(standing, _)| standing.judgement);
-            judgement.is_some_and(|judgement| judgement.verdict != Verdict::Waiting)
-        };
-        let ended = self.pending.extract_if(.., |send, since| is_answered(send) || clock.expired(Timer::Check, *since));
-        let ended: Vec<BlockId> = ended.map(|(send, _)| send).collect();
-        self.ended.extend(&ended);
-        self.unrepeated.retain(|send| self.pending.contains_key(send));
-        let slow = self.unrepeated.extract_if(.., |send| clock.expired(Timer::AskAround, self.pending[send]));
-        (ended, slow.collect())
+    /// Ends the waits that are over, and says whether there were any.
+    pub fn end_waits(&mut self, clock: &Clock) -> bool {
+        let over = self.pending.iter().filter(|(send, since)| self.is_wait_over(clock, send, **since));
+        let over = Vec::from_iter(over.map(|(send, _)| *send));
+        for send in &over {
+            self.pending.remove(send);
+            self.ended.insert(*send);
+        }
+        !over.is_empty()
+    }
+
+    /// The payments to ask about through every neighbour now. That is repeated, since a neighbour may find a new route.
+    pub fn take_slow(&mut self, clock: &Clock) -> Vec<BlockId> {
+        if self.pending.is_empty() || self.asked_around_at.is_some_and(|at| !clock.expired(Timer::AskAround, at)) {
+            return Vec::new();
+        }
+        let slow = self.pending.iter().filter(|(_, since)| clock.expired(Timer::AskAround, **since));
+        let slow = Vec::from_iter(slow.map(|(send, _)| *send));
+        if !slow.is_empty() {
+            self.asked_around_at = Some(clock.now());
+            clock.wake_after(Timer::AskAround);
+        }
+        slow
+    }
+
+    fn is_wait_over(&self, clock: &Clock, send: &BlockId, since: Duration) -> bool {
+        if self.is_answered(send) {
+            return true;
+        }
+        if !clock.expired(Timer::Check, since) {
+            return false;
+        }
+        // A payment goes unchecked only once no route is left to try, and relays have had time to find another.
+        let is_cut_off = self.silent_since.is_some_and(|since| clock.reached(since + 2 * Timer::AskAround.period()));
+        self.answers.contains_key(send) || is_cut_off || clock.expired(Timer::LongestCheck, since)
     }
 
     /// Forgets all but the payments that `matters`, and returns the records of those.

@@ -153,6 +153,7 @@ impl LightWallet {
             }
         }
         let held = self.holdings.compact(&owned, &self.config);
+        self.spreading.retain(&self.holdings.held);
         self.forget_watches();
         self.look_at_all(clock, false);
 

@@ -13,8 +13,9 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
+use crate::penalties::MOST_MISSES;
 use crate::query::MOST_REPORTS;
-use crate::route::MOST_MISSES;
+use crate::route::Expected;
 use crate::{Destination, Message, Query, Report, Router, Want};
 
 /// The labels of the query on the route, and of those through every neighbour.
@@ -39,9 +40,9 @@ pub(super) struct Queries {
 
 struct Sent {
     digest: Hash,
-    /// The worst node whose answer shows that the route works.
-    expected: Destination,
-    sent_at: Duration,
+    expected: Expected,
+    /// That of the route on which it was sent.
+    epoch: u32,
     /// None once it has been answered, or its time is up.
     due_at: Option<Duration>,
     reports: u32,
@@ -82,6 +83,10 @@ impl Queries {
         if route == self.route {
             return false;
         }
+        if route.map(|(peer, ..)| peer) != self.route.map(|(peer, ..)| peer) {
+            // The time that one neighbour has wasted is not granted to the next.
+            self.silences = self.silences.min(1);
+        }
         let is_other_kind = route.map(|(.., destination)| destination) != self.route.map(|(.., it)| it);
         self.route = route;
         self.is_rerouted = true;
@@ -97,7 +102,7 @@ impl Queries {
                 self.silences += 1;
                 self.has_failed = true;
                 if self.silences >= MOST_MISSES {
-                    router.note_silence(clock.now(), *peer);
+                    router.note_failure(clock.now(), *peer);
                 }
             }
         }
@@ -108,12 +113,15 @@ impl Queries {
             return Turn::Wait;
         }
         let Some(sent) = self.routed() else { return Turn::Due };
-        if self.is_rerouted && clock.reached(sent.sent_at + self.with_backoff(Timer::QueryAgain.period())) {
+        if self.is_rerouted && clock.reached(sent.expected.sent_at() + self.with_backoff(Timer::QueryAgain.period())) {
             return Turn::Due;
         }
-        if sent.due_at.is_some() || !clock.expired(Timer::QueryGap, sent.sent_at) {
+        if sent.due_at.is_some() || !clock.expired(Timer::QueryGap, sent.expected.sent_at()) {
             Turn::Wait
-        } else if sent.reports == 0 || sent.reports == MOST_REPORTS || clock.expired(Timer::IdleQuery, sent.sent_at) {
+        } else if sent.reports == 0
+            || sent.reports == MOST_REPORTS
+            || clock.expired(Timer::IdleQuery, sent.expected.sent_at())
+        {
             Turn::Due
         } else {
             Turn::Free
@@ -148,18 +156,21 @@ impl Queries {
             self.is_rerouted = false;
         }
         let mut out = Vec::new();
-        let expectations = router.routed_neighbours().map(|(peer, route)| (peer, query.question.expected_on(route)));
-        for (peer, expected) in Vec::from_iter(expectations) {
-            let is_open = self.sent.get(&(label, peer)).is_some_and(|sent| sent.due_at.is_some());
+        let expectations = router
+            .routed_neighbours()
+            .map(|(peer, route)| (peer, route.epoch, Expected::of(clock.now(), route, query)));
+        for (peer, epoch, expected) in Vec::from_iter(expectations) {
+            // A neighbour's route gets one retry at a time, and no second one until its answer could have been late.
+            let is_recent =
+                |sent: &Sent| sent.due_at.is_some() || !clock.expired(Timer::Check, sent.expected.sent_at());
+            let is_open = self.sent.get(&(label, peer)).is_some_and(|sent| sent.epoch == epoch && is_recent(sent));
             if is_open || label == ROUTED && Some(peer) != router.next_hop() {
                 continue;
             }
-            let due_at = clock.now() + self.with_backoff(router.timeout(peer, query));
+            let due_at = clock.now() + self.with_backoff(router.note_query(clock, peer, query));
             clock.reached(due_at);
-            router.note_query(clock, peer, due_at);
-            let (sent_at, asked) = (clock.now(), asked.clone());
-            self.sent
-                .insert((label, peer), Sent { digest, expected, sent_at, due_at: Some(due_at), reports: 0, asked });
+            let asked = asked.clone();
+            self.sent.insert((label, peer), Sent { digest, expected, epoch, due_at: Some(due_at), reports: 0, asked });
             out.push((peer, Message::Query { label, hops_left: u8::MAX, query: Box::new(query.clone()) }));
         }
         out
@@ -178,14 +189,10 @@ impl Queries {
         let sent = self.sent.get_mut(&(label, peer))?;
         let destination = report.verify(network, &sent.digest, sent.reports, minute)?;
         (sent.reports, sent.due_at) = (report.signed.confirmation.counter, None);
-        if destination <= sent.expected {
-            router.note_answer(peer, sent.sent_at);
-        } else {
-            router.note_silence(clock.now(), peer);
-        }
+        let is_as_expected = router.note_answer(clock.now(), peer, &sent.expected, destination);
         if label == ROUTED {
             self.silences = 0;
-            self.has_failed |= destination > sent.expected;
+            self.has_failed |= !is_as_expected;
         }
         Some(Answer { destination, asked: std::mem::take(&mut sent.asked) })
     }

@@ -31,6 +31,8 @@ pub(super) struct Spreading {
     schedule: BTreeSet<(Duration, Address)>,
     /// The accounts whose blocks are offered to every neighbour as they come.
     overdue: BTreeSet<Address>,
+    /// The accounts whose blocks it has offered while it had no route to the ledger.
+    from_afar: BTreeSet<Address>,
     unrouted_since: Option<Duration>,
     news: News,
     carried: Meter<()>,
@@ -64,6 +66,7 @@ impl Spreading {
             unconfirmed: BTreeMap::new(),
             schedule: BTreeSet::new(),
             overdue: BTreeSet::new(),
+            from_afar: BTreeSet::new(),
             unrouted_since: None,
             news: News::default(),
             carried: meter(CARRIED_KB),
@@ -83,6 +86,15 @@ impl Spreading {
     /// A certified node has taken a block of this account, so the route works for it.
     pub fn note_confirmed(&mut self, clock: &Clock, account: Address) {
         self.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
+    }
+
+    pub fn is_from_afar(&self, account: &Address) -> bool {
+        self.from_afar.contains(account)
+    }
+
+    /// Forgets the accounts that compaction has dropped.
+    pub fn retain(&mut self, held: &PartialLattice) {
+        self.from_afar.retain(|account| held.key_of(account).is_some());
     }
 
     pub fn note_cheat(&mut self, account: Address) {
@@ -164,7 +176,13 @@ impl LightWallet {
         news.extended.retain(|account| self.spreading.is_spreading(account));
         while let Some((account, offers)) = self.spreading.take_due(clock) {
             self.spreading.overdue.remove(&account);
-            if !self.unconfirmed_tips(account).is_empty() {
+            if self.unconfirmed_tips(account).is_empty() {
+                continue;
+            }
+            if router.is_working() && !self.is_answerable_for(&account) {
+                // Its queries are being answered, if late. More carriers would only add to the load.
+                self.spreading.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
+            } else {
                 news.extended.insert(account);
                 self.book_next_offer(clock, account, offers);
             }
@@ -175,6 +193,10 @@ impl LightWallet {
                 news.extended.insert(account);
                 self.book_next_offer(clock, account, 0);
             }
+        }
+
+        if !router.is_working() || router.route().is_some_and(|route| route.destination != Destination::Ledger) {
+            self.spreading.from_afar.extend(&news.extended);
         }
 
         for item in news.cheats.into_iter().map(Item::Cheat) {
@@ -202,10 +224,14 @@ impl LightWallet {
     /// The wallet keeps offering the blocks that it has signed or witnessed. It offers those that it only carries once.
     fn book_next_offer(&mut self, clock: &Clock, account: Address, offers: u32) {
         self.spreading.overdue.insert(account);
-        let is_duty = account == self.me || self.holdings.has_duty_for(&account);
-        let repeats = if is_duty { offers } else { u32::MAX };
+        let repeats = if self.is_answerable_for(&account) { offers } else { u32::MAX };
         let pause = backoff(Timer::Unconfirmed, Timer::LongestUnconfirmed, repeats);
         self.spreading.book(account, clock.now() + pause, offers.saturating_add(1));
+    }
+
+    /// Whether it has signed or witnessed blocks of this account, and does not only carry them.
+    fn is_answerable_for(&self, account: &Address) -> bool {
+        *account == self.me || self.holdings.has_duty_for(account)
     }
 
     fn is_cut_off(&mut self, clock: &Clock, router: &Router) -> bool {

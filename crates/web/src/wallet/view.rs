@@ -1,6 +1,5 @@
 //! The wallet and its payments, in the shapes that clients get.
 
-use kestrel_light::Destination;
 use kestrel_node::Device;
 use kestrel_store::Folder;
 use kestrel_wallet::history::{Advice, History};
@@ -141,7 +140,7 @@ impl<'a> View<'a> {
         let destination = device.route().map(|route| route.destination);
         let light = Light {
             full_node_in_reach: destination.is_some(),
-            certified_node_in_reach: destination.is_some_and(|it| it <= Destination::Certified),
+            certified_node_in_reach: destination.is_some_and(|it| it.is_trusted()),
         };
         Summary {
             address: device.identity().address().to_string(),
