@@ -161,11 +161,11 @@ impl Cheat {
         });
     }
 
-    /// The proof of funds of a send that it has put there, as of the last checkpoint that it has heard of, if any.
+    /// The proof of funds of a send that it has put there, as of its last checkpoint if it has that root.
     pub fn prove(&self, send: &BlockId) -> Evidence {
         let (lattice, mut state) = (self.device.lattice(), State::new(self.device.lattice()));
         state.update(lattice, 1 << 20);
-        let tree = self.device.state_root().map(|root| (&state, root));
+        let tree = self.device.state_root().filter(|root| root.number == state.number()).map(|root| (&state, root));
         kestrel_proof::prove(&FullProver::new(lattice, tree), send, usize::MAX).unwrap()
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
-use kestrel_light::Message as Light;
+use kestrel_light::{Message as Light, Query};
 use kestrel_node::Message;
 use serde_json::Value;
 
@@ -127,8 +127,14 @@ fn cut_off_certified_node(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -
 
 /// Passes a wallet's queries to a node, and the reports back.
 fn relay(wallet: &mut Wire, node: &mut Wire) {
+    relay_if(wallet, node, |_| true);
+}
+
+fn relay_if(wallet: &mut Wire, node: &mut Wire, passes: impl Fn(&Query) -> bool) {
     while let Some((label, query)) = wallet.take_query() {
-        node.send(Light::Query { label, hops_left: u8::MAX, query });
+        if passes(&query) {
+            node.send(Light::Query { label, hops_left: u8::MAX, query });
+        }
     }
     while let Some(report) = node.take(|it| matches!(it, Message::Light(Light::Report(..))).then(|| it.clone())) {
         wallet.send(report);
@@ -173,7 +179,16 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
     // A payment that waits makes her ask for its proof, and so give the false route more time.
     let (_, waiting) = cheat.sign(&id, vec![invented(&cheat, 1).remove(0), send(hers, 1, minute())]);
     wires[0].0.keep(id, after(&leaf, [first, again, waiting]));
-    first_advice(wallets[0], &id)
+    let mut seen = Value::Null;
+    eventually("the page gives advice", || {
+        // He goes on relaying the queries that cannot give him away.
+        for (wire, link) in &mut wires {
+            relay_if(wire, link, |query| query.question.is_retry && !query.question.blocks.contains(&id));
+        }
+        seen = page(wallets[0], &id);
+        seen["advice"] != "wait"
+    });
+    seen
 }
 
 #[test]
