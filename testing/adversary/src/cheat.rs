@@ -203,7 +203,8 @@ impl Cheat {
     ) {
         let (device, began) = (&mut self.device, Instant::now());
         on_link(&self.member, node, async |links, link, key, events| {
-            let peer = Peer(rand::random());
+            // The highest numbers stand for circuits.
+            let peer = Peer(rand::random::<u32>().into());
             device.link_up(peer, key);
             while !is_done() {
                 while let Ok(Event::Message { bytes, .. }) = events.try_recv() {
