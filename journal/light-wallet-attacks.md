@@ -12,7 +12,7 @@ The tests are in `crates/kestrel/tests/light_attacks/`, except the last two, whi
 | `stranger` | Wallets accepted an aggregate signature with a key that was not enrolled, which full nodes dropped. Silence then read as a yes. | Both verify by the same code, and an aggregate travels with the `open` of every signer. | Pays a cut-off stall with a cosigner that has no `open`, a false one, and a true one that no node has seen. | An `open`'s voucher is not checked. A wallet does not keep the signers' enrolments. |
 | `spoil` | The same, and a witness handed over only its highest block's proof. | The same, and every block keeps the proof with which it came. Only a certified node ends a duty. | Shows the witness the payer's next block under those three aggregates, poses as the ledger, calls all final, and makes the witness compact. | Only the highest block's proof is handed over, without its signers. A certificate counts for any key. |
 | `gaps` | A wallet asked for all that came before a cheat's proof, and the answer passed the link's 4 MB limit. | Cheats' proofs are kept apart, wallets hold only rooted blocks, and evidence is built within a budget. | Forks a chain of over 4 MB, and also ends it with payments to the wallets, whose proofs they do ask for. | `Builder` ignores its budget. |
-| `refetch` | A wallet fetched a cheat's chain, had no room, forgot it, and fetched it again. | The same, and each payer has a budget for proofs that were fetched in vain. | The same chain, and 48 payments on rival branches of 1,000 blocks. The stall receives 2.2 MB. | There is no such budget (5.6 MB). `Builder` ignores its own as well (42 MB). |
+| `refetch` | A wallet fetched a cheat's chain, had no room, forgot it, and fetched it again. | The same, and each payer has a budget for proofs that were fetched in vain. | The same chain, and 48 payments on rival branches of 1,000 blocks. The stall receives about 2.3 MB. | There is no such budget (5.6 MB). `Builder` ignores its own as well (42 MB). |
 | `hoard` | The sources of witnessed sends had to be kept, and no limit counted them. | A witness keeps the payer's chain alone. Proofs are charged when they are promised, and one key gets a quarter of the room that is left. | Does the same, and then fills his share with payments to the stall. | One key may take all the room. |
 | `rootless` | A full node proved only at its last checkpoint, whose root it might lack. | The state tree moves only to checkpoints whose root is held. | Brings six checkpoints without roots. The node restarts, two wallets restore from it, and he replays an old leaf. | A node proves only if its root is that of its last checkpoint. |
 | `shadow` | A false distance stopped relaying, and having no leaf counted as fresh. | Only a certified node's signed report restores a wallet. A silent route is penalised, and the wallet asks through every neighbour. | Claims to be the ledger. He stays silent, answers with the gateway's certificate, or keeps changing his route. | Silence has no consequence. A certificate counts for any key. |
@@ -23,13 +23,14 @@ The tests are in `crates/kestrel/tests/light_attacks/`, except the last two, whi
 ## What the adaptations found
 Only `shadow` could be made to work again, in five ways. A route is only a neighbour's word, and the claim to be the ledger beats every honest
 route. Signed reports keep the liar from forging an answer, but they let him choose who answers, and when. The tests are in `eclipse.rs`.
+The first four still work, and their tests are marked `ignore`. The fifth stopped working when routes were made steadier.
 
 | The liar | What happened | Cause |
 |---|---|---|
 | Relays a restored wallet's queries to a certified node that is cut off, and tells that node too that he is the ledger. | The wallet forked, with a gateway two links away. | The node signed that its route reaches the ledger, on his word. So the wallet asked nobody else. |
 | Does the same to a stall next to the gateway. | The check passed, for money whose spending was final. | The same, and the first clean answer ends a check. |
 | Drops her queries, and pays her 500 single cents before the payment that matters. | The stall, next to the gateway, accepted a double spend as unchecked. | She asks through every neighbour once, about the first 64 blocks only. |
-| Draws her neighbour's route to himself too. | The same, with the gateway two links away. | A check waits 5 s, and a query that wants a proof may take 8.3 s. |
-| Withdraws his route and announces it again, each second. | A wallet next to the gateway did not see its payment become final. | A withdrawal makes her forget the unanswered query, so he is never penalised. |
+| Draws her neighbour's route to himself too. | The same, with the gateway two links away. | A check ends after 5 s, before any relay has given up on the false route. |
+| Changes his route, or withdraws it and announces it again, each second. | A wallet next to the gateway did not see its payment become final. | Each change made her forget the unanswered query, so he was never penalised. |
 
 The staggered forks are measured in the [threat model](../docs/threat-model.md#staggered-forks).

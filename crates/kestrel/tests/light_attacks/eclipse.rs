@@ -269,7 +269,6 @@ fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_keeps_being_withdrawn() {
     keep_changing_the_route(|wire| {
         wire.send(Light::Route(None));
