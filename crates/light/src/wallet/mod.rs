@@ -306,7 +306,8 @@ impl LightWallet {
 
     /// Binds itself to keep a held block and its chain as a witness, if there is room.
     pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
-        if self.held().is_anchored(&id) || self.holdings.is_duty(&id) {
+        // The duty to keep a block that a certified node has called final would be over at once, so it needs no room.
+        if self.held().is_anchored(&id) || self.asking.is_finished(&id) || self.holdings.is_duty(&id) {
             return Keeping::Kept;
         }
         let mut price = self.holdings.price_of_duty(&id, &self.config);
