@@ -2,7 +2,7 @@
 //!
 //! The old key has not equivocated here, so the new one goes on from the last checkpoint and no final verdict changes.
 
-use kestrel_lattice::{Lattice, SecretKey};
+use kestrel_lattice::{Block, Lattice, SecretKey};
 use kestrel_ledger::{HandoverPlan, Settings, catch_up, record_checkpoints};
 use kestrel_store::{Disk, Log, MemoryDisk};
 use kestrel_wallet::Identity;
@@ -52,6 +52,8 @@ impl World {
         }
 
         let identity = Identity { enrolment: Some(self.fixture.vouch(&key)), key };
+        // That voucher is an `open` like any other, and a full node that is shown it may hold it.
+        self.oracle.register(&self.fixture.network, &Block::open(self.fixture.vouch(&identity.key)));
         for host in ledgers {
             self.forgets(host, |world| world.hosts[host].disk = disk.copy());
             let host = &mut self.hosts[host];
