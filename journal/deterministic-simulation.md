@@ -7,7 +7,7 @@ power cut between two particular writes. Every crate's own tests passed when thi
 
 ## What it is
 `testing/deterministic-sim` runs the real `Device` on `MemoryDisk`, and the real `Settlement` on real SQLite, in one process on
-virtual time. A seed draws 2 to 30 wallets, one or two ledgers on one set of books, cheats, a forger, the links, the load
+virtual time. A seed draws 2 to 30 wallets, one or two ledgers on one set of books, cheats, a forger, liars, the links, the load
 and the faults. A fault phase of 6 to 30 s is checked after every flush. Then all is healed, and the liveness phase has
 300 s to agree and settle. A device is woken only when it has asked to be, and half of the seeds archive in tiny segments.
 
@@ -26,6 +26,9 @@ The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a ki
 | Poor people, who start with a few cents and soon spend most of what they are paid. Their proofs of funds are deep. | 30% | `clients.rs` |
 | Stale state roots: withheld from one host for a while, or replayed by an eavesdropper. Every host has a calendar, and no two agree. | half, each | `faults.rs`, `light.rs` |
 | A new ledger key, once or twice, by the steps of `kestrel replace-ledger`. The old key has not equivocated. | 10% | `rotation.rs` |
+| Certified nodes: three gateways in four, and three other full nodes in ten. One light wallet in seven has a new key. | always | `plan.rs` |
+| A lying relay, and a lying full node with no certificate. Both announce false routes, and go on lying after the faults end. The relay drops, replays or alters three in four queries and reports. The full node makes up nine answers in ten. | 20% each, of those with light wallets | `liars.rs` |
+| Each of a light wallet's limits small enough to be reached: the proofs and chains that it keeps, its history, and the cap on a proof. | 25% each, of those | `plan.rs` |
 
 A run may send 100,000 messages, and a mesh of more than eight wallets that many for each eight.
 
@@ -47,17 +50,15 @@ never pay again. That excuse is gone. A run now ends only when every block is fi
 | Check | What it requires | File in `check/` |
 |---|---|---|
 | Promise 6 | A decided verdict or amount changes, or differs between two devices, only if that block's own past has a fork that honest hosts have seen, or a forced send. A second receive is an excuse only if one of the two devices is a light wallet. | `cheating.rs` |
-| Promise 7 | In every state with a rejected block: no balance exceeds a counterfactual in which the cheats' sends move their whole amounts, and the others' losses sum to at most what those sends failed to move. | `bounces.rs` |
-| The ledger's policy | Anchoring changes no verdict, but for one forced send a checkpoint, whose owner is a proven cheat or whose deadline has passed. A loser for whose sake a send was rejected is never anchored. | `policy.rs` |
-| Postings | Each has the right change and late credit. No late credit follows a rejected send, unless that was forced. | `postings.rs` |
+| Promise 7 | In every state with a rejected block: no balance exceeds a counterfactual in which the cheats' sends move their whole amounts, and the others' losses sum to at most what those sends failed to move, plus what their own sends forfeited. | `bounces.rs` |
+| The ledger's policy | Anchoring changes no verdict, except of the sends that are forced: those whose deadline has passed, each after all the waiting sends upstream of it, and one a checkpoint of a proven cheat whose shorter deadline has. A loser for whose sake a send was rejected is never anchored. | `policy.rs` |
+| Postings | Each has the right change, late credit and forfeit, and every checkpoint leaves each account what it would have had if its money had come in time. No late credit follows a rejected send, unless that was forced. | `postings.rs` |
 | Liveness | Every payment ends final. The ledger's clock is moved past the deadline once for an honest send, and never for a cheat's. | `liveness.rs` |
 
 Cheats now have accomplices, who never provably cheat, and planned attacks (`attacks.rs`). They grind real 32-bit
 collisions, in about 80,000 hashes. Gossip's names are salted, so there the network supplies the collision instead.
 
-Promise 7 does not hold exactly as the design words it: see [where it stops](../docs/promises.md#where-promise-7-stops).
-The alternative is to give a proven cheat's send the same deadline as any other. That would close the first exception, but
-his payees would wait 14 days for an answer.
+Since the lien, promise 7 is checked with no exception. The counts below are from before it, when late money stayed with the payer.
 
 10,000 fresh seeds (from 100,000) passed on "Restore old backups of the ledger in the simulation...", in about seven minutes
 on six threads of a very busy machine. So did 3,000 (from 300,000) on d6ad5e9.
@@ -81,50 +82,53 @@ on six threads of a very busy machine. So did 3,000 (from 300,000) on d6ad5e9.
 | 25 | A bundle with an aggregate signature that nobody could repair kept the job permit, and its duplicate waited behind it. The phone counted no more checkpoints. Only that seed has tested the fix. | seen once |
 
 ## Light wallets
-In about a third of the seeds, the last wallets of the mesh are light. They lie up to seven links from a full node, and meet the
-same faults, partitions and cheats. In most of those seeds the light
-log is compacted after every few kilobytes, often keeping nothing that is only carried. The limits stay as they are
-when the faults end. An eavesdropper also replays evidence that was sent earlier on any link.
+In about a third of the seeds, the last wallets of the mesh are light. They meet the same faults, partitions and cheats. In most of
+those seeds the light log is compacted after every few kilobytes, often keeping nothing that is only carried. The limits stay as they are
+when the faults end. An eavesdropper replays evidence that was sent earlier on any link, and now and then a stranger floods a wallet with requests.
 
-| After every flush (`check/light.rs`) | Promise |
-|---|---|
-| A receipt, and a new block with the send that it claims, would survive a power cut. Nothing signed or witnessed is let go before a checkpoint decides it. | 1, 3 |
-| It holds only what was signed. It never signs a second receive or pays one key twice, and forks only if a fault took the rival and no peer had shown it. | 3 |
-| A final verdict and amount are the ledger's, and are not taken back. The settled balance is the one that the leaf's checkpoint left. | 2, 4, 5 |
-| A decided verdict changes, or differs from another device's, only with a fork, a second receive or a forced send in its past. | 6 |
-| The balance is no more than the signed amounts give. | 7 |
-
-In the end each wallet's chain, both balances and history must be the ledger's, with everything saved and claimed. There are two excuses.
-The history need not have what a lost disk took, and may lack the amount of a payment that was claimed before the disk was damaged.
-Its verdict must still be right.
-
-The first 2,000 seeds had 43 failures. None of the seeds that were run has shown a wrong final verdict, or money from nothing.
-
-| | What went wrong | Found by |
+| After every flush | What it requires | Planted bugs |
 |---|---|---|
-| 26 | **One key paid twice.** After a lost disk, a wallet behind another light wallet got only its leaf back, and not the payments below it. | 1 of 2,000 |
-| 27 | **A second receive.** Two leaves with unseen blocks between them counted as one remembered chain. | reading, for bug 26 |
-| 28 | **A full node forked**, though a light wallet had shown it its own later blocks. It dropped them for want of those before. | 4 of 2,000 |
-| 29 | **Money was never claimed**, if the first claim was on a branch that lost below a leaf. | 1 of 1,000 |
-| 30 | **A witness let a loser go** that no full node had, because one had taken the winner. | 1 of 1,000 |
-| 31 | Blocks never reached the ledger. A relay had compacted them away, or held a block without its past and so seemed to have it all, or a losing branch was sent without its first block. | about 1 in 100 |
-| 32 | A rejected payment was asked for once, and never became final in the history. | about 1 in 200 |
-| 33 | A full node that swallowed blocks, or never answered, stopped the wallets nearest to it. They now turn to the others after 30 to 60 s. | 3 of 2,000 |
-| 34 | A full disk dropped a greeting or a receipt for good. A known loser found no light witness. A payment that a full node could not take yet was not sent again. | about 1 in 500 |
-| 35 | A position was overtaken by an older one in another lane. Echoes of heads circled between two wallets for ever. | 1 of 1,500; seen in traces |
-| 36 | A verdict went back to `waiting` with no cheat, when a leaf hid it or a compaction dropped its proof. | 2 of 1,000 |
+| 1. One admission | A real lattice that has only the account's anchored blocks takes every branch that the wallet holds, from the evidence that the wallet builds. | `one-admission` |
+| 2. Rooted | Every held block follows its `open`, or leads to or from the head of a held leaf, by held blocks. | `rooted` |
+| 3. Accepted means kept | The proof of each provisional payment gives a stranger the same verdict. A receipt, and a new block with the send that it claims, would survive a power cut. | `accepted-means-kept`, `witnessed-means-kept` |
+| 4. A duty ends on proof | A witness goes on until the ledger has decided the block, or, where its room is small, a certified node has told it that it holds the block. | `duty-ends-on-proof` |
+| 5. Bounded | The room in use, each message, each proof of funds and what one key is supplied with are within their limits. | `bounded-store`, `bounded-proof`, `bounded-key` |
+| Promises 2 to 7 | A final verdict is the ledger's. Any other changes only with a fork, a second receive or a forced send in its past, and once the page has shown it, not across a restart either. The balance is no more than the signed amounts give. | `light-rejection-hidden` |
+| Reports | A node holds durably all that it says it holds. A check passes or fails only on the word of a certified node that is not the payer. | `any-certificate`, `report-replayed`, `report-altered`, `silence-passes`, `payer-checks-herself` |
+| Signing | No second receive, and no key paid twice. A fork only if a fault took the rival and no neighbour knew of it. After a lost disk, nothing before a certified node has answered. | `restored-by-anybody`, `forgotten-claim-repeated` |
+| Advice, whenever the page is looked at | `accept` needs a payment that is applied, durable here and not claimed before. If it is provisional, it also needs a peer's answer on the owner's chain, no proof here that the payer has cheated, and a certified node in reach to have had its time. | `accept-while-pending`, `accept-before-comparing` |
+
+The invariants are in `check/invariants.rs`. The first three are checked only after a flush that has changed the evidence.
+
+In the end each wallet's chain, both balances and history must be the ledger's, with everything saved and claimed. The history
+need not have what a lost disk took, nor settled payments beyond its limit.
+
+The first design of light wallets had 43 failures in its first 2,000 seeds, and 55 in 93,000 after eleven fixes. That is why it was
+rewritten. These were found in the rewrite:
+
+| | What went wrong | Cause | How often |
+|---|---|---|---|
+| 37 | **A second receive.** A wallet with an old disk claimed one send again and again. | A payee's leaf showed that her branch was dead, before she had seen her own leaf. She still signed after its head, and each receive lost at once. | 1 in 50,000 |
+| 38 | **One key paid twice,** after a lost disk. | A short history forgot payments among the 64 blocks that she gets back to recognise a retry. | 3 in 9,000 |
+| 39 | **A full node forked** after the ledger's key was replaced. | Peers named her later blocks by checkpoints of the new key, which itself came in a slower lane. The answer now brings it. | 4 in 14,000 |
+| 40 | A payment went from `applied` back to `waiting` with no cheat. | A new ledger key reset every open payment, and there was no room to prove it again. Now that happens only if the wallet has seen a void root. | 6 in 1,000 |
+| 41 | A payment never became final. | The cap on a proof of funds also held back the leaves of a settled payment. | 7 in 1,000 |
+| 42 | A wallet kept more proofs than its limit. | Each compaction took on, with no limit, the proof of bad news that had been let in without room. | 1 in 9,000 |
+| 43 | A wallet never signed again. | She got a dead branch of her own back, dropped it at a compaction, and then waited for it. | 3 in 9,000 |
+| 44 | A payment that had lost was never saved. | Its payer's only neighbour had no room to witness it, though it knew the block to be final. | 1 in 50,000 |
+| 45 | Two full nodes exchanged one manifest for ever. | One dropped a carried bundle that it had packed for a withdrawn request, and learned of it again from the other. | seen once |
+| 46 | In a third of the large meshes, some wallets were never restored. | Congestion looked like lying. Each penalty changed the routes, and each change repeated every query beyond it. | 5 in 1,000 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
-that is in `crates/`. All go into one build, each behind a switch, so the 29 take about five minutes. A seed counts only if it
+that is in `crates/`. All go into one build, each behind a switch, so most take a few seconds each. A seed counts only if it
 passes with the switch off.
 
 At 742a2e6 each of them was caught, 25 within the first 200 seeds. Three change the rule in its plain recomputation too, so
 that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at seed 5,133. Read what each failure says: a
 switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
 
-Three more are in the light wallets: a receipt before its sync, a compaction that drops a duty, and a rejection taken for applied.
-Seed 9 caught each. A fourth, for bug 26, got away for the 649 seeds that it ran, and was not kept.
+The table above names those of the light wallets. Each was caught within the first 600 seeds.
 
 ## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
@@ -192,14 +196,14 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 ## Still open
 - **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
   chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
-- **Light wallets** failed one of 2,500 fresh seeds (from 20,000) on b3fc9b3. In seed 21852 a wallet holds a cheat's branch that forks
-  below his leaf, without its first blocks. No full node can take it, so her receive waits at the ledger, and she sends the branch every 20 s.
-- Just before that commit, a claimed payment went from `applied` back to `waiting` with no cheat, probably because a compaction
-  dropped its proof (seed 11202). That seed passes now, but nothing was done to fix it.
-- A lying full node can hide incoming payments from the light wallets that have it for their nearest.
+- **Slow large meshes** (about 1 seed in 1,000, all with 16 or more wallets). Some wallet is not done 300 s after the faults end, for one of two reasons.
+  Behind a link of 5 KB/s, late reports make blocks overdue, those spread to everybody, and every carrier then asks for every leaf.
+  Or a liar that lets one answer in four through keeps ending its own penalty, and the wallet's doubled timeouts make each loss cost minutes.
+- A wallet with an old disk waits until its next start if an eavesdropper shows it a later block of its own that no other device ever got.
+  The design accepts that. The check allows such a wait only after two losses, so about 1 seed in 50,000 fails.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
-- Not simulated: a ledger's equivocation, the payee's advice, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
-  inside SQLite, a bit that flips under a running process, floods, and the length of a wallet's wait after its start, which
+- Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
+  inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
   four starts in five skip.
 
 ## Wrong guesses
@@ -214,5 +218,6 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   of its own that two faults have destroyed. A peer knows better only if it could prove that when it was asked (seeds
   14158 and 29141). A disk that fails as the storm ends still crashes its host (seed 19671). A dead ledger's commit does
   not land in books that were swapped since.
+- I took bug 45 for two bundles that pushed each other out of a full catalogue, and bounded the evictions. The seed then gave the same trace, to the byte.
 - Once a retry after a lost disk was refused as perhaps paid, planted bug 2 got away: it no longer paid twice. The check now
   requires that only a lost disk loses an idempotency key.
