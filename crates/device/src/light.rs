@@ -117,6 +117,12 @@ impl<D: Disk> Role<D> for Light<D> {
         self.ledger_keys
     }
 
+    fn follow_handover(&mut self, cx: &Context<D>, carrier: &Checkpoint) -> bool {
+        let is_news = self.wallet.follow_handover(&cx.clock, carrier);
+        self.ledger_keys += u32::from(is_news);
+        is_news
+    }
+
     fn equivocation(&self) -> Option<u64> {
         self.wallet.equivocation().map(|(number, _)| *number)
     }
@@ -161,9 +167,7 @@ impl<D: Disk> Role<D> for Light<D> {
                 self.carrier.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
             }
             Message::Gossip(gossip::Message::Checkpoints(checkpoints)) => {
-                if checkpoints.first().is_some_and(|carrier| self.wallet.follow_handover(&cx.clock, carrier)) {
-                    self.ledger_keys += 1;
-                } else {
+                if !checkpoints.first().is_some_and(|carrier| self.follow_handover(cx, carrier)) {
                     self.wallet.note_equivocation(&checkpoints);
                 }
             }

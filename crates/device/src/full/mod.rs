@@ -255,6 +255,16 @@ impl<D: Disk> Role<D> for Full<D> {
         self.lattice.resets()
     }
 
+    fn follow_handover(&mut self, _: &Context<D>, carrier: &Checkpoint) -> bool {
+        let network = self.lattice.network();
+        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        if is_news {
+            self.lattice.insert_checkpoint(carrier);
+            self.lattice.update();
+        }
+        is_news
+    }
+
     fn equivocation(&self) -> Option<u64> {
         self.lattice.equivocation()
     }
