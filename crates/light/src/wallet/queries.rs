@@ -104,11 +104,12 @@ impl Queries {
     }
 
     pub fn turn(&self, clock: &Clock) -> Turn {
-        if self.route.is_none() {
-            return Turn::Wait;
-        }
+        let Some((next_hop, ..)) = self.route else { return Turn::Wait };
         let Some(sent) = self.routed() else { return Turn::Due };
-        if self.is_rerouted && clock.reached(sent.sent_at + self.with_backoff(Timer::QueryAgain.period())) {
+        // Another neighbour is tried before the last one's penalty is over, however often that one has been silent.
+        let (is_same_hop, pause) = (self.sent.contains_key(&(ROUTED, next_hop)), Timer::QueryAgain.period());
+        let pause = if is_same_hop { self.with_backoff(pause) } else { pause };
+        if self.is_rerouted && clock.reached(sent.sent_at + pause) {
             return Turn::Due;
         }
         if sent.due_at.is_some() || !clock.expired(Timer::QueryGap, sent.sent_at) {
