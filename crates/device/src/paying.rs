@@ -135,14 +135,19 @@ impl<D: Disk> Device<D> {
 impl<D: Disk> Device<D> {
     /// Reads the wallet log, and starts the owner afresh from it. The device must have no links.
     pub(crate) fn open_account(&mut self) -> io::Result<()> {
+        let mut earlier = None;
         if let Some(mut account) = self.account.take() {
             account.sync()?;
+            earlier = Some(account.owner);
         }
         let (mut log, entries) = WalletLog::open(&mut self.cx.disk, &self.cx.identity.address())?;
         // The last run may have stopped between writing a block and syncing it.
         log.sync()?;
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
-        let owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
+        let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
+        if let Some(earlier) = &earlier {
+            owner.succeed(earlier);
+        }
         self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
         self.place(None);
         Ok(())

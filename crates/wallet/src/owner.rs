@@ -71,6 +71,13 @@ impl Owner {
         owner
     }
 
+    /// Keeps what the same owner had seen proved of her chain, before she was started afresh in the same run.
+    pub fn succeed(&mut self, earlier: &Self) {
+        if let Some(id) = earlier.comparison.proven() {
+            self.comparison.prove(id);
+        }
+    }
+
     /// Her address.
     pub fn address(&self) -> Address {
         self.address

@@ -103,6 +103,10 @@ impl Comparison {
         is_highest
     }
 
+    pub fn proven(&self) -> Option<BlockId> {
+        self.proven
+    }
+
     /// Moves on, if the answers and the time allow.
     pub fn poll(&mut self, clock: &Clock, view: &dyn View) {
         // She has that block back. If its branch has lost, a light wallet will drop it again, and must not wait for it then.
