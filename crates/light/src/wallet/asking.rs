@@ -219,8 +219,10 @@ impl LightWallet {
         let theirs = watch.standing.and_then(|standing| standing.judgement);
         let entry = self.payments.get(id).filter(|entry| entry.closed_at.is_none());
         if entry.is_none() && !self.asking.incoming.contains(id) {
-            let is_final = theirs.is_some_and(|theirs| theirs.is_final) && id.account != self.me;
-            return if is_final { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() };
+            // The ledger anchors an account up to a last block that goes on waiting, so that leaf is worth having too.
+            let is_stuck = watch.repeats > 0 && theirs.is_some_and(|theirs| theirs.verdict == Verdict::Waiting);
+            let wants_leaf = id.account != self.me && (is_stuck || theirs.is_some_and(|theirs| theirs.is_final));
+            return if wants_leaf { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() };
         }
 
         let ours = entry.map_or(Judgement::WAITING, |entry| entry.judgement);
