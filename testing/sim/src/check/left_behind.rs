@@ -18,10 +18,10 @@ pub(super) fn check(record: &Record, findings: &mut Findings) {
     for Entry { node, event, .. } in &record.history {
         match event {
             Event::Status(call) if record.is_late(call.sent) && call.told.is_some() => _ = with_status.insert(node),
-            Event::Account { address, call } if record.is_late(call.sent) && call.told.is_some() => {
-                if *address == record.nodes[node].address {
-                    with_balance.insert(node);
-                }
+            Event::Account { address, call }
+                if record.is_late(call.sent) && call.told.is_some() && *address == record.nodes[node].address =>
+            {
+                with_balance.insert(node);
             }
             Event::Listing(call) if record.is_late(call.sent) => {
                 for payment in call.told.iter().flat_map(|page| &page.payments) {
