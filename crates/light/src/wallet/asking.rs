@@ -176,7 +176,7 @@ impl LightWallet {
         tips.filter(|tip| self.is_unsettled_tip(tip)).collect()
     }
 
-    fn is_unsettled_tip(&self, id: &BlockId) -> bool {
+    pub(super) fn is_unsettled_tip(&self, id: &BlockId) -> bool {
         self.held().is_tip(id) && !self.held().is_anchored(id) && !self.asking.is_finished(id)
     }
 

@@ -346,6 +346,12 @@ impl LightWallet {
         for account in &changes.accounts {
             self.watch_tips(clock, *account);
         }
+        // A payment from or to the owner was watched by the review already, so `watch_tips` took it for old.
+        for id in &changes.blocks {
+            if self.is_unsettled_tip(id) {
+                self.spreading.note_unconfirmed(clock, id.account);
+            }
+        }
         if changes.revised.iter().any(|account| self.holdings.has_duty_for(account)) {
             self.release_duties(|wallet, duty| wallet.held().is_anchored(duty));
         }
