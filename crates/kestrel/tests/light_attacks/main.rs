@@ -16,6 +16,7 @@ mod eclipse;
 mod exhaustion;
 mod first_audit;
 mod replay;
+mod third_audit;
 
 use std::fmt::Display;
 
