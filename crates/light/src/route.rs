@@ -4,7 +4,10 @@
 //! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. Every honest device on the way
 //! penalises a neighbour through which queries fail, and each link has a cost, as in Babel.
 //!
-//! A neighbour that is on a device's route is told the best route that avoids it, as with BGP's "best external". Otherwise
+//! A path is hearsay too, and a liar could list a device on it to keep that device from taking it. But a true loop is only
+//! the echo of the device's own route. So if a neighbour goes on offering a better route than that, the device takes it.
+//!
+//! A device's next hop is told the best route that avoids it, as with BGP's "best external". Otherwise
 //! a false route would hide the true ones, since a full node that has been drawn to it sends no query that would test it.
 
 use std::collections::BTreeMap;
@@ -82,6 +85,10 @@ struct Link {
     address: Address,
     heard: Option<Route>,
     told: Option<Route>,
+    /// Since when its route has listed this device, and been better than any that this device could have passed on.
+    contradicts_since: Option<Duration>,
+    /// Until when it is not believed that its route passes through this device.
+    path_is_false_until: Option<Duration>,
 }
 
 /// What the answer to a query must show of the route on which it was sent.
@@ -162,7 +169,10 @@ impl Router {
 
     /// A link has come up.
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        self.links.insert(peer, Link { address, heard: None, told: None });
+        self.links.insert(
+            peer,
+            Link { address, heard: None, told: None, contradicts_since: None, path_is_false_until: None },
+        );
         self.review_at = Some(Duration::ZERO);
     }
 
@@ -174,9 +184,8 @@ impl Router {
 
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, peer: Peer, route: Option<Route>) {
-        let is_usable = |route: &Route| (1..LONGEST).contains(&route.path.len()) && !route.path.contains(&self.me);
         if let Some(link) = self.links.get_mut(&peer) {
-            link.heard = route.filter(is_usable);
+            link.heard = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
             self.review_at = Some(Duration::ZERO);
         }
     }
@@ -268,13 +277,31 @@ impl Router {
             return Vec::new();
         }
         self.ability = ability;
+        self.find_false_paths(clock.now());
         self.select(clock.now());
         let out = self.announce(clock.now());
 
         let hold_down = self.hold_down.map(|(since, _)| since + Timer::RouteHoldDown.period());
-        let timers = hold_down.into_iter().chain([self.routed_since + Timer::RouteAnnounce.period()]);
+        let contradictions =
+            self.links.values().filter_map(|link| Some(link.contradicts_since? + Timer::RouteEcho.period()));
+        let timers = contradictions.chain(hold_down).chain([self.routed_since + Timer::RouteAnnounce.period()]);
         self.review_at = timers.filter(|at| !clock.reached(*at)).min();
         out
+    }
+
+    fn find_false_paths(&mut self, now: Duration) {
+        let best = self.candidates().map(|it| it.route.destination).min();
+        for link in self.links.values_mut() {
+            let is_better = |route: &Route| best.is_none_or(|best| route.destination < best);
+            let contradicts =
+                link.heard.as_ref().is_some_and(|route| route.path.contains(&self.me) && is_better(route));
+            link.contradicts_since = if contradicts { link.contradicts_since.or(Some(now)) } else { None };
+            if link.contradicts_since.is_some_and(|since| now >= since + Timer::RouteEcho.period()) {
+                link.path_is_false_until = Some(now + Timer::LongestRoutePenalty.period());
+            } else if link.path_is_false_until.is_some_and(|until| now >= until) {
+                link.path_is_false_until = None;
+            }
+        }
     }
 
     /// A route that is worse than the one just lost may lead through a device that has not heard of the loss yet. So the
@@ -306,25 +333,32 @@ impl Router {
         }
     }
 
-    /// The route through each neighbour that has one, and the one that ends here.
+    /// The route through each neighbour that has one and no loop, and the one that ends here.
     fn candidates(&self) -> impl Iterator<Item = Selected> {
         let own = self.ability.destination.map(|destination| {
             let route = Route { destination, path: vec![self.me], cost: 0, epoch: 0 };
             Selected { next_hop: None, route, is_avoided: false }
         });
-        self.routed_neighbours().map(|(peer, heard)| self.via(peer, heard)).chain(own)
+        let is_loop = |peer: Peer, heard: &Route| {
+            heard.path.contains(&self.me) && self.links[&peer].path_is_false_until.is_none()
+        };
+        let heard = self.routed_neighbours().filter(move |(peer, heard)| !is_loop(*peer, heard));
+        heard.map(|(peer, heard)| self.via(peer, heard)).chain(own)
     }
 
-    /// The route that a neighbour is told of, and that its queries take: this device's own, unless that leads back.
+    /// The route that a neighbour is told of, and that its queries take: this device's own, unless that starts there.
     fn route_for(&self, neighbour: Peer) -> Option<Selected> {
         let address = self.links.get(&neighbour)?.address;
         let leads_on = |it: &Selected| {
-            let is_other = |peer: Peer| self.heard(peer).is_some() && self.links[&peer].address != address;
-            !it.route.passes(&address) && it.next_hop.is_none_or(is_other)
+            it.next_hop.is_none_or(|peer| self.heard(peer).is_some() && self.links[&peer].address != address)
         };
         match &self.selected {
             Some(selected) if leads_on(selected) => Some(selected.clone()),
-            _ => self.candidates().filter(|it| leads_on(it) && !it.is_avoided).min_by_key(|it| it.route.metric()),
+            _ => {
+                let others =
+                    self.candidates().filter(|it| leads_on(it) && !it.is_avoided && !it.route.passes(&address));
+                others.min_by_key(|it| it.route.metric())
+            }
         }
     }
 

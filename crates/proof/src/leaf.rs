@@ -91,6 +91,11 @@ impl Leaf {
         hash_item(&(b'l', self.head, self.balance, self.shortfall, self.minted, lists))
     }
 
+    /// Whether it shows all of its three lists.
+    pub fn is_complete(&self) -> bool {
+        self.unclaimed.is_complete() && self.waiting.is_complete() && self.rejected.is_complete()
+    }
+
     /// The most that the lien can take of the money that a waiting receive brings.
     pub fn lien_on(&self, waiting: &Waiting) -> u128 {
         self.shortfall.saturating_sub(waiting.shortfall_before)

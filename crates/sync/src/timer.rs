@@ -115,6 +115,8 @@ timers! {
     RouteCostFades = 300_000,
     /// A device that has lost its route takes no longer one for this long, since that may be an echo of the lost one.
     RouteHoldDown = 500,
+    /// An echo of a route that was withdrawn has died away after this long.
+    RouteEcho = 3_000,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.
     RouteAnnounce = 30,
     /// The far end of a circuit has this long to prove its key.

@@ -42,7 +42,9 @@ pub(super) struct Asking {
     incoming: Vec<BlockId>,
     /// The owner's last block at the node that answered last, unless her account is not open there.
     reported_head: Option<BlockId>,
-    /// The highest such block at any certified node, and when the first of them answered.
+    /// The number of the root of the owner's last leaf that came in a report, and whether a certified node sent it.
+    reported_leaf: Option<(u64, bool)>,
+    /// The owner's highest block at any certified node, and when the first of them answered.
     certified_head: Option<(BlockId, Duration)>,
     /// Whether a certified node with a fresh state root has answered.
     has_fresh_answer: bool,
@@ -71,6 +73,7 @@ impl Asking {
             finished: BTreeSet::new(),
             incoming: Vec::new(),
             reported_head: None,
+            reported_leaf: None,
             certified_head: None,
             has_fresh_answer: false,
             hears_of_certified_node: false,
@@ -350,9 +353,16 @@ impl LightWallet {
         (asked, evidence)
     }
 
-    /// The digest of the owner's newest leaf, unless she wants it again under a newer root.
+    /// The digest of the owner's newest leaf, unless she wants it again: under a newer root, or showing more.
     fn recent_leaf(&self) -> Option<Hash> {
         let proof = self.held().leaves(&self.me).next()?;
+        // Any neighbour can show her the leaf with its lists hidden, and the digest is the same.
+        let is_reported = self.asking.reported_leaf.is_some_and(|(number, is_certified)| {
+            number == proof.number && (is_certified || !self.asking.hears_of_certified_node)
+        });
+        if !is_reported && !proof.leaf.is_complete() {
+            return None;
+        }
         let age = self.minute().saturating_sub(self.held().root(proof.number)?.minute);
         if age <= LEAF_MINUTES { Some(proof.leaf.digest()) } else { None }
     }
@@ -386,6 +396,13 @@ impl LightWallet {
             if is_certified { self.admit_certified(clock, evidence) } else { self.admit(clock, from, evidence) };
         let mut received = Received { evidence: evidence.unwrap_or_default(), confirmed: Vec::new() };
 
+        for base in received.evidence.bases() {
+            if let Base::Leaf(_, proof) = base
+                && proof.account() == self.me
+            {
+                self.asking.reported_leaf = Some((proof.number, is_certified));
+            }
+        }
         self.hear_account(clock, confirmation, answer.destination);
         for (payee, is_enrolled) in answer.asked.payees.iter().zip(&confirmation.payees) {
             self.payees.hear(*payee, *is_enrolled, is_certified);
@@ -405,6 +422,7 @@ impl LightWallet {
             return received;
         }
 
+        self.checks.note_report(clock);
         self.release_duties(|wallet, duty| wallet.asking.is_finished(duty));
         let is_open = |send: &BlockId| {
             send.account != self.me && self.payments.get(send).is_some_and(|it| !it.judgement.is_final)

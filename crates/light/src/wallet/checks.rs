@@ -22,6 +22,8 @@ pub(super) struct Checks {
     asked_around_at: Option<Duration>,
     /// Those whose wait is over.
     ended: BTreeSet<BlockId>,
+    /// When a certified node last answered anything.
+    heard_at: Duration,
     /// The best node to which a neighbour claims a route.
     best: Option<Destination>,
     /// Since when every route to a certified node has been silent, or there has been none.
@@ -36,6 +38,11 @@ impl Checks {
         }
         self.pending.insert(send, clock.now());
         clock.wake_after(Timer::AskAround);
+    }
+
+    /// A certified node has answered some query.
+    pub fn note_report(&mut self, clock: &Clock) {
+        self.heard_at = clock.now();
     }
 
     /// Takes note of what the neighbours claim, and which of them have been silent.
@@ -128,7 +135,9 @@ impl Checks {
         }
         // A payment goes unchecked only once no route is left to try, and relays have had time to find another.
         let is_cut_off = self.silent_since.is_some_and(|since| clock.reached(since + 2 * Timer::AskAround.period()));
-        self.answers.contains_key(send) || is_cut_off || clock.expired(Timer::LongestCheck, since)
+        // While answers come, other payments are only ahead of this one, and a flood of those must not get it past its check.
+        let is_starved = clock.expired(Timer::LongestCheck, since.max(self.heard_at));
+        self.answers.contains_key(send) || is_cut_off || is_starved
     }
 
     /// Forgets all but the payments that `matters`, and returns the records of those.

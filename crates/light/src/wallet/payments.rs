@@ -13,9 +13,9 @@ use super::Record;
 use super::holdings::{Holdings, Pledge};
 use super::memory::{Memory, RETURNED_BLOCKS};
 
-/// So many payments to the owner may be listed as waiting and unclaimed: of one payer, and in all.
-const MOST_WAITING_A_PAYER: usize = 16;
-const MOST_WAITING: usize = 1024;
+/// So many payments that bring the owner nothing may be listed: of one payer, and in all.
+const MOST_WORTHLESS_A_PAYER: usize = 16;
+const MOST_WORTHLESS: usize = 1024;
 
 /// One payment from or to the owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ pub(super) struct Payments {
     open: BTreeSet<BlockId>,
     /// The closed ones that may be forgotten, by number. One that cost her money counts against her limit, and stays.
     forgettable: BTreeSet<u32>,
-    /// The open ones to her that are waiting and unclaimed.
-    waiting: BTreeSet<BlockId>,
+    /// Those for which [`Payments::brings_nothing`] holds.
+    worthless: BTreeSet<BlockId>,
     /// The provisional ones that she has claimed and that are not applied. The evidence may show more than their entries do.
     unproved_claims: BTreeSet<BlockId>,
     next_number: u32,
@@ -66,7 +66,7 @@ impl Entry {
 
 impl Payments {
     pub fn new(open: BlockId) -> Self {
-        let (entries, by_number, opened, forgettable, waiting, unproved_claims, stale, unlisted) = Default::default();
+        let (entries, by_number, opened, forgettable, worthless, unproved_claims, stale, unlisted) = Default::default();
         let (owner, memory) = (open.account, Memory::new(open));
         Self {
             owner,
@@ -75,7 +75,7 @@ impl Payments {
             by_number,
             open: opened,
             forgettable,
-            waiting,
+            worthless,
             unproved_claims,
             next_number: 0,
             stale,
@@ -168,38 +168,26 @@ impl Payments {
         let remembered = (self.memory.read_to, self.memory.since);
         let mut changed = self.read_own_chain(&holdings.held);
 
-        let stale = std::mem::take(&mut self.stale);
-        let held = &holdings.held;
-        let reviewed: Vec<(BlockId, Entry)> =
-            stale.iter().filter_map(|send| Some((*send, self.judge(held, send)?))).collect();
-        // The owner's own sends rest on the payments that she has claimed, and those have their own proofs kept.
-        let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
-        let decided =
-            reviewed.iter().filter(|(_, entry)| entry.closed_at.is_none() && entry.judgement != Judgement::WAITING);
-        let decided =
-            decided.filter(|(_, entry)| has_unproved_claim || entry.terms.is_none_or(|it| it.to == self.owner));
-        let pledges = decided.map(|(send, entry)| {
-            let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
-            let is_free = send.account == self.owner || entry.judgement.is_final;
-            Pledge { payee: entry.terms.map_or(self.owner, |terms| terms.to), send: *send, is_free, was_kept }
-        });
-        let refused = holdings.keep_proofs(pledges.collect(), config);
-
-        for (send, mut entry) in reviewed {
+        let mut reviewed = self.judge_stale(&holdings.held);
+        let refused = holdings.keep_proofs(self.pledges(&reviewed, is_starting), config);
+        for (send, entry) in &mut reviewed {
+            let old = self.get(send).map_or(Judgement::WAITING, |old| old.judgement);
+            // A verdict that lowers the amount is recorded even if there is no room for its proof.
+            if refused.contains(send) && entry.judgement.moved >= old.moved {
+                entry.judgement = old;
+            }
+        }
+        for (send, entry) in reviewed {
             let old = self.get(&send).copied();
-            let old_judgement = old.map_or(Judgement::WAITING, |old| old.judgement);
-            // Bad news is never held back.
-            if refused.contains(&send) && entry.judgement.moved >= old_judgement.moved {
-                entry.judgement = old_judgement;
-            }
-            if old == Some(entry) || old.is_none() && entry.judgement == Judgement::WAITING && !self.may_wait(&send) {
-                continue;
-            }
-            if entry.closed_at.is_some() {
+            let is_unchanged = old == Some(entry);
+            let is_one_too_many = old.is_none() && self.brings_nothing(&send, &entry) && !self.has_room_to_list(&send);
+            if entry.closed_at.is_some() || is_one_too_many {
                 holdings.release_proof(&send);
             }
-            self.store(send, Entry { number: old.map_or(self.next_number, |old| old.number), ..entry });
-            changed.insert(send);
+            if !is_unchanged && !is_one_too_many {
+                self.store(send, Entry { number: old.map_or(self.next_number, |old| old.number), ..entry });
+                changed.insert(send);
+            }
         }
 
         let mut records: Vec<Record> =
@@ -209,6 +197,35 @@ impl Payments {
             records.push(Record::Memory(self.memory.read_to, self.memory.since));
         }
         records
+    }
+
+    /// The entries that the stale sends should have now.
+    fn judge_stale(&mut self, held: &PartialLattice) -> Vec<(BlockId, Entry)> {
+        let stale = std::mem::take(&mut self.stale);
+        stale.into_iter().filter_map(|send| Some((send, self.judge(held, &send)?))).collect()
+    }
+
+    /// The proofs that must be kept for these entries to have their verdicts.
+    fn pledges(&self, reviewed: &[(BlockId, Entry)], is_starting: bool) -> Vec<Pledge> {
+        // The owner's own sends rest on the payments that she has claimed, and those usually have their own proofs kept.
+        let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
+        let mut pledges = Vec::new();
+        for (send, entry) in reviewed {
+            let payee = entry.terms.map_or(self.owner, |terms| terms.to);
+            let is_decided = entry.closed_at.is_none() && entry.judgement != Judgement::WAITING;
+            if is_decided && (payee == self.owner || has_unproved_claim) {
+                let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
+                let is_free = send.account == self.owner || entry.judgement.is_final;
+                pledges.push(Pledge { payee, send: *send, is_free, was_kept });
+            }
+        }
+        pledges
+    }
+
+    /// Whether this is an open payment to the owner that is waiting or has moved nothing, and that she has not claimed.
+    /// A payer can sign any number of those for free.
+    fn brings_nothing(&self, send: &BlockId, entry: &Entry) -> bool {
+        send.account != self.owner && entry.closed_at.is_none() && entry.claim.is_none() && entry.judgement.moved == 0
     }
 
     /// Puts an entry in place, and in the sets that it belongs in.
@@ -231,9 +248,9 @@ impl Payments {
             && entry.claim.is_some()
             && entry.terms.is_some()
             && entry.judgement.verdict != Verdict::Applied;
-        let is_waiting = is_incoming && entry.claim.is_none() && entry.judgement == Judgement::WAITING;
+        let brings_nothing = self.brings_nothing(&send, &entry);
         put(&mut self.open, send, entry.closed_at.is_none());
-        put(&mut self.waiting, send, entry.closed_at.is_none() && is_waiting);
+        put(&mut self.worthless, send, brings_nothing);
         let is_unproved_claim = is_incoming
             && entry.claim.is_some()
             && entry.judgement.verdict != Verdict::Applied
@@ -284,24 +301,12 @@ impl Payments {
 
     /// How a send stands by the evidence. None if it has no entry and should get none, or its entry is closed.
     fn judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
-        let (me, is_listed) = (self.owner, self.is_listed(held, send));
-        let terms = held.terms(&me, send);
-        let would_remember = self.memory.would_remember(held, send);
-        let old = match self.get(send) {
-            // Her claim of a closed one may have been on a branch that has lost since.
-            Some(old) if old.closed_at.is_some() && !is_listed => return None,
-            Some(old) => *old,
-            None if send.account == me && terms.is_some() && held.has_lost(send) => self.new_entry(send.seq),
-            None if send.account == me && !is_listed || terms?.to != me => return None,
-            // An old payment that is shown to her again must not look new.
-            None if !would_remember && !is_listed && held.covered_since(send).is_some() => return None,
-            None => self.new_entry(self.memory.read_to.seq),
-        };
-        let terms = old.terms.or(terms);
+        let (me, old) = (self.owner, self.entry_to_judge(held, send)?);
+        let terms = old.terms.or(held.terms(&me, send));
         let payee = terms.map_or(me, |terms| terms.to);
         let claim = self.claim(held, &payee, send, old.claim);
-        let is_first_claim =
-            old.is_first_claim || claim.is_none() && (would_remember || is_listed && self.memory.missing.is_none());
+        let is_first_claim = old.is_first_claim || claim.is_none() && self.cannot_have_claimed(held, send);
+
         let judgement = if old.judgement.is_final {
             old.judgement
         } else if payee == me && is_first_claim && self.memory.missing.is_none() {
@@ -309,8 +314,44 @@ impl Payments {
         } else {
             held.judge_payment(&payee, send)
         };
-        let entry = Entry { terms, judgement, claim, is_first_claim, ..old };
-        Some(Entry { closed_at: if self.is_over(held, send, &entry) { Some(held.last_root()) } else { None }, ..entry })
+        let entry = Entry { terms, judgement, claim, is_first_claim, closed_at: None, ..old };
+        if self.is_over(held, send, &entry) {
+            return Some(Entry { closed_at: Some(held.last_root()), ..entry });
+        }
+        Some(entry)
+    }
+
+    /// A send's entry if that is open, or a new one if it should get one.
+    fn entry_to_judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
+        let is_listed = self.is_listed(held, send);
+        if let Some(old) = self.get(send) {
+            // Her claim of a closed one may have been on a branch that has lost since. Her leaf then lists it again.
+            return if old.closed_at.is_none() || is_listed { Some(*old) } else { None };
+        }
+        let terms = held.terms(&self.owner, send)?;
+        if send.account == self.owner {
+            // Her own winners get their entries when her chain is read, which does not reach her losers.
+            if held.has_lost(send) {
+                return Some(self.new_entry(send.seq));
+            }
+            if !is_listed {
+                return None;
+            }
+        }
+        if terms.to != self.owner {
+            return None;
+        }
+        // An old payment that is shown to her again must not look new.
+        let is_anchored_or_dead = held.covered_since(send).is_some();
+        if is_anchored_or_dead && !is_listed && !self.memory.would_remember(held, send) {
+            return None;
+        }
+        Some(self.new_entry(self.memory.read_to.seq))
+    }
+
+    /// Whether it is sure that she has not claimed a send in some block that is not held.
+    fn cannot_have_claimed(&self, held: &PartialLattice, send: &BlockId) -> bool {
+        self.memory.would_remember(held, send) || self.is_listed(held, send) && self.memory.missing.is_none()
     }
 
     /// The payee's receive of a send, unless it has lost. `known` may no longer be held.
@@ -347,10 +388,10 @@ impl Payments {
         newest.is_some_and(|proof| matches!(proof.leaf.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_)))
     }
 
-    fn may_wait(&self, send: &BlockId) -> bool {
-        let of_payer = self.waiting.range(BlockId { account: send.account, ..BlockId::FIRST }..);
+    fn has_room_to_list(&self, send: &BlockId) -> bool {
+        let of_payer = self.worthless.range(BlockId { account: send.account, ..BlockId::FIRST }..);
         let of_payer = of_payer.take_while(|other| other.account == send.account).count();
-        of_payer < MOST_WAITING_A_PAYER && self.waiting.len() < MOST_WAITING
+        of_payer < MOST_WORTHLESS_A_PAYER && self.worthless.len() < MOST_WORTHLESS
     }
 
     /// It forgets many at once, since the owner's whole history is then looked at again.
