@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
-use kestrel_light::Message as Light;
+use kestrel_light::{Message as Light, Query};
 use kestrel_node::Message;
 use serde_json::Value;
 
@@ -127,8 +127,14 @@ fn cut_off_certified_node(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -
 
 /// Passes a wallet's queries to a node, and the reports back.
 fn relay(wallet: &mut Wire, node: &mut Wire) {
+    relay_if(wallet, node, |_| true);
+}
+
+fn relay_if(wallet: &mut Wire, node: &mut Wire, passes: impl Fn(&Query) -> bool) {
     while let Some((label, query)) = wallet.take_query() {
-        node.send(Light::Query { label, hops_left: u8::MAX, query });
+        if passes(&query) {
+            node.send(Light::Query { label, hops_left: u8::MAX, query });
+        }
     }
     while let Some(report) = node.take(|it| matches!(it, Message::Light(Light::Report(..))).then(|| it.clone())) {
         wallet.send(report);
@@ -137,7 +143,6 @@ fn relay(wallet: &mut Wire, node: &mut Wire) {
 
 /// Every answer that she gets from him is true, fresh and certified, but its signer has not heard of her last payments.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_relays_to_a_certified_node_that_is_behind() {
     let cluster = cluster();
     shadow(&cluster, |mainland| {
@@ -173,7 +178,16 @@ fn pay_twice_behind_a_false_route(cluster: &Cluster, gateway: &Process, wallets:
     // A payment that waits makes her ask for its proof, and so give the false route more time.
     let (_, waiting) = cheat.sign(&id, vec![invented(&cheat, 1).remove(0), send(hers, 1, minute())]);
     wires[0].0.keep(id, after(&leaf, [first, again, waiting]));
-    first_advice(wallets[0], &id)
+    let mut seen = Value::Null;
+    eventually("the page gives advice", || {
+        // He goes on relaying the queries that cannot give him away.
+        for (wire, link) in &mut wires {
+            relay_if(wire, link, |query| query.question.is_retry && !query.question.blocks.contains(&id));
+        }
+        seen = page(wallets[0], &id);
+        seen["advice"] != "wait"
+    });
+    seen
 }
 
 #[test]
@@ -187,7 +201,6 @@ fn shadow_a_false_route_does_not_keep_a_stall_from_checking_with_the_gateway_nex
 
 /// A query names only 64 blocks, and the cheat's cents sort before the payment that matters.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -197,7 +210,6 @@ fn shadow_nor_does_it_with_dust_that_fills_her_queries() {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -209,7 +221,6 @@ fn shadow_nor_does_it_when_the_gateway_is_two_links_away() {
 
 /// The cheat's grant is spent, and that is final. He relays the stall's queries to a certified node that has not heard so.
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_a_certified_node_that_is_behind_passes_no_check_while_the_gateway_is_next_door() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -254,7 +265,6 @@ fn shadow_a_false_route_that_keeps_changing_does_not_keep_finality_from_a_wallet
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shadow_nor_does_one_that_keeps_being_withdrawn() {
     keep_changing_the_route(|wire| {
         wire.send(Light::Route(None));
