@@ -79,8 +79,11 @@ impl World {
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
-        let is_retry = self.oracle.requests.insert(id, order.request) == Some(order.request);
-        self.coverage.note_if(is_retry, Event::Retry);
+        self.coverage.note_if(self.oracle.requests.get(&id) == Some(&order.request), Event::Retry);
+        // On an old disk, another order can give the very same block. It stays the payment of the one that it left for.
+        if !self.oracle.blocks.contains_key(&id) {
+            self.oracle.requests.insert(id, order.request);
+        }
         let process = self.hosts[host].process();
         process.observed.answers.push(id);
         let block = match process.device.light_wallet() {
