@@ -9,4 +9,5 @@ mod reports;
 mod restarts;
 mod rig;
 mod routes;
+mod third_audit;
 mod village;

@@ -14,8 +14,8 @@ use kestrel_proof::{Base, Evidence};
 use kestrel_wallet::Message as Owner;
 
 use crate::{
-    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, cluster, first_advice,
-    invented, light, mainland, payment, ready, show_pages,
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, after, await_applied_for_good, await_signing, blocks, cluster,
+    first_advice, invented, light, mainland, payment, ready, show_pages,
 };
 
 const CUSTOMER: usize = 3;
@@ -295,4 +295,87 @@ fn veil_a_leaf_with_hidden_lists_does_not_hide_a_final_payment() {
     let _neighbour = light(&cluster, CUSTOMER, &[GATEWAY, STALL]);
     eventually("she has a route", || stall.status()["route"]["to"] == "ledger");
     assert!(happens_within(130, || payment(&stall, id)["final"] == true), "she has not heard of the payment");
+}
+
+/// A gateway takes 131,072 blocks of a key's own from that key, and then four a second. An honest wallet brings it more.
+#[test]
+#[ignore = "this attack still works"]
+fn launder_one_key_s_flood_has_a_budget_behind_a_light_wallet_too() {
+    const BUDGET: u64 = 131_072;
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [wallet] = ready(&cluster, [STALL], &[GATEWAY]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (mut wire, before, began) = (cheat.wire(&wallet), blocks(&gateway), Instant::now());
+    for branch in 0..56 {
+        let (last, runs) = cheat.sign_pages(&cheat.open(), vec![send(cheat.head.account, 1, branch); 3000]);
+        show_pages(&cheat, &mut wire, runs);
+        happens_within(3, || payment(&gateway, last)["verdict"].is_string());
+    }
+    let (taken, seconds) = (blocks(&gateway) - before, began.elapsed().as_secs());
+    assert!(taken <= BUDGET + 4 * seconds, "the gateway took {taken} of his blocks in {seconds} s");
+}
+
+/// The queries are in another key's name. The gateway keeps each for five minutes, and works all out again at each change.
+#[test]
+#[ignore = "this attack still works"]
+fn subscribe_one_key_s_open_queries_take_little_of_a_gateway_s_memory_and_time() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [wallet] = ready(&cluster, [STALL], &[GATEWAY]);
+    let (cheat, member) = (Cheat::new(&cluster, CHEAT), cluster.member(CHEAT));
+    let time_to_finality = |key: u32| {
+        let began = Instant::now();
+        await_applied_for_good(&wallet, wallet.pay(key, cluster.addresses[GATEWAY]).1["id"].as_str().unwrap());
+        began.elapsed()
+    };
+    let (usual, before) = (time_to_finality(1), gateway.heap());
+    let question = Question {
+        challenge: [0; 16],
+        asker: cluster.addresses[BYSTANDER],
+        is_retry: false,
+        leaf: None,
+        blocks: vec![cheat.grant(); 64],
+        wants: Vec::new(),
+        payees: Vec::new(),
+    };
+    let query = Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()));
+    let mut wires = Vec::from_iter((0..11).map(|_| cheat.wire(&gateway)));
+    for labels in Vec::from_iter(0..2048).chunks(512) {
+        for wire in &mut wires {
+            labels.iter().for_each(|&label| wire.send(Light::Query { label, hops_left: 0, query: query.clone() }));
+            wire.wait_for(|it| matches!(it, Message::Light(Light::Report(n, _)) if *n == labels[511]).then_some(()));
+            while wire.take(|_| Some(())).is_some() {}
+        }
+    }
+    let (grown, now) = (gateway.heap().saturating_sub(before), time_to_finality(2));
+    assert!(grown < 64 << 20, "its heap has grown by {grown} bytes, and finality takes {now:?} instead of {usual:?}");
+}
+
+/// Unfunded, waiting, lost and dead sends of the largest amount, with the last minute on their clocks.
+#[test]
+fn extremes_no_amount_or_clock_crashes_a_payee() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let huge = |minute| vec![send(cluster.addresses[STALL], kestrel_lattice::Amount::MOST, minute); 5];
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let read_pages = || {
+        for path in ["wallet", "history", "status"] {
+            assert_eq!(stall.get(path).0, 200, "{}", stall.log());
+        }
+    };
+    let leaves = [&cheat, &mule].map(|it| it.wire(&gateway).leaf(it.head));
+    let (last, unfunded) = cheat.sign(&cheat.head, huge(u32::MAX));
+    let waiting = mule.sign(&mule.head, [invented(&mule, 1), huge(u32::MAX)].concat()).1;
+    let mut wire = cheat.wire(&stall);
+    wire.show(after(&leaves[0], [unfunded]));
+    wire.show(after(&leaves[1], [waiting]));
+    read_pages();
+    eventually("it is final", || payment(&stall, last)["final"] == true);
+    read_pages();
+    wire.show(after(&leaves[0], [cheat.sign(&cheat.head, huge(0)).1]));
+    wire.show(after(&leaves[1], [mule.sign(&mule.head, huge(0)).1]));
+    sleep(Duration::from_secs(3));
+    read_pages();
 }
