@@ -153,6 +153,7 @@ impl LightWallet {
             }
         }
         let held = self.holdings.compact(&owned, &self.config);
+        self.spreading.retain(&self.holdings.held);
         self.forget_watches();
         self.look_at_all(clock, false);
 
@@ -306,7 +307,8 @@ impl LightWallet {
 
     /// Binds itself to keep a held block and its chain as a witness, if there is room.
     pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
-        if self.held().is_anchored(&id) || self.holdings.is_duty(&id) {
+        // The duty to keep a block that a certified node has called final would be over at once, so it needs no room.
+        if self.held().is_anchored(&id) || self.asking.is_finished(&id) || self.holdings.is_duty(&id) {
             return Keeping::Kept;
         }
         let mut price = self.holdings.price_of_duty(&id, &self.config);
@@ -345,6 +347,12 @@ impl LightWallet {
         }
         for account in &changes.accounts {
             self.watch_tips(clock, *account);
+        }
+        // A payment from or to the owner was watched by the review already, so `watch_tips` took it for old.
+        for id in &changes.blocks {
+            if self.is_unsettled_tip(id) {
+                self.spreading.note_unconfirmed(clock, id.account);
+            }
         }
         if changes.revised.iter().any(|account| self.holdings.has_duty_for(account)) {
             self.release_duties(|wallet, duty| wallet.held().is_anchored(duty));
