@@ -86,7 +86,8 @@ impl<D: Disk> Device<D> {
         for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
-            if is_unanswered && self.circuits.opened == Some(leg) {
+            // One slow handshake is more likely congestion than a lie.
+            if is_unanswered && self.circuits.opened == Some(leg) && self.circuits.failures > 1 {
                 self.cx.router.note_failure(clock.now(), leg.peer);
             }
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));

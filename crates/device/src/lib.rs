@@ -265,7 +265,7 @@ impl<D: Disk> Device<D> {
             kestrel_wallet::Message::Keep(keep) => self.hear_keep(peer, keep),
             kestrel_wallet::Message::Receipt(receipt) => self.hear_receipt(peer, &receipt),
             kestrel_wallet::Message::Recall(height) => {
-                self.answer_recall(peer, height);
+                self.hear_recall(peer, height);
                 Ok(())
             }
             kestrel_wallet::Message::NoRoom => self.hear_no_room(peer),

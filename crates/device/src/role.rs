@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use kestrel_lattice::{BlockId, Checkpoint, Network, Run};
-use kestrel_light::{Ability, Hello, Item, Query};
+use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{Evidence, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
@@ -140,7 +140,7 @@ pub(crate) trait Role<D: Disk> {
     }
 
     /// Takes on a query if its route ends here. Otherwise gives it back, to be passed on.
-    fn take_query(&mut self, _cx: &mut Context<D>, _peer: Peer, _label: u32, query: Box<Query>) -> Option<Box<Query>> {
+    fn take_query(&mut self, _cx: &mut Context<D>, _arrival: Arrival, query: Box<Query>) -> Option<Box<Query>> {
         Some(query)
     }
 }

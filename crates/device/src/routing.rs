@@ -1,7 +1,7 @@
 //! What every device does for light wallets: it finds a route, relays queries and reports along it, and on a link with a
 //! light wallet at one end or both, exchanges evidence.
 
-use kestrel_light::{Hello, Item, Message, Relay, Report, Route};
+use kestrel_light::{Arrival, Hello, Item, Message, Relay, Report, Route};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
@@ -41,7 +41,9 @@ impl<D: Disk> Device<D> {
             Message::Root(root) => self.role.hear_root(peer, root),
             Message::Route(route) => self.cx.router.hear(peer, route),
             Message::Query { label, hops_left, query } => {
-                if let Some(query) = self.role.take_query(&mut self.cx, peer, label, query) {
+                let links = usize::from(u8::MAX - hops_left) + 1;
+                let arrival = Arrival { peer, neighbour: self.cx.address_of(peer), label, links };
+                if let Some(query) = self.role.take_query(&mut self.cx, arrival, query) {
                     self.cx.relay.hear_query(peer, label, hops_left, query, bytes);
                 }
             }

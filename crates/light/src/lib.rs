@@ -28,5 +28,5 @@ pub use message::{Hello, Message, cheats_digest};
 pub use query::{AccountStanding, Confirmation, Query, Question, Report, SignedConfirmation, Standing};
 pub use relay::Relay;
 pub use route::{Ability, Destination, Route, Router};
-pub use server::{Answerer, Server};
+pub use server::{Answerer, Arrival, Server};
 pub use wallet::{Entry, LightView, LightWallet, Received, Record, Usage, cheat_evidence};

@@ -83,6 +83,8 @@ type Metric = (Destination, u16);
 
 struct Link {
     address: Address,
+    /// When it was first seen to be up.
+    up_at: Option<Duration>,
     heard: Option<Route>,
     told: Option<Route>,
     /// Since when its route has listed this device, and been better than any that this device could have passed on.
@@ -171,7 +173,7 @@ impl Router {
     pub fn link_up(&mut self, peer: Peer, address: Address) {
         self.links.insert(
             peer,
-            Link { address, heard: None, told: None, contradicts_since: None, path_is_false_until: None },
+            Link { address, up_at: None, heard: None, told: None, contradicts_since: None, path_is_false_until: None },
         );
         self.review_at = Some(Duration::ZERO);
     }
@@ -198,6 +200,11 @@ impl Router {
     /// The first link of that route.
     pub fn next_hop(&self) -> Option<Peer> {
         self.selected.as_ref()?.next_hop
+    }
+
+    /// Since when that link has been up.
+    pub fn next_hop_since(&self) -> Option<Duration> {
+        self.links.get(&self.next_hop()?)?.up_at
     }
 
     /// Whether its route leads to a certified node or the ledger, through a neighbour that is not being avoided.
@@ -277,6 +284,7 @@ impl Router {
             return Vec::new();
         }
         self.ability = ability;
+        self.links.values_mut().for_each(|link| _ = link.up_at.get_or_insert(clock.now()));
         self.find_false_paths(clock.now());
         self.select(clock.now());
         let out = self.announce(clock.now());

@@ -7,14 +7,21 @@ use kestrel_lattice::{
     Acct, Address, BlockId, BlockStore, Enrolment, Hash, Lattice, LocalBody, NodeCertificate, Ref, SecretKey, Verdict,
 };
 use kestrel_proof::{Base, Builder, Evidence, FullProver, Prover};
-use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
 use crate::query::{MOST_BLOCKS, MOST_REPORTS};
-use crate::{AccountStanding, Confirmation, Destination, Message, Question, Report, Standing};
+use crate::{AccountStanding, Confirmation, Destination, Item, Message, Question, Report, Standing, Want};
 
-/// A link may have so many queries that can still get reports.
-const MOST_SUBSCRIPTIONS: usize = 2048;
+/// The queries that can still get reports may name so many blocks in all, which takes about 30 MB.
+const MOST_WEIGHT: usize = 128 << 10;
+/// A query counts as so many blocks more than it names. So many are looked at again in each [`Timer::QueryReview`].
+const QUERY_WEIGHT: usize = 8;
+const REVIEWED_WEIGHT: usize = 16 << 10;
+/// The kilobytes of evidence that are sent through one neighbour: at once, and then in a second.
+const REPORTED_KB: (u32, u32) = (8 << 10, 64);
+/// The cap on a proof of funds is shared among the links that it must cross, but is never less than this.
+const LEAST_PROOF_BYTES: usize = 16 << 10;
 /// So many items of each list of the asker's leaf are shown.
 const SHOWN: usize = 32;
 /// A report takes no further proof once it has this many bytes, so that the next query need not wait long.
@@ -41,11 +48,14 @@ pub struct Answerer<'a, S> {
 }
 
 /// The queries that a full node has taken on.
-#[derive(Default)]
 pub struct Server {
+    /// By link and label.
     subscriptions: BTreeMap<(Peer, u32), Subscription>,
     /// Those that have had no report yet.
     unanswered: BTreeSet<(Peer, u32)>,
+    /// Those that came through each neighbour, oldest first, and their weight.
+    by_neighbour: BTreeMap<Address, Share>,
+    reported: Meter,
     unclaimed: Option<Unclaimed>,
     /// The state of the node when all were last looked at, and when that was.
     reviewed: Option<(NodeState, Duration)>,
@@ -60,10 +70,31 @@ struct NodeState {
     root: Option<u64>,
 }
 
+#[derive(Default)]
+struct Share {
+    subscriptions: BTreeSet<(Duration, (Peer, u32))>,
+    weight: usize,
+}
+
+/// How a query has come to a full node.
+#[derive(Debug, Clone, Copy)]
+pub struct Arrival {
+    /// The link.
+    pub peer: Peer,
+    /// The neighbour on it.
+    pub neighbour: Address,
+    /// The query's label there.
+    pub label: u32,
+    /// How many links the query has crossed, by that neighbour's word.
+    pub links: usize,
+}
+
 struct Subscription {
     question: Question,
     digest: Hash,
+    arrival: Arrival,
     since: Duration,
+    /// What the reports so far have said, taken together.
     last: Option<Confirmation>,
     /// The counts of cheats, losers and waiting blocks when her payments were last traced.
     traced_at: [usize; 3],
@@ -76,33 +107,52 @@ struct Unclaimed {
     indexed: u32,
 }
 
-impl Server {
-    /// Takes on a question. `digest` is that of its query.
-    pub fn add(&mut self, clock: &Clock, peer: Peer, label: u32, question: Question, digest: Hash) {
-        let of_link = || self.subscriptions.range((peer, 0)..=(peer, u32::MAX));
-        if self.subscriptions.len() >= MOST_SUBSCRIPTIONS && of_link().count() >= MOST_SUBSCRIPTIONS {
-            let oldest = of_link().min_by_key(|(_, it)| it.since).map(|(key, _)| *key);
-            self.subscriptions.retain(|key, _| Some(*key) != oldest);
+impl Default for Server {
+    fn default() -> Self {
+        Self {
+            subscriptions: BTreeMap::new(),
+            unanswered: BTreeSet::new(),
+            by_neighbour: BTreeMap::new(),
+            reported: Meter::new(REPORTED_KB.0, Duration::from_secs(1) / REPORTED_KB.1),
+            unclaimed: None,
+            reviewed: None,
         }
-        let subscription = Subscription { question, digest, since: clock.now(), last: None, traced_at: [0; 3] };
-        self.subscriptions.insert((peer, label), subscription);
-        self.unanswered.insert((peer, label));
+    }
+}
+
+impl Server {
+    /// Takes on a question. `digest` is that of its query. Room is taken back from the neighbour that uses most.
+    pub fn add(&mut self, clock: &Clock, arrival: Arrival, question: Question, digest: Hash) {
+        let key = (arrival.peer, arrival.label);
+        self.remove(key);
+        let subscription =
+            Subscription { question, digest, arrival, since: clock.now(), last: None, traced_at: [0; 3] };
+        let share = self.by_neighbour.entry(arrival.neighbour).or_default();
+        share.subscriptions.insert((clock.now(), key));
+        share.weight += subscription.weight();
+        self.subscriptions.insert(key, subscription);
+        self.unanswered.insert(key);
+        while self.weight() > MOST_WEIGHT {
+            let greediest = self.by_neighbour.values().max_by_key(|share| share.weight);
+            let Some(&(_, oldest)) = greediest.and_then(|share| share.subscriptions.first()) else { break };
+            self.remove(oldest);
+        }
     }
 
     /// Forgets a link's queries.
     pub fn link_down(&mut self, peer: Peer) {
-        self.subscriptions.retain(|(from, _), _| *from != peer);
+        self.remove_all(|subscription| subscription.arrival.peer == peer);
     }
 
     /// Forgets the queries that have been answered. The node has stopped being the end of their route.
     pub fn clear(&mut self) {
-        self.subscriptions.retain(|_, subscription| subscription.last.is_none());
+        self.remove_all(|subscription| subscription.last.is_some());
     }
 
     /// The first reports on new queries. They may leave once the node's log is synced.
-    pub fn answer<S: BlockStore>(&mut self, node: &Answerer<S>) -> Vec<(Peer, Message)> {
+    pub fn answer<S: BlockStore>(&mut self, clock: &Clock, node: &Answerer<S>) -> Vec<(Peer, Message)> {
         let keys = std::mem::take(&mut self.unanswered);
-        self.report_on(node, keys)
+        self.report_on(clock, node, keys)
     }
 
     /// The reports on what has changed. They may leave once the node's log is synced.
@@ -114,71 +164,110 @@ impl Server {
         }
         let (checkpoint, root) = (lattice.last_checkpoint().0, node.prover.root().map(|root| root.number));
         let state = NodeState { blocks: lattice.len(), revisions: lattice.revisions(), checkpoint, root };
-        if self.reviewed.is_some_and(|(old, at)| old == state || !clock.expired(Timer::QueryReview, at)) {
+        let pause = Timer::QueryReview.period() * (1 + self.weight() / REVIEWED_WEIGHT) as u32;
+        if self.reviewed.is_some_and(|(old, at)| old == state || !clock.reached(at + pause)) {
             return Vec::new();
         }
         self.reviewed = Some((state, clock.now()));
-        self.subscriptions.retain(|_, it| clock.now() < it.since + Timer::QueryLifetime.period());
-        self.report_on(node, self.subscriptions.keys().copied().collect())
+        self.remove_all(|subscription| clock.now() >= subscription.since + Timer::QueryLifetime.period());
+        self.report_on(clock, node, self.subscriptions.keys().copied().collect())
     }
 
-    fn report_on<S: BlockStore>(&mut self, node: &Answerer<S>, keys: BTreeSet<(Peer, u32)>) -> Vec<(Peer, Message)> {
+    fn report_on<S: BlockStore>(
+        &mut self,
+        clock: &Clock,
+        node: &Answerer<S>,
+        keys: BTreeSet<(Peer, u32)>,
+    ) -> Vec<(Peer, Message)> {
         let mut out = Vec::new();
         for key in keys {
             let Some(subscription) = self.subscriptions.get_mut(&key) else { continue };
             let unclaimed = self.unclaimed.get_or_insert_with(|| Unclaimed::new(node.lattice));
             unclaimed.follow(node.lattice);
-            let Some(report) = subscription.report(node, unclaimed) else { continue };
+            let neighbour = subscription.arrival.neighbour;
+            let has_budget = self.reported.left(clock.now(), &neighbour) > 0;
+            let Some(report) = subscription.report(node, unclaimed, has_budget) else { continue };
+            self.reported.spend(clock.now(), neighbour, (report.evidence.bytes() >> 10) as u64);
             if subscription.question.is_retry || report.signed.confirmation.counter == MOST_REPORTS {
-                self.subscriptions.remove(&key);
+                self.remove(key);
             }
             out.push((key.0, Message::Report(key.1, Box::new(report))));
         }
         out
     }
+
+    fn weight(&self) -> usize {
+        self.by_neighbour.values().map(|share| share.weight).sum()
+    }
+
+    fn remove_all(&mut self, is_over: impl Fn(&Subscription) -> bool) {
+        let over = self.subscriptions.iter().filter(|(_, subscription)| is_over(subscription));
+        Vec::from_iter(over.map(|(key, _)| *key)).into_iter().for_each(|key| self.remove(key));
+    }
+
+    fn remove(&mut self, key: (Peer, u32)) {
+        self.unanswered.remove(&key);
+        let Some(subscription) = self.subscriptions.remove(&key) else { return };
+        let share = self.by_neighbour.get_mut(&subscription.arrival.neighbour).expect("each query is in a share");
+        share.subscriptions.remove(&(subscription.since, key));
+        share.weight -= subscription.weight();
+        if share.subscriptions.is_empty() {
+            self.by_neighbour.remove(&subscription.arrival.neighbour);
+        }
+    }
 }
 
 impl Subscription {
-    /// The next report, unless it would say nothing new.
-    fn report<S: BlockStore>(&mut self, node: &Answerer<S>, unclaimed: &mut Unclaimed) -> Option<Report> {
+    fn weight(&self) -> usize {
+        QUERY_WEIGHT + self.question.blocks.len()
+    }
+
+    /// The next report, unless it would say nothing new. It has no evidence unless its neighbour `has_budget`.
+    fn report<S: BlockStore>(
+        &mut self,
+        node: &Answerer<S>,
+        unclaimed: &mut Unclaimed,
+        has_budget: bool,
+    ) -> Option<Report> {
         let (lattice, asker) = (node.lattice, self.question.asker);
-        let blocks = self.standings(node);
         let mut incoming =
             lattice.enrolled(&asker).map_or(Vec::new(), |account| unclaimed.payments_to(lattice, account));
         incoming.retain(|send| !self.question.blocks.contains(send));
         let account = head(lattice, &asker).zip(lattice.enrolled(&asker));
-        let account = account.map(|(head, account)| AccountStanding { head, balance: lattice.balance(account) });
-        let leaf = node.prover.leaf_digest(&asker);
-        let has_new_leaf = leaf.is_some() && leaf != self.question.leaf;
-
-        let says_the_same = |last: &Confirmation| {
-            last.blocks == blocks
-                && last.account.map(|it| it.head) == account.map(|it| it.head)
-                && incoming.iter().all(|send| last.incoming.contains(send))
-        };
-        if !has_new_leaf && self.last.as_ref().is_some_and(says_the_same) {
-            return None;
-        }
-        let mut evidence = self.evidence(node, has_new_leaf);
-        // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
-        let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
-        if node.certificate.is_none() && blocks.iter().any(is_witness) {
-            evidence.bases.extend(node.enrolment.map(|enrolment| Base::Signer(Box::new(enrolment.clone()))));
-        }
-        self.question.leaf = leaf;
-        let confirmation = Confirmation {
+        let all = Confirmation {
             query: self.digest,
             counter: self.last.as_ref().map_or(1, |last| last.counter + 1),
             destination: node.destination,
             minute: node.prover.root().map_or(0, |root| root.minute),
-            account,
-            blocks,
+            account: account.map(|(head, account)| AccountStanding { head, balance: lattice.balance(account) }),
+            blocks: self.standings(node),
             incoming,
             payees: self.question.payees.iter().map(|payee| lattice.enrolled(payee).is_some()).collect(),
             evidence: Hash::default(),
         };
-        self.last = Some(confirmation.clone());
-        Some(Report::sign(lattice.network(), node.key, node.certificate, confirmation, evidence))
+        let leaf = node.prover.leaf_digest(&asker);
+        let has_new_leaf = has_budget && leaf.is_some() && leaf != self.question.leaf;
+
+        let mut news = all.clone();
+        if let Some(last) = &self.last {
+            news.blocks.retain(|standing| !last.blocks.contains(standing));
+            news.incoming.retain(|send| !last.incoming.contains(send));
+            let has_same_head = last.account.map(|it| it.head) == all.account.map(|it| it.head);
+            if has_same_head && !has_new_leaf && news.blocks.is_empty() && news.incoming.is_empty() {
+                return None;
+            }
+        }
+        let mut evidence = if has_budget { self.evidence(node, has_new_leaf) } else { Evidence::default() };
+        // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
+        let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
+        if node.certificate.is_none() && news.blocks.iter().any(is_witness) {
+            evidence.bases.extend(node.enrolment.map(|enrolment| Base::Signer(Box::new(enrolment.clone()))));
+        }
+        if has_new_leaf {
+            self.question.leaf = leaf;
+        }
+        self.last = Some(all);
+        Some(Report::sign(lattice.network(), node.key, node.certificate, news, evidence))
     }
 
     fn standings<S: BlockStore>(&mut self, node: &Answerer<S>) -> Vec<Standing> {
@@ -217,10 +306,21 @@ impl Subscription {
         }
         for want in std::mem::take(&mut self.question.wants) {
             if builder.bytes() < ENOUGH_BYTES {
-                want.add_to(&mut builder, &node.prover, node.proof_bytes);
+                want.add_to(&mut builder, &node.prover, self.proof_bytes(node, &want));
             }
         }
         builder.finish_message()
+    }
+
+    /// The cap on a proof of funds. Each link on the way pays for it, so a far payee gets only a small one, and otherwise
+    /// waits for finality. She cannot pay without the proofs of what she has signed and claimed, so those are not cut.
+    fn proof_bytes<S: BlockStore>(&self, node: &Answerer<S>, want: &Want) -> usize {
+        let Item::Payment(send) = want.item else { return node.proof_bytes };
+        let is_claimed = node.lattice.find(&send).is_some_and(|at| node.lattice.claim(at).is_some());
+        if is_claimed || send.account == self.question.asker {
+            return node.proof_bytes;
+        }
+        (node.proof_bytes / self.arrival.links.max(1)).max(LEAST_PROOF_BYTES).min(node.proof_bytes)
     }
 }
 

@@ -91,6 +91,8 @@ timers! {
     FreshRoot = 60_000,
     /// A wallet asks for the proof of what a confirmation says after this long, and then after twice as long each time.
     ProofRetry = 1_000,
+    /// A wallet asks about a block that nobody here is waiting for after this long.
+    OthersBlock = 3_000,
     /// A wallet with unsettled blocks repeats its query after this long, and then after twice as long each time,
     QueryAgain = 5_000,
     /// up to this, which is also how often an idle wallet does.

@@ -21,7 +21,7 @@ use std::io;
 use std::time::Duration;
 
 use kestrel_lattice::{Block, BlockId, Checkpoint, Lattice, LocalBody, Network, Run};
-use kestrel_light::{Ability, Hello, Item, Query};
+use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{Evidence, FullProver, Judgement, Prover, StateRoot, Verified};
 use kestrel_store::{Disk, Error, Log};
 use kestrel_sync::feed::{self, Feed};
@@ -32,6 +32,7 @@ use kestrel_wallet::full::FullAccount;
 use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
 
 use self::roots::{FullNeighbour, Roots};
+use self::serving::Source;
 use self::settlement::SettlementState;
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device, Message, Offence, witness};
@@ -400,7 +401,7 @@ impl<D: Disk> Role<D> for Full<D> {
     }
 
     fn admit(&mut self, cx: &mut Context<D>, peer: Peer, evidence: Evidence) -> Result<Verified, Offence> {
-        Ok(self.take_evidence(cx, peer, cx.address_of(peer), evidence)?)
+        Ok(self.take_evidence(cx, peer, Source::Neighbour(cx.address_of(peer)), evidence)?)
     }
 
     fn admit_keep(&mut self, cx: &mut Context<D>, peer: Peer, keep: Keep) -> Result<Verified, Offence> {
@@ -451,11 +452,11 @@ impl<D: Disk> Role<D> for Full<D> {
         self.roots.receive(&self.lattice, peer, root);
     }
 
-    fn take_query(&mut self, cx: &mut Context<D>, peer: Peer, label: u32, query: Box<Query>) -> Option<Box<Query>> {
-        if !self.answers(cx, peer, &query) {
+    fn take_query(&mut self, cx: &mut Context<D>, arrival: Arrival, query: Box<Query>) -> Option<Box<Query>> {
+        if !self.answers(cx, arrival.peer, &query) {
             return Some(query);
         }
-        self.accept_query(cx, peer, label, *query);
+        self.accept_query(cx, arrival, *query);
         None
     }
 }

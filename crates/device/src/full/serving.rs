@@ -1,11 +1,12 @@
 //! What a full node does for light wallets: it takes their blocks, answers their queries, and tells them of cheats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Lattice, NodeCertificate};
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, NodeCertificate, Proof};
 use kestrel_light::{
-    Ability, Answerer, Destination, Hello, Host, Item, Message, Query, Server, Want, cheat_evidence, cheats_digest,
+    Ability, Answerer, Arrival, Destination, Hello, Host, Item, Message, Query, Server, Want, cheat_evidence,
+    cheats_digest,
 };
 use kestrel_proof::{Base, Evidence, Forged, FullProver, Verified};
 use kestrel_store::Disk;
@@ -19,6 +20,20 @@ const BEHIND: u64 = 4;
 /// The kilobytes of evidence that are checked for one key: at once, and then in a second.
 const CHECKED_KB: (u32, u32) = (8 << 10, 16);
 
+/// So many queries are remembered, to spot their replays.
+const MOST_TAKEN: usize = 1 << 14;
+/// Once a key has no budget left, so many runs of its own are still checked in each message.
+const OWN_RUNS: usize = 4;
+
+/// Who pays for the checking of some evidence. A key has a budget of each kind.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Source {
+    /// It came on this neighbour's own behalf.
+    Neighbour(Address),
+    /// It came in this wallet's signed query.
+    Asker(Address),
+}
+
 pub(super) struct Serving {
     certificate: Option<NodeCertificate>,
     server: Server,
@@ -26,7 +41,9 @@ pub(super) struct Serving {
     destination: Option<Destination>,
     /// Whether queries ended here at the last flush.
     was_answering: bool,
-    checked: Meter,
+    checked: Meter<Source>,
+    /// The digests of the latest queries whose blocks it has checked, so that a relay cannot make their askers pay again.
+    taken: (BTreeSet<Hash>, VecDeque<Hash>),
     /// The cheats that its light neighbours have been offered.
     cheats: BTreeSet<Address>,
     /// Its last checkpoint, and how many blocks it held when that began to count.
@@ -54,11 +71,27 @@ impl Serving {
             destination: None,
             was_answering: false,
             checked: Meter::new(CHECKED_KB.0, Duration::from_secs(1) / CHECKED_KB.1),
+            taken: Default::default(),
             cheats: BTreeSet::new(),
             settled: (0, 0),
             waiting_since: None,
             behind_since: None,
         }
+    }
+
+    /// Remembers a query, and says whether it is new.
+    fn is_new(&mut self, digest: Hash) -> bool {
+        let (set, order) = &mut self.taken;
+        if !set.insert(digest) {
+            return false;
+        }
+        order.push_back(digest);
+        if order.len() > MOST_TAKEN
+            && let Some(oldest) = order.pop_front()
+        {
+            set.remove(&oldest);
+        }
+        true
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -129,7 +162,7 @@ impl<D: Disk> Full<D> {
 /// Taking blocks.
 impl<D: Disk> Full<D> {
     /// Anybody may ask, but blocks are taken only from an enrolled asker, whose budget pays for them.
-    pub(super) fn accept_query(&mut self, cx: &mut Context<D>, peer: Peer, label: u32, query: Query) {
+    pub(super) fn accept_query(&mut self, cx: &mut Context<D>, arrival: Arrival, query: Query) {
         let (lattice, asker) = (&self.lattice, query.question.asker);
         let network = lattice.network();
         let brought = query.evidence.bases.iter().find_map(|base| match base {
@@ -142,26 +175,32 @@ impl<D: Disk> Full<D> {
         };
         let is_signed = !query.evidence.is_empty() && key.is_some_and(|key| query.is_from(network, &key));
         let digest = query.digest(network);
-        // False evidence is the asker's doing, and the neighbour may be an honest relay.
-        if is_signed && self.take_evidence(cx, peer, asker, query.evidence).is_err() {
-            self.serving.checked.spend(cx.clock.now(), asker, CHECKED_KB.0.into());
+        if is_signed && self.serving.is_new(digest) {
+            // False evidence is the asker's doing, and the neighbour may be an honest relay.
+            if self.take_evidence(cx, arrival.peer, Source::Asker(asker), query.evidence).is_err() {
+                self.serving.checked.spend(cx.clock.now(), Source::Asker(asker), CHECKED_KB.0.into());
+            }
         }
-        self.serving.server.add(&cx.clock, peer, label, query.question, digest);
+        self.serving.server.add(&cx.clock, arrival, query.question, digest);
     }
 
-    /// Inserts the signed blocks that follow held ones. `sender` pays for the checking, and for its own blocks.
+    /// Inserts the signed blocks that follow held ones. The source pays for the checking, and for its own blocks.
     pub(super) fn take_evidence(
         &mut self,
         cx: &Context<D>,
         peer: Peer,
-        sender: Address,
-        evidence: Evidence,
+        source: Source,
+        mut evidence: Evidence,
     ) -> Result<Verified, Forged> {
         let (now, known) = (cx.clock.now(), self.lattice.len());
-        if evidence.is_empty() || self.serving.checked.left(now, &sender) == 0 {
-            return Ok(Verified::default());
+        let (Source::Neighbour(sender) | Source::Asker(sender)) = source;
+        if self.serving.checked.left(now, &source) > 0 {
+            self.serving.checked.spend(now, source, (evidence.bytes() >> 10) as u64);
+        } else {
+            // Others can make an honest wallet carry blocks, and that must not keep its own payments out.
+            evidence.runs.retain(|run| run.account == sender && matches!(run.proof, Some(Proof::Signed(_))));
+            evidence = Evidence { runs: evidence.runs.into_iter().take(OWN_RUNS).collect(), ..Evidence::default() };
         }
-        self.serving.checked.spend(now, sender, evidence.bytes().div_ceil(1 << 10) as u64);
         let verified = evidence.verify(&self.lattice, |_| false)?;
         verified.roots().iter().for_each(|root| self.roots.receive(&self.lattice, peer, *root));
         if cx.storage_full {
@@ -226,7 +265,7 @@ impl<D: Disk> Full<D> {
             destination: route.map_or(own, |route| route.destination),
             proof_bytes: cx.config.proof_bytes,
         };
-        let mut reports = self.serving.server.answer(&node);
+        let mut reports = self.serving.server.answer(&cx.clock, &node);
         reports.extend(self.serving.server.review(&cx.clock, &node));
         cx.promises.extend(reports.into_iter().map(|(peer, report)| Action::Send(peer, report.into())));
     }

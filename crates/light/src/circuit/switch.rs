@@ -124,6 +124,10 @@ impl Switch {
         self.extend(clock, other, u8::MAX, payer, Some(first))
     }
 
+    pub(super) fn has_link(&self, peer: Peer) -> bool {
+        self.links.contains_key(&peer)
+    }
+
     /// Whether the circuit of this leg is still open.
     pub fn is_open(&self, leg: &Leg) -> bool {
         self.legs.contains_key(leg)
@@ -286,9 +290,11 @@ impl Switch {
     }
 
     /// Ends a circuit, and tells both sides.
-    fn break_off(&mut self, leg: Leg) {
-        self.lose(leg);
-        self.out.push(leg.message(Cell::Close));
+    pub(super) fn break_off(&mut self, leg: Leg) {
+        if self.is_open(&leg) {
+            self.lose(leg);
+            self.out.push(leg.message(Cell::Close));
+        }
     }
 
     /// Ends a circuit whose neighbour on this leg knows that already.

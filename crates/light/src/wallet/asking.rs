@@ -5,7 +5,7 @@
 //! how the watched blocks stand. Where the node lacks one, the next query brings it. Where the node's verdict differs from
 //! the wallet's, the next query asks for the proof. That goes on, more and more slowly, until a leaf settles the block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, Keyring, Verdict};
@@ -23,6 +23,8 @@ use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, R
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
+/// So many blocks go before one that is sent unasked.
+const GUESSED_BLOCKS: u32 = 3;
 /// A certified node's state root is fresh if no root that the wallet knows is more than this many minutes newer.
 const FRESH_MINUTES: u32 = 10;
 /// The owner's leaf is fetched again once it is this many minutes old, so that her payees see a recent proof.
@@ -38,8 +40,8 @@ pub(super) struct Asking {
     watches: Watches,
     /// The held blocks that a certified node has called final.
     finished: BTreeSet<BlockId>,
-    /// The payments to the owner that the last report listed.
-    incoming: Vec<BlockId>,
+    /// The payments to the owner that the reports on the last query have listed.
+    incoming: BTreeSet<BlockId>,
     /// The owner's last block at the node that answered last, unless her account is not open there.
     reported_head: Option<BlockId>,
     /// The number of the root of the owner's last leaf that came in a report, and whether a certified node sent it.
@@ -51,7 +53,23 @@ pub(super) struct Asking {
     /// Whether any neighbour claims a route to a certified node, and whether the route in use is such and works.
     hears_of_certified_node: bool,
     has_working_route: bool,
+    /// Since when the first link of that route has been up.
+    next_hop_since: Option<Duration>,
+    /// When a certified node last answered.
+    answered_at: Option<Duration>,
     wasted: Meter,
+}
+
+/// How soon a newly watched block is asked about.
+enum Urgency {
+    /// Somebody is waiting for it. It goes first, and is sent to the node unasked.
+    Awaited,
+    /// After those.
+    Next,
+    /// In a few seconds, by when something else may have settled the question.
+    Soon,
+    /// Only now and then.
+    Idle,
 }
 
 /// What a report has brought for the owner.
@@ -71,13 +89,15 @@ impl Asking {
             queries: Queries::default(),
             watches: Watches::default(),
             finished: BTreeSet::new(),
-            incoming: Vec::new(),
+            incoming: BTreeSet::new(),
             reported_head: None,
             reported_leaf: None,
             certified_head: None,
             has_fresh_answer: false,
             hears_of_certified_node: false,
             has_working_route: false,
+            next_hop_since: None,
+            answered_at: None,
             wasted: Meter::new(WASTED_KB.0, Duration::from_hours(24) / WASTED_KB.1),
         }
     }
@@ -93,7 +113,7 @@ impl Asking {
 
     /// Whether a certified node has said that it holds a watched block.
     pub fn is_confirmed(&self, id: &BlockId) -> bool {
-        self.is_finished(id) || self.watches.get(id).is_some_and(|watch| watch.is_confirmed)
+        self.is_finished(id) || self.watches.get(id).is_some_and(|watch| watch.confirmed_at.is_some())
     }
 
     pub fn certified_head(&self) -> Option<BlockId> {
@@ -106,6 +126,11 @@ impl Asking {
 
     pub fn has_working_route(&self) -> bool {
         self.has_working_route
+    }
+
+    /// Whether a certified node has answered lately, so that the route is at worst slow.
+    pub fn is_served(&self, clock: &Clock) -> bool {
+        self.answered_at.is_some_and(|at| clock.now() < at + Timer::LongestCheck.period())
     }
 
     pub fn awaits_proof_of_funds(&self) -> bool {
@@ -124,26 +149,43 @@ impl Asking {
 
 /// Which blocks are watched.
 impl LightWallet {
-    /// Watches a block if it matters. What somebody is waiting for goes first, and is sent to the node unasked.
+    /// Watches a block if it matters.
     pub(super) fn watch(&mut self, clock: &Clock, id: BlockId) {
         if !self.matters(&id) {
             return;
         }
-        let entry = self.payments.get(&id);
-        let is_own_tip = id.account == self.me && self.is_unsettled_tip(&id);
-        let is_awaited = match entry {
-            Some(entry) if id.account == self.me => is_own_tip || entry.judgement == Judgement::WAITING,
-            Some(entry) => !entry.judgement.is_final && !self.asking.is_confirmed(&id),
-            None => id.account == self.me || self.asking.incoming.contains(&id),
+        let (due_at, is_sent_unasked) = match self.urgency(&id) {
+            Urgency::Awaited => (Duration::ZERO, id.account == self.me || self.asking.hears_of_certified_node),
+            Urgency::Next => (clock.now(), false),
+            Urgency::Soon => (clock.now() + Timer::OthersBlock.period(), false),
+            Urgency::Idle => (clock.now() + self.asking.watches.idle_pause(), false),
         };
-        let due_at = match entry {
-            _ if is_awaited => Duration::ZERO,
-            // Her own leaf will settle it.
-            Some(_) => clock.now() + self.asking.watches.idle_pause(),
-            // Its own payer is probably delivering it at this moment.
-            None => clock.now() + Timer::ProofRetry.period(),
+        self.asking.watches.add(id, due_at, is_sent_unasked);
+    }
+
+    fn urgency(&self, id: &BlockId) -> Urgency {
+        let Some(entry) = self.payments.get(id) else {
+            // Another account's block is probably being delivered by its own payer at this moment.
+            let is_hers = id.account == self.me || self.asking.incoming.contains(id);
+            return if is_hers { Urgency::Awaited } else { Urgency::Soon };
         };
-        self.asking.watches.add(id, due_at, is_awaited && self.asking.hears_of_certified_node || is_own_tip);
+        let is_waiting = entry.judgement == Judgement::WAITING;
+        if id.account == self.me {
+            // The proof of her last send proves all before it, and her own leaf will settle them.
+            let is_last = self.payments.sent_from(id.seq + 1).next().is_none();
+            return match (self.is_unsettled_tip(id) || is_waiting && is_last, is_waiting) {
+                (true, _) => Urgency::Awaited,
+                (false, true) => Urgency::Soon,
+                (false, false) => Urgency::Idle,
+            };
+        }
+        if entry.judgement.is_final || self.asking.is_confirmed(id) {
+            Urgency::Idle
+        } else if entry.claim.is_some() && is_waiting || entry.judgement.moved == 0 && !is_waiting {
+            Urgency::Next
+        } else {
+            Urgency::Awaited
+        }
     }
 
     pub(super) fn watch_tips(&mut self, clock: &Clock, account: Address) {
@@ -204,7 +246,17 @@ impl LightWallet {
     /// Whether the node is thought to lack a block that the wallet can give it.
     fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
         let is_lacking = watch.standing.map_or(watch.is_news, |standing| standing.judgement.is_none());
-        is_lacking && (self.held().holds(id) || self.held().is_tip(id)) && !self.held().is_anchored(id)
+        let is_held = self.held().holds(id) || self.held().is_tip(id);
+        is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
+    }
+
+    /// Whether another certified node has confirmed a block that this one lacks, and has not had long to deliver it.
+    ///
+    /// When a partition heals, that node sends a whole village's blocks in a few bytes each. But if the wallet has come to
+    /// a new neighbour since, it may have walked out of the partition itself.
+    fn is_being_delivered(&self, watch: &Watch) -> bool {
+        let has_stayed = watch.confirmed_at.zip(self.asking.next_hop_since).is_some_and(|(at, since)| since <= at);
+        has_stayed && watch.repeats == 0 && watch.standing.is_some_and(|standing| standing.judgement.is_none())
     }
 
     /// What the node could prove about a watched block, and the wallet has use for.
@@ -239,6 +291,7 @@ impl LightWallet {
         // A payer can sign any number of payments whose proofs do not fit. Bad news and finality are always fetched.
         let is_metered = ours == Judgement::WAITING && !theirs.is_some_and(|theirs| theirs.is_final);
         let has_budget = !is_metered || self.asking.wasted.left(clock.now(), &id.account) > 0;
+        let known = known.or(held.head(&id.account).filter(|head| head.seq > 0 && head.seq < id.seq));
         if differs && has_budget { vec![Want { item: Item::Payment(*id), known }] } else { Vec::new() }
     }
 }
@@ -259,6 +312,7 @@ impl LightWallet {
         }
         self.checks.follow_routes(clock, router);
         self.asking.has_working_route = router.is_working();
+        self.asking.next_hop_since = router.next_hop_since();
         self.asking.hears_of_certified_node = router.routed_neighbours().any(|(_, it)| it.destination.is_trusted());
     }
 
@@ -332,7 +386,15 @@ impl LightWallet {
             delivered.extend(watch.page_end.into_iter().chain(watch.standing.and_then(|standing| standing.head)));
         }
         let mut builder: Builder<PartialLattice> = Builder::new(self.held(), Evidence::MOST_BYTES * 3 / 4);
-        builder.skip(|id| delivered.contains(id));
+        // Of a block that goes unasked, the node most likely lacks only the last few before it.
+        let mut guessed = BTreeMap::new();
+        for (id, _) in watched.iter().filter(|(_, watch)| watch.standing.is_none()) {
+            let is_known = id.account == self.me && self.asking.reported_head.is_some();
+            if !is_known {
+                guessed.insert(id.account, id.seq.saturating_sub(GUESSED_BLOCKS));
+            }
+        }
+        builder.skip(move |id| delivered.contains(id) || guessed.get(&id.account).is_some_and(|first| id.seq < *first));
 
         let mut asked = Asked { payees: self.payees.unanswered().take(MOST_WANTS).collect(), ..Asked::default() };
         for (id, watch) in watched {
@@ -423,6 +485,7 @@ impl LightWallet {
         }
 
         self.checks.note_report(clock);
+        self.asking.answered_at = Some(clock.now());
         self.release_duties(|wallet, duty| wallet.asking.is_finished(duty));
         let is_open = |send: &BlockId| {
             send.account != self.me && self.payments.get(send).is_some_and(|it| !it.judgement.is_final)
@@ -454,7 +517,10 @@ impl LightWallet {
             }
             self.asking.has_fresh_answer |= confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
         }
-        self.asking.incoming = confirmation.incoming.clone();
+        if confirmation.counter == 1 {
+            self.asking.incoming.clear();
+        }
+        self.asking.incoming.extend(&confirmation.incoming);
         for id in confirmation.incoming.iter().copied().chain(head) {
             if self.asking.watches.get(&id).is_none() {
                 self.watch(clock, id);
@@ -477,8 +543,8 @@ impl LightWallet {
         if let Some(theirs) = standing.judgement
             && answer.destination.is_trusted()
         {
-            if !watch.is_confirmed {
-                watch.is_confirmed = true;
+            if watch.confirmed_at.is_none() {
+                watch.confirmed_at = Some(clock.now());
                 self.spreading.note_confirmed(clock, id.account);
             }
             if theirs.is_final && (self.held().is_tip(&id) || self.holdings.is_duty(&id)) {
@@ -512,10 +578,13 @@ impl LightWallet {
     /// How long to wait before a block that has just been reported on is due again.
     fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
         let (wants, must_deliver) = (self.wants(clock, id, watch), self.must_deliver(id, watch));
+        if self.is_being_delivered(watch) {
+            return Timer::LongestBatch.period();
+        }
         if wants.is_empty() && !must_deliver {
             // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
             let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
-            if watch.is_confirmed && is_claimed_or_own && !self.held().is_tip(id) {
+            if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {
                 return self.asking.watches.idle_pause();
             }
             return backoff(Timer::QueryAgain, Timer::IdleQuery, watch.repeats);

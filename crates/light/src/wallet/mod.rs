@@ -49,6 +49,8 @@ use crate::relay::kilobytes;
 
 /// The kilobytes of evidence that are checked for one neighbour: at once, and then in a second.
 const HEARD_KB: (u32, u32) = (8 << 10, 16);
+/// The blocks of its own account that one neighbour may bring: at once, and then in a second.
+const OWN_BLOCKS: (u32, u32) = (32 << 10, 4);
 
 /// One light wallet's store.
 pub struct LightWallet {
@@ -63,6 +65,7 @@ pub struct LightWallet {
     asking: Asking,
     spreading: Spreading,
     heard: Meter,
+    own_blocks: Meter,
     /// The newest that it has seen.
     root: Option<StateRoot>,
     /// See [`Record::Restored`].
@@ -95,6 +98,7 @@ impl LightWallet {
             asking: Asking::new(seed),
             spreading: Spreading::new(),
             heard: Meter::new(HEARD_KB.0, Duration::from_secs(1) / HEARD_KB.1),
+            own_blocks: Meter::new(OWN_BLOCKS.0, Duration::from_secs(1) / OWN_BLOCKS.1),
             root: None,
             is_restored: false,
             equivocation: None,
@@ -260,12 +264,18 @@ impl LightWallet {
 /// Taking evidence in.
 impl LightWallet {
     /// Checks and holds a neighbour's evidence, unless that neighbour has used up its budget. Returns what was authentic.
-    pub fn admit(&mut self, clock: &Clock, from: Address, evidence: Evidence) -> Result<Verified, Forged> {
+    pub fn admit(&mut self, clock: &Clock, from: Address, mut evidence: Evidence) -> Result<Verified, Forged> {
         if evidence.is_empty() || self.heard.left(clock.now(), &from) == 0 {
             return Ok(Verified::default());
         }
         self.heard.spend(clock.now(), from, kilobytes(evidence.bytes()));
+        // The wallet delivers whatever it holds, so it must not lift the budget that a full node gives the neighbour.
+        if self.own_blocks.left(clock.now(), &from) == 0 {
+            evidence.runs.retain(|run| run.account != from);
+        }
         let verified = self.held().verify(evidence)?;
+        let new = verified.runs().iter().filter(|run| run.last().account == from && !self.held().holds(&run.last()));
+        self.own_blocks.spend(clock.now(), from, new.map(|run| run.run().bodies.len() as u64).sum());
         self.take(clock, &verified);
         Ok(verified)
     }

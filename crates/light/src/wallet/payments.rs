@@ -192,7 +192,7 @@ impl Payments {
 
         let mut records: Vec<Record> =
             changed.into_iter().map(|send| Record::Entry(send, self.entries[&send])).collect();
-        self.forget_oldest(config.light_history);
+        self.forget_oldest(&holdings.held, config.light_history);
         if remembered != (self.memory.read_to, self.memory.since) {
             records.push(Record::Memory(self.memory.read_to, self.memory.since));
         }
@@ -394,8 +394,9 @@ impl Payments {
         of_payer < MOST_WORTHLESS_A_PAYER && self.worthless.len() < MOST_WORTHLESS
     }
 
-    /// It forgets many at once, since the owner's whole history is then looked at again.
-    fn forget_oldest(&mut self, most: usize) {
+    /// It forgets many at once, since the owner's whole history is then looked at again. Payments that brought her nothing
+    /// go first, or a payer could wipe her history for free.
+    fn forget_oldest(&mut self, held: &PartialLattice, most: usize) {
         if self.forgettable.len() <= most {
             return;
         }
@@ -404,12 +405,20 @@ impl Payments {
         let may_go =
             |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
         let excess = self.forgettable.len() - (most - most / 8);
-        let oldest = Vec::from_iter(self.forgettable.iter().copied().filter(may_go).take(excess));
+        let mut oldest = Vec::from_iter(self.forgettable.iter().copied().filter(may_go));
+        oldest.sort_by_key(|number| {
+            self.by_number(*number).map(|(send, it)| send.account == self.owner || it.claim.is_some())
+        });
+        oldest.truncate(excess);
+        let own_root = held.leaves(&self.owner).next().map_or(0, |proof| proof.number);
         for number in oldest {
             self.forgettable.remove(&number);
             let send = self.by_number.remove(&number).expect("a forgettable entry is numbered");
             let entry = self.entries.remove(&send).expect("a numbered entry is held");
-            self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten"));
+            if entry.claim.is_some() && entry.terms.is_none_or(|terms| terms.to == self.owner) {
+                // Her own leaf had taken the claim in, whatever newer roots others had shown her.
+                self.memory.forget(entry.closed_at.expect("only a closed entry is forgotten").min(own_root));
+            }
             self.unlisted.remove(&entry.number);
             self.is_reset = true;
         }

@@ -22,6 +22,10 @@ const CARRIED_KB: (u32, u32) = (8 << 10, 3 << 10);
 const CARRIED_KB_A_NEIGHBOUR: (u32, u32) = (2 << 10, 1 << 10);
 /// The same for the blocks of one account.
 const CARRIED_BLOCKS_AN_ACCOUNT: (u32, u32) = (4096, 2048);
+/// While its queries are being answered, a wallet lets [`Timer::Unconfirmed`] pass so many times before it first offers a
+/// block that it has signed or witnessed, or one that it only carries.
+const MOST_WAITS: u32 = 4;
+const MOST_WAITS_OF_CARRIER: u32 = 12;
 /// A new neighbour is offered so many of the payments to her.
 const MOST_PAYMENTS_OFFERED: usize = 256;
 
@@ -29,6 +33,8 @@ pub(super) struct Spreading {
     /// The accounts with unconfirmed blocks: when those are next offered, and how often they have been.
     unconfirmed: BTreeMap<Address, (Duration, u32)>,
     schedule: BTreeSet<(Duration, Address)>,
+    /// How many times in a row the first offer of each has been put off.
+    waits: BTreeMap<Address, u32>,
     /// The accounts whose blocks are offered to every neighbour as they come.
     overdue: BTreeSet<Address>,
     /// The accounts whose blocks it has offered while it had no route to the ledger.
@@ -65,6 +71,7 @@ impl Spreading {
         Self {
             unconfirmed: BTreeMap::new(),
             schedule: BTreeSet::new(),
+            waits: BTreeMap::new(),
             overdue: BTreeSet::new(),
             from_afar: BTreeSet::new(),
             unrouted_since: None,
@@ -85,6 +92,7 @@ impl Spreading {
 
     /// A certified node has taken a block of this account, so the route works for it.
     pub fn note_confirmed(&mut self, clock: &Clock, account: Address) {
+        self.waits.remove(&account);
         self.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
     }
 
@@ -177,11 +185,15 @@ impl LightWallet {
         while let Some((account, offers)) = self.spreading.take_due(clock) {
             self.spreading.overdue.remove(&account);
             if self.unconfirmed_tips(account).is_empty() {
+                self.spreading.waits.remove(&account);
                 continue;
             }
-            if router.is_working() && !self.is_answerable_for(&account) {
+            let most_waits = if self.is_answerable_for(&account) { MOST_WAITS } else { MOST_WAITS_OF_CARRIER };
+            let waits = self.spreading.waits.remove(&account).unwrap_or(0) + 1;
+            if self.asking.is_served(clock) && offers == 0 && waits < most_waits {
                 // Its queries are being answered, if late. More carriers would only add to the load.
                 self.spreading.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
+                self.spreading.waits.insert(account, waits);
             } else {
                 news.extended.insert(account);
                 self.book_next_offer(clock, account, offers);

@@ -22,8 +22,8 @@ pub(super) struct Watches {
 pub(super) struct Watch {
     /// What a full node last said of it, certified or not.
     pub standing: Option<Standing>,
-    /// Whether a certified node has said that it holds it.
-    pub is_confirmed: bool,
+    /// When a certified node first said that it holds it.
+    pub confirmed_at: Option<Duration>,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
     pub is_news: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
@@ -42,7 +42,7 @@ impl Watches {
     pub fn add(&mut self, id: BlockId, due_at: Duration, is_news: bool) {
         let watch = self.get(&id).copied();
         let watch =
-            watch.unwrap_or(Watch { standing: None, is_confirmed: false, is_news, page_end: None, repeats: 0, due_at });
+            watch.unwrap_or(Watch { standing: None, confirmed_at: None, is_news, page_end: None, repeats: 0, due_at });
         self.set(id, Watch { is_news: watch.is_news || is_news, ..watch }, due_at.min(watch.due_at));
     }
 
