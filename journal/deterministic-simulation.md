@@ -117,7 +117,9 @@ rewritten. These were found in the rewrite:
 | 43 | A wallet never signed again. | She got a dead branch of her own back, dropped it at a compaction, and then waited for it. | 3 in 9,000 |
 | 44 | A payment that had lost was never saved. | Its payer's only neighbour had no room to witness it, though it knew the block to be final. | 1 in 50,000 |
 | 45 | Two full nodes exchanged one manifest for ever. | One dropped a carried bundle that it had packed for a withdrawn request, and learned of it again from the other. | seen once |
-| 46 | In a third of the large meshes, some wallets were never restored. | Congestion looked like lying. Each penalty changed the routes, and each change repeated every query beyond it. | 5 in 1,000 |
+| 46 | **A full node forked** in the same way as in 39, and so did a light wallet. | The full node took a new ledger key only from other full nodes. The wallet started its owner afresh for the key, and she forgot a block that had been proved to her. | 1 in 50,000 each |
+| 47 | A wallet next to both a gateway and a liar only ever asked the liar. | Its doubled wait before repeating a query outlasted the liar's penalty. | 1 in 50,000 |
+| 48 | In a third of the large meshes, some wallets were never restored. | Congestion looked like lying. Each penalty changed the routes, and each change repeated every query beyond it. | 5 in 1,000 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -128,7 +130,7 @@ At 742a2e6 each of them was caught, 25 within the first 200 seeds. Three change 
 that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at seed 5,133. Read what each failure says: a
 switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
 
-The table above names those of the light wallets. Each was caught within the first 600 seeds.
+The table above names those of the light wallets. Each has been caught within the first 600 seeds, though `report-altered` has also got away for 1,200.
 
 ## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
@@ -196,11 +198,11 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 ## Still open
 - **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
   chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
-- **Slow large meshes** (about 1 seed in 1,000, all with 16 or more wallets). Some wallet is not done 300 s after the faults end, for one of two reasons.
+- **Slow large meshes** (about 1 seed in 1,000, all with 15 or more wallets). Some wallet is not done 300 s after the faults end, for one of two reasons.
   Behind a link of 5 KB/s, late reports make blocks overdue, those spread to everybody, and every carrier then asks for every leaf.
   Or a liar that lets one answer in four through keeps ending its own penalty, and the wallet's doubled timeouts make each loss cost minutes.
 - A wallet with an old disk waits until its next start if an eavesdropper shows it a later block of its own that no other device ever got.
-  The design accepts that. The check allows such a wait only after two losses, so about 1 seed in 50,000 fails.
+  The design accepts that. The check allows such a wait only after two losses, so about 1 seed in 25,000 fails.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which

@@ -80,10 +80,9 @@ impl World {
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
         self.coverage.note_if(self.oracle.requests.get(&id) == Some(&order.request), Event::Retry);
-        // On an old disk, another order can give the very same block. It stays the payment of the one that it left for.
-        if !self.oracle.blocks.contains_key(&id) {
-            self.oracle.requests.insert(id, order.request);
-        }
+        // On an old disk, another order can give the very same block. It is then neither order's more than the other's.
+        let is_shared = self.oracle.blocks.contains_key(&id) && self.oracle.requests.get(&id) != Some(&order.request);
+        self.oracle.requests.insert(id, if is_shared { id.hash } else { order.request });
         let process = self.hosts[host].process();
         process.observed.answers.push(id);
         let block = match process.device.light_wallet() {
