@@ -42,7 +42,9 @@ pub(super) struct Asking {
     incoming: Vec<BlockId>,
     /// The owner's last block at the node that answered last, unless her account is not open there.
     reported_head: Option<BlockId>,
-    /// The highest such block at any certified node, and when the first of them answered.
+    /// The number of the root of the owner's last leaf that came in a report, and whether a certified node sent it.
+    reported_leaf: Option<(u64, bool)>,
+    /// The owner's highest block at any certified node, and when the first of them answered.
     certified_head: Option<(BlockId, Duration)>,
     /// Whether a certified node with a fresh state root has answered.
     has_fresh_answer: bool,
@@ -71,6 +73,7 @@ impl Asking {
             finished: BTreeSet::new(),
             incoming: Vec::new(),
             reported_head: None,
+            reported_leaf: None,
             certified_head: None,
             has_fresh_answer: false,
             hears_of_certified_node: false,
@@ -176,7 +179,7 @@ impl LightWallet {
         tips.filter(|tip| self.is_unsettled_tip(tip)).collect()
     }
 
-    fn is_unsettled_tip(&self, id: &BlockId) -> bool {
+    pub(super) fn is_unsettled_tip(&self, id: &BlockId) -> bool {
         self.held().is_tip(id) && !self.held().is_anchored(id) && !self.asking.is_finished(id)
     }
 
@@ -221,8 +224,10 @@ impl LightWallet {
         let theirs = watch.standing.and_then(|standing| standing.judgement);
         let entry = self.payments.get(id).filter(|entry| entry.closed_at.is_none());
         if entry.is_none() && !self.asking.incoming.contains(id) {
-            let is_final = theirs.is_some_and(|theirs| theirs.is_final) && id.account != self.me;
-            return if is_final { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() };
+            // The ledger anchors an account up to a last block that goes on waiting, so that leaf is worth having too.
+            let is_stuck = watch.repeats > 0 && theirs.is_some_and(|theirs| theirs.verdict == Verdict::Waiting);
+            let wants_leaf = id.account != self.me && (is_stuck || theirs.is_some_and(|theirs| theirs.is_final));
+            return if wants_leaf { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() };
         }
 
         let ours = entry.map_or(Judgement::WAITING, |entry| entry.judgement);
@@ -348,9 +353,16 @@ impl LightWallet {
         (asked, evidence)
     }
 
-    /// The digest of the owner's newest leaf, unless she wants it again under a newer root.
+    /// The digest of the owner's newest leaf, unless she wants it again: under a newer root, or showing more.
     fn recent_leaf(&self) -> Option<Hash> {
         let proof = self.held().leaves(&self.me).next()?;
+        // Any neighbour can show her the leaf with its lists hidden, and the digest is the same.
+        let is_reported = self.asking.reported_leaf.is_some_and(|(number, is_certified)| {
+            number == proof.number && (is_certified || !self.asking.hears_of_certified_node)
+        });
+        if !is_reported && !proof.leaf.is_complete() {
+            return None;
+        }
         let age = self.minute().saturating_sub(self.held().root(proof.number)?.minute);
         if age <= LEAF_MINUTES { Some(proof.leaf.digest()) } else { None }
     }
@@ -384,6 +396,13 @@ impl LightWallet {
             if is_certified { self.admit_certified(clock, evidence) } else { self.admit(clock, from, evidence) };
         let mut received = Received { evidence: evidence.unwrap_or_default(), confirmed: Vec::new() };
 
+        for base in received.evidence.bases() {
+            if let Base::Leaf(_, proof) = base
+                && proof.account() == self.me
+            {
+                self.asking.reported_leaf = Some((proof.number, is_certified));
+            }
+        }
         self.hear_account(clock, confirmation, answer.destination);
         for (payee, is_enrolled) in answer.asked.payees.iter().zip(&confirmation.payees) {
             self.payees.hear(*payee, *is_enrolled, is_certified);
@@ -403,6 +422,7 @@ impl LightWallet {
             return received;
         }
 
+        self.checks.note_report(clock);
         self.release_duties(|wallet, duty| wallet.asking.is_finished(duty));
         let is_open = |send: &BlockId| {
             send.account != self.me && self.payments.get(send).is_some_and(|it| !it.judgement.is_final)
