@@ -130,7 +130,7 @@ At 742a2e6 each of them was caught, 25 within the first 200 seeds. Three change 
 that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at seed 5,133. Read what each failure says: a
 switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
 
-The table above names those of the light wallets. Each has been caught within the first 600 seeds, though `report-altered` has also got away for 1,200.
+The table above names those of the light wallets. Each has been caught within the first 600 seeds, though `report-altered` and `new-key-not-in-answer` have also got away for 1,200.
 
 ## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
@@ -203,6 +203,7 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   Or a liar that lets one answer in four through keeps ending its own penalty, and the wallet's doubled timeouts make each loss cost minutes.
 - A wallet with an old disk waits until its next start if an eavesdropper shows it a later block of its own that no other device ever got.
   The design accepts that. The check allows such a wait only after two losses, so about 1 seed in 25,000 fails.
+- The check excuses a stranded wallet only for a block that has left it. One that a crash kept in its wallet log strands it too (seen once).
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which

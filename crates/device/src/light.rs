@@ -167,7 +167,8 @@ impl<D: Disk> Role<D> for Light<D> {
                 self.carrier.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
             }
             Message::Gossip(gossip::Message::Checkpoints(checkpoints)) => {
-                if !checkpoints.first().is_some_and(|carrier| self.follow_handover(cx, carrier)) {
+                let is_handover = checkpoints.first().is_some_and(|carrier| self.follow_handover(cx, carrier));
+                if !is_handover {
                     self.wallet.note_equivocation(&checkpoints);
                 }
             }
