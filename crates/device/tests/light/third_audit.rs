@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use kestrel_device::Message;
-use kestrel_light::{Destination, Message as Light, Query, Question};
+use kestrel_lattice::{Body, Proof, Run};
+use kestrel_light::{Destination, Item, Message as Light, Query, Question, Want};
 use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
-use kestrel_wallet::Check;
+use kestrel_wallet::{Check, Recalled};
 
-use crate::rig::{LEDGER, MINUTE, Mesh};
+use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
 /// The attacker announces no route. He only replaces his query before its answer is back, so that the relay takes the
 /// gateway for silent and turns to an uncertified full node.
@@ -76,4 +77,58 @@ fn herald_a_bare_state_root_does_not_stop_a_cut_off_village_from_trading() {
     let after = mesh.pay(PAYER, STALL, 7);
     mesh.wait(10);
     assert_eq!((mesh.check(STALL, &after), mesh.is_claimed(STALL, &after)), (Check::Unchecked, true));
+}
+
+/// The gateway is twenty honest links away, and answers every query. Two mules' unfunded sends fill the queries on the
+/// route for over a minute, and a third's cents fill those through every neighbour. The cheat's money is spent.
+#[test]
+#[ignore = "this attack still works"]
+fn crowd_three_mules_do_not_make_a_check_time_out_unasked() {
+    const STALL: usize = 21;
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(24)));
+    let mut attackers = [22, 23, 24, 25];
+    attackers.sort_by_key(|account| mesh.address(*account));
+    let ([pauper, other_pauper, duster, cheat], heads) = (attackers, mesh.town.heads.clone());
+    mesh.town.send(cheat, 26, BALANCE);
+    mesh.publish();
+    mesh.chain(&Vec::from_iter(0..=STALL));
+    mesh.wait(10);
+    assert_eq!(mesh.route(STALL), Some((Destination::Ledger, 21)));
+
+    let pay = |payee: usize, cents: u64| Body::Send {
+        to: heads[payee].account,
+        amount: cents.try_into().unwrap(),
+        minute: MINUTE,
+    };
+    let unfunded = [vec![pay(26, BALANCE)], vec![pay(STALL, 1); 6000]].concat();
+    let chains = [
+        (pauper, unfunded.clone()),
+        (other_pauper, unfunded),
+        (duster, vec![pay(STALL, 1); 2800]),
+        (cheat, vec![pay(STALL, BALANCE)]),
+    ];
+    let mut last = heads[cheat];
+    for (account, bodies) in chains {
+        let (peer, key, now) = (Peer((1 << 20) + account as u64), mesh.town.keys[account].clone(), mesh.now);
+        last = heads[account];
+        let leaf =
+            Want { item: Item::Leaf(last), known: None }.evidence(mesh[account].light_wallet().unwrap().held(), 0);
+        mesh[STALL].link_up(peer, key.public());
+        for page in bodies.chunks(Run::PAGE as usize) {
+            let mut run =
+                Run { account: last.account, seq: last.seq + 1, prev: last.hash, bodies: page.to_vec(), proof: None };
+            last = run.last_id(&mesh.town.fixture.network).unwrap();
+            run.proof = Some(Proof::Signed(key.sign_block(&last)));
+            let evidence = Evidence { runs: vec![run], ..leaf.clone() };
+            let shown = Recalled { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
+            mesh[STALL].receive(peer, &Message::from(kestrel_wallet::Message::Recalled(shown)).encode(), now);
+        }
+        mesh[STALL].link_down(peer);
+    }
+    assert!(mesh.is_applied(STALL, &last));
+    let began = mesh.now;
+    while mesh.check(STALL, &last) == Check::Pending {
+        mesh.wait(1);
+    }
+    assert_ne!(mesh.check(STALL, &last), Check::Unchecked, "after {:?}", mesh.now - began);
 }

@@ -43,7 +43,7 @@ fn relay(wallet: &mut Wire, node: &mut Wire) {
 }
 
 fn route(path: Vec<[u8; 4]>) -> Light {
-    Light::Route(Some(Route { destination: Destination::Ledger, path, is_all_full: true, epoch: 0 }))
+    Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0, epoch: 0 }))
 }
 
 /// The cheat spends his whole grant, and that becomes final. Returns his leaves from before and after.
@@ -65,7 +65,6 @@ fn join(mut one: Evidence, other: Evidence) -> Evidence {
 /// Nobody lies about a route, and every query is answered at once. A mule's unfunded sends cost nothing, and keep the
 /// payment out of the queries on the route. The cheat's own cents keep it out of the one through every neighbour.
 #[test]
-#[ignore = "this attack still works"]
 fn crowd_unfunded_sends_do_not_keep_a_stall_from_checking_with_the_gateway_next_door() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -378,4 +377,23 @@ fn extremes_no_amount_or_clock_crashes_a_payee() {
     wire.show(after(&leaves[1], [mule.sign(&mule.head, huge(0)).1]));
     sleep(Duration::from_secs(3));
     read_pages();
+}
+
+/// The liar's route is the cheapest, and so long that nobody can extend it twice. He relays every query that he gets.
+#[test]
+#[ignore = "this attack still works"]
+fn poison_a_cheap_route_of_the_greatest_length_does_not_cut_off_all_beyond() {
+    const NEAR: usize = 4;
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let [stall] = ready(&cluster, [STALL], &[NEAR]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (mut wire, mut link) = (cheat.wire(&near), cheat.wire(&gateway));
+    wire.send(route(vec![[0; 4]; 254]));
+    happens_within(30, || {
+        relay(&mut wire, &mut link);
+        false
+    });
+    assert_eq!(stall.status()["route"]["to"], "ledger");
 }
