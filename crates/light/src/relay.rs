@@ -143,16 +143,24 @@ impl Relay {
         while self.unanswered.len() < WINDOW
             && let Some(peer) = turns.pop_front()
         {
+            let next = self.links[&peer].queue.iter().position(|queued| !self.is_awaited(router, peer, queued.label));
             let link = self.links.get_mut(&peer).expect("only a link has a turn");
             if self.relayed.left(clock.now(), &link.address) == 0 {
                 clock.wake_after(Timer::FollowUp);
-            } else if let Some(queued) = link.queue.pop_front() {
+            } else if let Some(queued) = next.and_then(|index| link.queue.remove(index)) {
                 self.relayed.spend(clock.now(), link.address, kilobytes(queued.bytes));
                 out.extend(self.pass_on(clock, network, router, peer, queued));
                 turns.push_back(peer);
             }
         }
         out
+    }
+
+    /// Whether the last query under a neighbour's label is still on its way. The next then waits for it. Otherwise an asker
+    /// could replace its queries faster than any is answered, and so make the next hop look silent.
+    fn is_awaited(&self, router: &Router, from: Peer, label: u32) -> bool {
+        let flow = self.links[&from].labels.get(&label).and_then(|ours| self.flows.get(ours));
+        flow.is_some_and(|flow| flow.due_at.is_some() && Some(flow.to) == router.next_hop_for(from))
     }
 
     fn pass_on(

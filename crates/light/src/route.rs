@@ -187,7 +187,9 @@ impl Router {
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            link.heard = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
+            // A long path must not be cheap, or it would leave no room for the devices beyond this one.
+            let route = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
+            link.heard = route.map(|route| Route { cost: route.cost.max(route.links() as u16), ..route });
             self.review_at = Some(Duration::ZERO);
         }
     }

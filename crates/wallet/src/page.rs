@@ -81,7 +81,7 @@ impl<'a> Page<'a> {
     pub fn summary(&self) -> Summary {
         let is_caught_up = self.view.is_caught_up();
         Summary {
-            money: if is_caught_up { Some(self.money()) } else { None },
+            money: if self.view.is_balance_known() { Some(self.money()) } else { None },
             readiness: self.owner.readiness(&*self.view),
             has_waiting_send: is_caught_up && self.view.balance().has_waiting_send,
             unsaved: self.owner.why_unsaved(),

@@ -29,6 +29,11 @@ pub trait View {
     /// The account's money.
     fn balance(&self) -> Balance;
 
+    /// Whether that is worth showing. It is not while a store that has just caught up is first fetching proofs of it.
+    fn is_balance_known(&self) -> bool {
+        self.is_caught_up()
+    }
+
     /// Whether proofs of more of her money have been asked for, and may come within seconds.
     fn is_proving_balance(&self) -> bool;
 

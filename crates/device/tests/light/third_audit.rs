@@ -14,7 +14,6 @@ use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 /// The attacker announces no route. He only replaces his query before its answer is back, so that the relay takes the
 /// gateway for silent and turns to an uncertified full node.
 #[test]
-#[ignore = "this attack still works"]
 fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
     const GATEWAY: usize = 1;
     const RELAY: usize = 2;
@@ -52,7 +51,6 @@ fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
 
 /// Anybody who has been to town can bring a state root and nothing else. No villager's proof is as new as that.
 #[test]
-#[ignore = "this attack still works"]
 fn herald_a_bare_state_root_does_not_stop_a_cut_off_village_from_trading() {
     const PAYER: usize = 1;
     const STALL: usize = 2;
@@ -82,7 +80,6 @@ fn herald_a_bare_state_root_does_not_stop_a_cut_off_village_from_trading() {
 /// The gateway is twenty honest links away, and answers every query. Two mules' unfunded sends fill the queries on the
 /// route for over a minute, and a third's cents fill those through every neighbour. The cheat's money is spent.
 #[test]
-#[ignore = "this attack still works"]
 fn crowd_three_mules_do_not_make_a_check_time_out_unasked() {
     const STALL: usize = 21;
     let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(24)));

@@ -89,7 +89,6 @@ fn crowd_unfunded_sends_do_not_keep_a_stall_from_checking_with_the_gateway_next_
 /// Sends on dead branches are final at once, and push the rest out of her history. She then trusts only leaves as new as
 /// the one that the cheat has brought, which nobody in her village has.
 #[test]
-#[ignore = "this attack still works"]
 fn amnesia_dead_sends_do_not_stop_a_cut_off_stall_from_trading() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -117,7 +116,6 @@ fn amnesia_dead_sends_do_not_stop_a_cut_off_stall_from_trading() {
 
 /// The liar is three links from the victim, and relays every query that he gets. His route names her, so she is told of none.
 #[test]
-#[ignore = "this attack still works"]
 fn poison_a_route_that_names_a_wallet_does_not_cut_it_off() {
     const NEAR: usize = 4;
     const FAR: usize = 5;
@@ -144,7 +142,6 @@ fn poison_a_route_that_names_a_wallet_does_not_cut_it_off() {
 
 /// A gateway charges a query's evidence to its signer, however often it is brought, and by whom.
 #[test]
-#[ignore = "this attack still works"]
 fn echo_a_replayed_query_does_not_keep_its_signer_s_payments_from_the_gateway() {
     let cluster = cluster();
     let [ledger, gateway] = mainland(&cluster);
@@ -181,7 +178,6 @@ fn echo_a_replayed_query_does_not_keep_its_signer_s_payments_from_the_gateway() 
 
 /// One key links to a wallet several times, and keeps announcing routes to new ends. The wallet opens a circuit for each.
 #[test]
-#[ignore = "this attack still works"]
 fn border_the_circuits_that_a_wallet_splices_take_bounded_memory() {
     const CELL: usize = 4000;
     let cluster = cluster();
@@ -237,7 +233,6 @@ fn pump(wire: &mut Wire, message: impl Fn(u32) -> Message) -> (usize, usize) {
 const MOST_SUPPLIED: usize = 9 << 20;
 
 #[test]
-#[ignore = "this attack still works"]
 fn pump_a_wallet_s_answers_to_recalls_have_a_budget() {
     let cluster = cluster();
     let (wallet, cheat) = (light(&cluster, STALL, &[]), Cheat::new(&cluster, CHEAT));
@@ -248,7 +243,6 @@ fn pump_a_wallet_s_answers_to_recalls_have_a_budget() {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn pump_a_full_node_s_reports_have_a_budget() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -272,7 +266,6 @@ fn pump_a_full_node_s_reports_have_a_budget() {
 
 /// She was paid while her phone was off. A neighbour shows her her own newest leaf, with its list hidden.
 #[test]
-#[ignore = "this attack still works"]
 fn veil_a_leaf_with_hidden_lists_does_not_hide_a_final_payment() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -298,7 +291,6 @@ fn veil_a_leaf_with_hidden_lists_does_not_hide_a_final_payment() {
 
 /// A gateway takes 131,072 blocks of a key's own from that key, and then four a second. An honest wallet brings it more.
 #[test]
-#[ignore = "this attack still works"]
 fn launder_one_key_s_flood_has_a_budget_behind_a_light_wallet_too() {
     const BUDGET: u64 = 131_072;
     let cluster = cluster();
@@ -317,7 +309,6 @@ fn launder_one_key_s_flood_has_a_budget_behind_a_light_wallet_too() {
 
 /// The queries are in another key's name. The gateway keeps each for five minutes, and works all out again at each change.
 #[test]
-#[ignore = "this attack still works"]
 fn subscribe_one_key_s_open_queries_take_little_of_a_gateway_s_memory_and_time() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -381,7 +372,6 @@ fn extremes_no_amount_or_clock_crashes_a_payee() {
 
 /// The liar's route is the cheapest, and so long that nobody can extend it twice. He relays every query that he gets.
 #[test]
-#[ignore = "this attack still works"]
 fn poison_a_cheap_route_of_the_greatest_length_does_not_cut_off_all_beyond() {
     const NEAR: usize = 4;
     let cluster = cluster();

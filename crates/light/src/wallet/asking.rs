@@ -48,6 +48,8 @@ pub(super) struct Asking {
     reported_leaf: Option<(u64, bool)>,
     /// The owner's highest block at any certified node, and when the first of them answered.
     certified_head: Option<(BlockId, Duration)>,
+    /// Whether it has been restored in this run, and has yet to ask for the proof of some payment that she has claimed.
+    is_fetching_first_proofs: bool,
     /// Whether a certified node with a fresh state root has answered.
     has_fresh_answer: bool,
     /// Whether any neighbour claims a route to a certified node, and whether the route in use is such and works.
@@ -93,6 +95,7 @@ impl Asking {
             reported_head: None,
             reported_leaf: None,
             certified_head: None,
+            is_fetching_first_proofs: false,
             has_fresh_answer: false,
             hears_of_certified_node: false,
             has_working_route: false,
@@ -131,6 +134,10 @@ impl Asking {
     /// Whether a certified node has answered lately, so that the route is at worst slow.
     pub fn is_served(&self, clock: &Clock) -> bool {
         self.answered_at.is_some_and(|at| clock.now() < at + Timer::LongestCheck.period())
+    }
+
+    pub fn is_fetching_first_proofs(&self) -> bool {
+        self.is_fetching_first_proofs
     }
 
     pub fn awaits_proof_of_funds(&self) -> bool {
@@ -616,6 +623,15 @@ impl LightWallet {
         let has_chain = self.view().holds(&head) && self.payments.memory.missing.is_none();
         if !self.is_restored && has_chain && (self.asking.has_fresh_answer || clock.expired(Timer::FreshRoot, since)) {
             self.restore();
+            self.asking.is_fetching_first_proofs = true;
+        }
+        if self.asking.is_fetching_first_proofs {
+            let is_untried = |send: &BlockId| {
+                let watch = self.asking.watches.get(send);
+                watch.is_some_and(|watch| watch.repeats == 0 && !self.wants(clock, send, watch).is_empty())
+            };
+            let has_untried = self.payments.unproved_claims().any(is_untried);
+            self.asking.is_fetching_first_proofs = has_untried && self.asking.has_working_route;
         }
     }
 }

@@ -106,6 +106,10 @@ impl Payments {
         self.open.iter().map(|send| (send, &self.entries[send]))
     }
 
+    pub fn unproved_claims(&self) -> impl Iterator<Item = &BlockId> {
+        self.unproved_claims.iter()
+    }
+
     pub fn next_number(&self) -> u32 {
         self.next_number
     }
@@ -359,8 +363,8 @@ impl Payments {
         let anchored_head = held.newest(payee).map_or(0, |base| base.head.seq);
         // A leaf that covers a claim's sequence number, and still lists the send, shows that a rival was anchored there.
         let is_listed = *payee == self.owner && self.is_listed(held, send);
-        let stands = |claim: &BlockId| !held.has_lost(claim) && !(is_listed && claim.seq <= anchored_head);
-        held.claims(*payee, *send).chain(known).find(stands)
+        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_listed && claim.seq <= anchored_head);
+        held.claims(*payee, *send).chain(known).find(|claim| !is_void(claim))
     }
 
     /// Whether her own leaf has taken the payment in, or there is nothing for it to take.

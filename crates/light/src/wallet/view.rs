@@ -13,8 +13,8 @@ use kestrel_wallet::{Balance, CertifiedAnswer, Check, Payment, Trace, View};
 use super::provenance::LightChains;
 use super::{Entry, LightWallet};
 
-/// A proof is outdated if the newest state root is more than this many minutes newer. A valley that is cut off gets no
-/// newer root, so its proofs do not age.
+/// A proof is outdated if the newest state root is more than this many minutes newer. A valley's proofs do not age
+/// until somebody brings it a newer root.
 const OUTDATED_MINUTES: u32 = 24 * 60;
 
 /// One light wallet's account.
@@ -112,6 +112,10 @@ impl View for LightView<'_> {
         let proved = held.balance_after(&held.head(me).expect("a wallet holds its owner's open"));
         let settled = held.leaves(me).next().map_or(0, |proof| proof.leaf.balance);
         Balance { cents: proved.cents, settled, mintable: 0, has_waiting_send: proved.has_waiting_send }
+    }
+
+    fn is_balance_known(&self) -> bool {
+        self.wallet.is_restored && !self.wallet.asking.is_fetching_first_proofs()
     }
 
     fn is_proving_balance(&self) -> bool {

@@ -223,7 +223,7 @@ pub async fn account(State(handle): State<Handle>, Path(address): Path<String>) 
 }
 
 fn own_account(view: &dyn View, is_owners: bool) -> Result<Account, Problem> {
-    if !view.is_caught_up() {
+    if !view.is_balance_known() {
         return Err(not_caught_up());
     }
     if !is_owners {
