@@ -9,6 +9,7 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [second-rule](second-rule.md) | Settle anchored blocks once, and let rewound accounts take turns. |
 | | [lien](lien.md) | Money that comes after a forced send is forfeited, in logarithmic time. |
 | | [light-wallets](light-wallets.md) | Keep evidence of every age, and forget by proving what must stay. |
+| | [sound-light-wallets](sound-light-wallets.md) | One owner for both kinds of device, and a store in which five invariants hold by construction. |
 | | [light-wallet-attacks](light-wallet-attacks.md) | Eleven attacks, what removes each, and the planted bug that fails its test. |
 | | [proving-at-an-older-root](proving-at-an-older-root.md) | The state tree moves only to checkpoints whose root is held, and can be built for an earlier one. |
 | | [store](store.md) | One memory-mapped log, and a wallet log in triplicate. |
@@ -30,6 +31,8 @@ Figures, names and paths are those of the day. [Time to agree](time-to-agree.md)
 | | [signatures](signatures.md) | BLS seals beside Ed25519. |
 | | [swarm](swarm.md) | Large bundles move in pieces, over many links. |
 | | [carried-bundles](carried-bundles.md) | Light wallets flood requests, and relay a bundle only when it is asked for. |
+| | [routes-and-queries](routes-and-queries.md) | Light wallets send signed queries along a path-vector route, and relays hold nothing. |
+| | [circuits](circuits.md) | Full nodes reconcile through light wallets as over any link. |
 | | [merge](merge.md) | When to compare, and what goes on meanwhile. |
 | | [sessions](sessions.md) | One state machine for each peer, no retransmission and no tick. Which special cases pay. |
 | | [overheads](overheads.md) | Where a merge's seconds go beside the information, and which could be saved. |

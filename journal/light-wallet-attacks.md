@@ -23,7 +23,7 @@ The tests are in `crates/kestrel/tests/light_attacks/`, except the last two, whi
 ## What the adaptations found
 Only `shadow` could be made to work again, in five ways. A route is only a neighbour's word, and the claim to be the ledger beats every honest
 route. Signed reports keep the liar from forging an answer, but they let him choose who answers, and when. The tests are in `eclipse.rs`.
-The first four still work, and their tests are marked `ignore`. The fifth stopped working when routes were made steadier.
+All five were then closed ([the threat model](../docs/threat-model.md#a-false-route) says how).
 
 | The liar | What happened | Cause |
 |---|---|---|
@@ -34,3 +34,22 @@ The first four still work, and their tests are marked `ignore`. The fifth stoppe
 | Changes his route, or withdraws it and announces it again, each second. | A wallet next to the gateway did not see its payment become final. | Each change made her forget the unanswered query, so he was never penalised. |
 
 The staggered forks are measured in the [threat model](../docs/threat-model.md#staggered-forks).
+
+## The third audit
+An independent audit of the rewritten wallets, with the source, made twelve more attacks work. Their tests are in the two `third_audit.rs`.
+None was against the five invariants. All were against the new queries and routes, which is where the newest code was.
+
+| Attack | What happened | What removes it |
+|---|---|---|
+| `crowd` | 12,000 unfunded one-cent sends filled a stall's queries, so the check of a double spend timed out unasked. | Payments that bring nothing are capped and are asked about last. A check does not end while answers still come. |
+| `poison` | A route that listed a wallet on its path cut that wallet off, and nobody was penalised. | A route that cannot be the wallet's own echo is taken. |
+| `poison`, again | A route of cost 0 and 254 links could not be extended, and cut off all beyond the relay. | A route costs at least its length. |
+| `veil` | The owner's own leaf, with its lists hidden, hid a final payment from her. | She names her leaf's digest only if a node has sent it, or it is complete. |
+| `echo` | Replays of one signed query used up its signer's budget at the gateway. | A node remembers the queries that it has taken, and always checks a few runs of the asker's own. |
+| `amnesia` | 9,000 dead sends pushed a stall's history out, after which every payment looked as if it might have been claimed. | Only forgetting a claim makes her unsure, and worthless payments go first. |
+| `border` | 1,940 spliced circuits took 50 MB. | They are capped and time out. |
+| `pump` | 3 KB of requests drew 69 MB of answers. | Recalls and reports have budgets. |
+| `subscribe` | One key's open queries took 367 MB of a gateway's heap. | There is one total, and the neighbour that uses most loses its oldest. |
+| `launder` | An honest wallet delivered 168,000 blocks of one key, past that key's budget. | A wallet gives a neighbour's own blocks a budget too. |
+| `frame` | An asker made a relay blame an honest gateway. | A relay holds a query while the last under that label is awaited. |
+| `herald` | A bare state root makes a cut-off village's proofs outdated. | Nothing. It is the price of weighing a proof's age, and is in the threat model. |

@@ -1,0 +1,36 @@
+# Circuits between full nodes
+
+## The problem
+With one full node in fifty, almost no two are neighbours. In the line gateway, wallet, full node, wallet, the last wallet never saw a payment become
+final: its queries ended at the full node, and that node got no checkpoints, since only [carried bundles](carried-bundles.md) crossed light wallets.
+
+## Options
+| Option | For | Against |
+|---|---|---|
+| Extend the carried bundles' advertisements to checkpoints and roots | One mechanism, which also works when somebody walks | A bundle has no known reader, so it is packed against a checkpoint and not against what the reader holds. Each relay stores it. The feed, forks and repairs would each need a second form. |
+| Relay an ordinary link from end to end, as libp2p's circuit relay does | Sessions, bundles and repairs work unchanged. A relay holds only a window of cells. | It needs a path that is up from end to end, and every round trip crosses all of it. |
+
+Both were run on virtual time, on two valleys that are joined through three wallets at 20 KB/s, with a small difference between them.
+
+| | Seconds | Bytes |
+|---|---|---|
+| A direct link | 7.95 | 127,000 |
+| Carried bundles | 15.45 | not recorded |
+| A circuit, as first built | 16.9 | 152,000 |
+| Both at once | not recorded | 203,000 |
+
+The circuit's time was round trips of 1.2 s: 2.1 s to open it, 5.8 s to reconcile and ask, and 9 s of pieces. So it is no faster than carried bundles on a small
+difference. It was chosen because it brings checkpoints and roots with no new code, and because a relay's cost does not grow with the bundle.
+Carried bundles stay for the case that a circuit cannot serve, in which somebody walks. They wait while a circuit is open, or both would bring the same blocks.
+
+## Decisions
+- **No gossip and no feed on a circuit.** Live gossip costs 113 bytes a payment, which no relay can bear for a whole network. A circuit has only sessions: 0.7 s after
+  news if news is rare, and otherwise every 45 s. The full node's light neighbours do not wait for that, since it relays their queries until it has a link to the ledger itself.
+- **Signed messages, not a second QUIC connection.** Blocks are public to every full node, so there is nothing to hide from a relay. Each end signs every message with both ends' nonces
+  and a number. That keeps circuits inside the state machine, where the deterministic simulation runs them.
+- **Flow control at each hop,** as in Tor, so that one slow link cannot make a relay buffer a whole bundle.
+- **A wallet splices two routes** where no route leads from one full node to the other. That is the case in a valley with no gateway, where each full node is the end of its own routes.
+
+## What failed
+- An unanswered handshake was at first held against the next hop. On a congested road that sent whole villages to a cut-off node, which could give them no finality.
+- Spliced circuits had no cap and no timeout, and the third audit took 50 MB of a wallet with them.
