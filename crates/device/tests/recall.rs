@@ -116,3 +116,17 @@ fn an_unsigned_checkpoint_is_evidence_only_together_with_the_one_that_covers_it(
         assert_eq!(wallet.may_sign(), may_sign);
     }
 }
+
+#[test]
+fn a_question_that_comes_twice_is_answered_with_proof_both_times() {
+    let fixture = Fixture::new(1);
+    let mut witness = start(&fixture, 2, &MemoryDisk::default(), 1);
+    let block = Block::after(&fixture.network.id(&fixture.open(1)), send(fixture.address(2), 1));
+    let id = fixture.network.id(&block);
+    witness.admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(1).sign_block(&id)))));
+    for _ in 0..2 {
+        witness.receive(LINK, &Message::Owner(Recall(1)).encode(), Duration::ZERO);
+        let is_proof = |action: &Action| matches!(action, Action::Send(_, Message::Owner(Recalled(it))) if !it.evidence.is_empty());
+        assert!(witness.flush(Duration::ZERO).unwrap().iter().any(is_proof));
+    }
+}
