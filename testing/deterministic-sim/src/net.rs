@@ -200,7 +200,7 @@ impl World {
     pub fn deliver(&mut self, to: usize, peer: Peer, bytes: Vec<u8>, knows: Knowledge, delay: Duration) {
         self.on(to, delay, move |world| {
             let now = world.hosts[to].clock(world.now);
-            world.note_question(to, peer, &bytes);
+            world.note_arrival(to, peer, &bytes);
             if world.hosts[to].process().links.contains_key(&peer) && !world.swallows(to, peer, &bytes)? {
                 let process = world.hosts[to].process();
                 process.observed.hear(knows);

@@ -98,6 +98,8 @@ pub struct Observed {
     pub asked: BTreeMap<Peer, u32>,
     /// The longest chain of its own that a peer has told it of.
     told: Option<u32>,
+    /// The reports under its own key that have come to it. Two ledgers share a key, and either may relay for the other.
+    own_reports_heard: Vec<kestrel_light::Report>,
     /// Blocks whose whole past is known to be durable.
     durable_past: BTreeSet<Ref>,
     /// Payments that clients will be told of after the next flush.

@@ -60,8 +60,7 @@ impl World {
     /// A node signs only for blocks that it holds durably and can pass on, and calls final only what is.
     pub(super) fn check_report(&mut self, host: usize, report: &Report) -> Checked {
         let (confirmation, name) = (&report.signed.confirmation, self.hosts[host].name.clone());
-        let confirmations = &self.oracle.confirmations;
-        let is_relayed = confirmations.reports.get(&confirmation.query).is_some_and(|known| known.contains(report));
+        let is_relayed = self.hosts[host].process().observed.own_reports_heard.contains(report);
         if report.signed.key != self.hosts[host].key || is_relayed {
             return Ok(());
         }

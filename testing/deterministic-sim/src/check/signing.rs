@@ -33,11 +33,18 @@ impl Observed {
 }
 
 impl World {
-    /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove.
-    pub fn note_question(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
-        if matches!(Message::decode(bytes), Some(Message::Owner(kestrel_wallet::Message::Recall(_)))) {
-            let known = self.provable_height(host, peer);
-            self.hosts[host].process().observed.asked.entry(peer).or_insert(known);
+    /// If these bytes are a wallet's question about its own chain, notes how long a chain this host can prove. Notes a
+    /// report under the host's own key too.
+    pub fn note_arrival(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
+        match Message::decode(bytes) {
+            Some(Message::Owner(kestrel_wallet::Message::Recall(_))) => {
+                let known = self.provable_height(host, peer);
+                self.hosts[host].process().observed.asked.entry(peer).or_insert(known);
+            }
+            Some(Message::Light(kestrel_light::Message::Report(_, it))) if it.signed.key == self.hosts[host].key => {
+                self.hosts[host].process().observed.own_reports_heard.push(*it);
+            }
+            _ => {}
         }
     }
 
