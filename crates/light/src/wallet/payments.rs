@@ -409,7 +409,8 @@ impl Payments {
         let may_go =
             |number: &u32| self.by_number[number].account != self.owner || self.by_number[number].seq <= first_recent;
         let excess = self.forgettable.len() - (most - most / 8);
-        let mut oldest = Vec::from_iter(self.forgettable.iter().copied().filter(may_go));
+        // The newest entry stays, since a restart numbers the next payment from it, and no number may be used twice.
+        let mut oldest = Vec::from_iter(self.forgettable.range(..self.next_number - 1).copied().filter(may_go));
         oldest.sort_by_key(|number| {
             self.by_number(*number).map(|(send, it)| send.account == self.owner || it.claim.is_some())
         });
