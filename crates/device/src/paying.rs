@@ -209,7 +209,10 @@ impl<D: Disk> Device<D> {
         }
         let (network, id) = (self.role.network(), self.role.network().id(block));
         let account = self.account.as_mut().expect("only an owner signs");
-        for entry in account.owner.neighbours_entry().into_iter().chain([entry]) {
+        let mut entries = account.owner.entries_before(&*self.role.view(), block);
+        entries.extend(account.owner.neighbours_entry());
+        entries.push(entry);
+        for entry in entries {
             if !self.cx.is_sound() || account.log.write(&entry).is_err() {
                 return Err(Refusal::StorageFull);
             }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// One entry of the wallet log.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogEntry {
-    /// She signed a block.
+    /// She signed a block. If she did so on an earlier disk, it has no request.
     Signed {
         /// The block.
         block: Block,

@@ -29,6 +29,8 @@ pub struct Owner {
     witnesses: Witnesses,
     /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
     unplaced: BTreeMap<BlockId, Run>,
+    /// The block in the last [`LogEntry::Signed`].
+    last_logged: Option<BlockId>,
     /// The highest of her blocks that a neighbour has given back, until the block before them is held. No disk may have them.
     returned: Option<Run>,
     /// The sends that were already rejected when she claimed them, and what each recovered then.
@@ -59,6 +61,7 @@ impl Owner {
             claims: Claims::new(),
             witnesses: Witnesses::default(),
             unplaced: BTreeMap::new(),
+            last_logged: None,
             returned: None,
             recovered: BTreeMap::new(),
             known_neighbours: Vec::new(),
@@ -94,6 +97,7 @@ impl Owner {
                     (Some(request), &Body::Mint { amount }) => self.orders.add(request, id, id.account, amount),
                     _ => {}
                 }
+                self.last_logged = Some(id);
                 self.unplaced.insert(id, Run::of_block(block, signature));
             }
             LogEntry::Saved { id, except, .. } => {
@@ -112,6 +116,25 @@ impl Owner {
         if self.returned.take_if(|run| insert(run, Placement::Returned)).is_some() {
             self.unplaced.retain(|_, run| !insert(run, Placement::Logged));
         }
+    }
+
+    /// The entries to write before that of a new block, for the blocks before it that she did not sign on this disk.
+    ///
+    /// Her wallet log must lead back to an anchored block by itself. If it had a gap, and faults destroyed the other copies
+    /// of the missing block, she would wait for that after every start, and never sign again.
+    pub fn entries_before(&self, view: &dyn View, block: &Block) -> Vec<LogEntry> {
+        let (mut entries, mut prev) = (Vec::new(), block.prev_id());
+        while let Some(id) = prev
+            && id.seq > 0
+            && prev != self.last_logged
+            && let Some(block) = view.unanchored(&id)
+        {
+            prev = block.prev_id();
+            let signature = Signed { signature: self.key.sign(Domain::Block, &id.hash), bls: None };
+            entries.push(LogEntry::Signed { block, signature, request: None, recovered: None });
+        }
+        entries.reverse();
+        entries
     }
 
     /// The entry to write before she next signs, if other neighbours are in range than her log says.

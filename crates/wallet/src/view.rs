@@ -1,6 +1,6 @@
 //! An account as its owner reads it. A full node's lattice and a light wallet's evidence both provide this.
 
-use kestrel_lattice::{Address, Amount, BlockId, Network};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Network};
 use kestrel_proof::Judgement;
 
 use crate::provenance::Funds;
@@ -22,6 +22,9 @@ pub trait View {
 
     /// Whether a block of the account is held, or is too old to matter.
     fn holds(&self, id: &BlockId) -> bool;
+
+    /// A block of the account, if it is held and not anchored.
+    fn unanchored(&self, id: &BlockId) -> Option<Block>;
 
     /// Whether `earlier` is `later`, or is known to come before it on its branch.
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool;

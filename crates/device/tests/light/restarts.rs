@@ -129,3 +129,31 @@ fn three_thousand_unsettled_blocks_outlast_a_power_cut_and_a_lost_disk() {
     mesh.within(15, |mesh| mesh[WALLET].light_wallet().unwrap().open_entries().count() == 0);
     mesh.assert_nobody_cheated();
 }
+
+#[test]
+fn the_wallet_log_has_the_blocks_that_came_back_from_a_neighbour_once_she_signs_after_them() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.join(WALLET, NEIGHBOUR);
+    let old = mesh.backup(WALLET);
+    let first = mesh.pay(WALLET, GATEWAY, 7);
+    mesh.within(3, |mesh| mesh.is_saved(WALLET, &first));
+    mesh.start_from(WALLET, old);
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(10, |mesh| mesh[WALLET].may_sign());
+    mesh.cut_off(WALLET);
+    let second = mesh.pay(WALLET, GATEWAY, 8);
+    mesh.step();
+
+    // Every other copy of the first payment is destroyed.
+    let disk = mesh.backup(WALLET);
+    disk.tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            bytes.clear();
+        }
+    });
+    mesh.start_from(WALLET, disk);
+    mesh.lose_disk(NEIGHBOUR);
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    mesh.within(30, |mesh| mesh[WALLET].may_sign() && mesh.is_final(WALLET, &second));
+    mesh.assert_nobody_cheated();
+}

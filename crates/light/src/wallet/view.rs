@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use kestrel_lattice::{Address, Amount, BlockId, Keyring, Network, Verdict};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Keyring, Network, Verdict};
 use kestrel_proof::Prover;
 use kestrel_wallet::provenance::{Funds, Origin, Search, TRACE_BUDGET};
 use kestrel_wallet::{Balance, CertifiedAnswer, Check, Payment, Trace, View};
@@ -101,6 +101,10 @@ impl View for LightView<'_> {
 
     fn holds(&self, id: &BlockId) -> bool {
         self.wallet.held().is_rooted(id) || self.wallet.held().covered_since(id).is_some()
+    }
+
+    fn unanchored(&self, id: &BlockId) -> Option<Block> {
+        if self.wallet.held().is_anchored(id) { None } else { self.wallet.held().block(id) }
     }
 
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 
 use inbox::Inbox;
 use index::Index;
-use kestrel_lattice::{Acct, Address, Amount, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
+use kestrel_lattice::{Acct, Address, Amount, Block, BlockId, BlockStore, Lattice, LocalBody, Network, Ref, Verdict};
 use kestrel_proof::{FullProver, Judgement, Prover};
 
 use crate::provenance::{Funds, Horizon, Origin, Provenance, TRACE_BUDGET};
@@ -107,6 +107,11 @@ impl<S: BlockStore> View for FullView<'_, S> {
 
     fn holds(&self, id: &BlockId) -> bool {
         self.lattice.find(id).is_some()
+    }
+
+    fn unanchored(&self, id: &BlockId) -> Option<Block> {
+        let at = self.lattice.find(id)?;
+        if self.lattice.is_anchored(at) { None } else { Some(self.lattice.block(at)) }
     }
 
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
