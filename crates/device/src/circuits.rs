@@ -88,7 +88,7 @@ impl<D: Disk> Device<D> {
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             // One slow handshake is more likely congestion than a lie.
             if is_unanswered && self.circuits.opened == Some(leg) && self.circuits.failures > 1 {
-                self.cx.router.note_failure(clock.now(), leg.peer);
+                self.cx.router.note_failure(clock, leg.peer);
             }
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
             if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {

@@ -246,6 +246,7 @@ impl<D: Disk> Device<D> {
 
         self.give_receipts();
         self.role.poll(&mut self.cx)?;
+        self.poll_relay();
         self.keep_promises();
         self.send_on_circuits();
         self.cx.failure.take().map_or(Ok(()), Err)?;

@@ -184,13 +184,13 @@ impl<D: Disk> Role<D> for Light<D> {
 
     fn poll(&mut self, cx: &mut Context<D>) -> io::Result<()> {
         let was_restored = self.is_caught_up();
-        let mut messages = self.wallet.ask(&cx.clock, &mut cx.router);
+        self.wallet.ask(&cx.clock, &cx.router, &mut cx.relay);
         if !was_restored && self.is_caught_up() && cx.failure.is_none() {
             // After a power cut there may be no certified node in reach to restore it again.
             self.write(cx);
             self.sync(cx);
         }
-        messages.extend(self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange));
+        let messages = self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange);
         cx.send_all(messages);
         self.carrier.work(cx, |sessions, cx| sessions.poll_carrier(cx));
         if cx.failure.is_none() {

@@ -91,6 +91,7 @@ impl Message {
             Self::Light(kestrel_light::Message::Root(_)) => "feed",
             Self::Light(kestrel_light::Message::Route(_)) => "routes",
             Self::Light(kestrel_light::Message::Query { .. } | kestrel_light::Message::Report(..)) => "queries",
+            Self::Light(kestrel_light::Message::Cancel(_) | kestrel_light::Message::Closed(_)) => "queries",
             Self::Light(kestrel_light::Message::Circuit(..)) => "circuits",
             Self::Light(_) => "light",
             Self::Owner(_) => "wallet",
@@ -146,6 +147,7 @@ fn lane_for_light_wallets(message: &kestrel_light::Message) -> Lane {
         Message::Hello(_) | Message::Route(_) | Message::Want(_) => Lane::Urgent,
         // A root follows the push of its checkpoint. A query must not overtake the one that it replaces.
         Message::Root(_) | Message::Query { .. } | Message::Report(..) | Message::Offer(_) => Lane::News,
+        Message::Cancel(_) | Message::Closed(_) => Lane::News,
         Message::Supply(Item::Cheat(_) | Item::Payment(_), _) => Lane::News,
         Message::Supply(..) => Lane::Bulk,
         Message::Circuit(_, Cell::Credit(..)) => Lane::Urgent,

@@ -143,6 +143,9 @@ pub(crate) trait Role<D: Disk> {
     fn take_query(&mut self, _cx: &mut Context<D>, _arrival: Arrival, query: Box<Query>) -> Option<Box<Query>> {
         Some(query)
     }
+
+    /// Forgets the query that it took on under this label, if it did.
+    fn cancel_query(&mut self, _peer: Peer, _label: u32) {}
 }
 
 impl<D: Disk> Deref for AnyRole<D> {

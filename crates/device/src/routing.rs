@@ -1,10 +1,10 @@
 //! What every device does for light wallets: it finds a route, relays queries and reports along it, and on a link with a
 //! light wallet at one end or both, exchanges evidence.
 
-use kestrel_light::{Arrival, Hello, Item, Message, Relay, Report, Route};
+use kestrel_light::{Arrival, Arrived, Hello, Item, Message, Query, Report, Route};
 use kestrel_proof::Evidence;
 use kestrel_store::Disk;
-use kestrel_sync::Peer;
+use kestrel_sync::{Peer, Timer};
 
 use crate::role::AnyRole;
 use crate::{Device, Offence};
@@ -22,11 +22,19 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn poll_routes(&mut self) {
         let ability = self.role.ability(&self.cx);
+        let announcements = self.cx.router.poll(&self.cx.clock, ability);
+        self.cx.send_all(announcements);
+    }
+
+    /// Passes queries on, the wallet's own among them.
+    pub(crate) fn poll_relay(&mut self) {
         let cx = &mut self.cx;
-        // The relay may find its next hop silent, which bears on the route.
-        let mut messages = cx.relay.poll(&cx.clock, self.role.network(), &mut cx.router);
-        messages.extend(cx.router.poll(&cx.clock, ability));
-        cx.send_all(messages);
+        for Arrived { peer, label, hops_left, query } in cx.relay.poll(&cx.clock, self.role.network(), &mut cx.router) {
+            self.offer_query(peer, label, hops_left, query);
+            self.cx.clock.wake_after(Timer::NextSlice);
+        }
+        let messages = self.cx.relay.take_messages();
+        self.cx.send_all(messages);
     }
 
     /// Handles a message of so many bytes.
@@ -41,12 +49,13 @@ impl<D: Disk> Device<D> {
             Message::Root(root) => self.role.hear_root(peer, root),
             Message::Route(route) => self.cx.router.hear(peer, route),
             Message::Query { label, hops_left, query } => {
-                let links = usize::from(u8::MAX - hops_left) + 1;
-                let arrival = Arrival { peer, neighbour: self.cx.address_of(peer), label, links };
-                if let Some(query) = self.role.take_query(&mut self.cx, arrival, query) {
+                self.cancel_query(peer, label);
+                if let Some(query) = self.offer_query(peer, label, hops_left, query) {
                     self.cx.relay.hear_query(peer, label, hops_left, query, bytes);
                 }
             }
+            Message::Cancel(label) => self.cancel_query(peer, label),
+            Message::Closed(label) => self.cx.relay.hear_closed(peer, label),
             Message::Report(label, report) => self.hear_report(peer, label, report),
             Message::Offer(items) => {
                 self.cx.exchange.hear_offer(peer, &items);
@@ -81,16 +90,24 @@ impl<D: Disk> Device<D> {
         self.tell_equivocation(peer);
     }
 
+    /// Lets the role take on a query. Returns it if its route does not end here.
+    fn offer_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>) -> Option<Box<Query>> {
+        let links = usize::from(u8::MAX - hops_left) + 1;
+        let arrival = Arrival { peer, neighbour: self.cx.address_of(peer), label, links };
+        self.role.take_query(&mut self.cx, arrival, query)
+    }
+
+    fn cancel_query(&mut self, peer: Peer, label: u32) {
+        self.role.cancel_query(peer, label);
+        self.cx.relay.hear_cancel(peer, label);
+    }
+
     fn hear_report(&mut self, peer: Peer, label: u32, report: Box<Report>) {
         let cx = &mut self.cx;
-        if Relay::is_relayed(label) {
-            let (network, minute) = (self.role.network(), self.role.newest_root().map_or(0, |root| root.minute));
-            let passed = cx.relay.hear_report(&cx.clock, network, &mut cx.router, (peer, label), report, minute);
-            return cx.send_all(Vec::from_iter(passed));
-        }
-        let AnyRole::Light(light) = &mut self.role else { return };
-        let from = (peer, cx.address_of(peer));
-        let received = light.wallet.hear_report(&cx.clock, &mut cx.router, from, label, *report);
+        let (network, minute) = (self.role.network(), self.role.newest_root().map_or(0, |root| root.minute));
+        let answer = cx.relay.hear_report(&cx.clock, network, &mut cx.router, (peer, label), report, minute);
+        let (Some(answer), AnyRole::Light(light)) = (answer, &mut self.role) else { return };
+        let received = light.wallet.hear_report(&cx.clock, (peer, cx.address_of(peer)), answer);
         self.weigh(&received.evidence);
         for (id, node) in received.confirmed {
             self.note_confirmed(id, node);

@@ -31,6 +31,10 @@ pub enum Message {
     },
     /// An answer to the query with this label.
     Report(u32, Box<Report>),
+    /// I want no more reports on my query with this label.
+    Cancel(u32),
+    /// Your query with this label has been answered, and will get no more reports.
+    Closed(u32),
     /// I can supply these.
     Offer(#[serde(deserialize_with = "at_most::<_, _, MOST_OFFERED>")] Vec<Item>),
     /// Supply this.

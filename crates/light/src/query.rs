@@ -35,7 +35,7 @@ pub struct Question {
     pub challenge: [u8; 16],
     /// The wallet's owner.
     pub asker: Address,
-    /// Whether her usual route has been silent. The first certified node then answers, once, even if it is cut off.
+    /// Whether a check is slow on her usual route. The first certified node then answers, once, even if it is cut off.
     pub is_retry: bool,
     /// The digest of her newest leaf. Any other is sent to her.
     pub leaf: Option<Hash>,

@@ -2,7 +2,7 @@
 //!
 //! It is a path-vector protocol, as BGP is: a route lists the devices on it, so none takes a route through itself. A route
 //! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. Every honest device on the way
-//! penalises a neighbour through which queries fail, and each link has a cost, as in Babel.
+//! keeps [`Penalties`] of the neighbours through which queries fail, and each link has a cost, as in Babel.
 //!
 //! A path is hearsay too, and a liar could list a device on it to keep that device from taking it. But a true loop is only
 //! the echo of the device's own route. So if a neighbour goes on offering a better route than that, the device takes it.
@@ -50,8 +50,6 @@ pub struct Route {
     pub path: Vec<[u8; 4]>,
     /// The sum of the costs of its links. A link costs 1 unless queries have lately failed on it.
     pub cost: u16,
-    /// Changes whenever a link on it does, so that the wallets beyond repeat their queries.
-    pub epoch: u32,
 }
 
 /// What a device can do for light wallets by itself.
@@ -76,6 +74,7 @@ pub struct Router {
     ability: Ability,
     /// When the routes must next be compared and announced. None if nothing has changed.
     review_at: Option<Duration>,
+    revision: u64,
 }
 
 /// The lower, the better.
@@ -91,15 +90,9 @@ struct Link {
     contradicts_since: Option<Duration>,
     /// Until when it is not believed that its route passes through this device.
     path_is_false_until: Option<Duration>,
-}
-
-/// What the answer to a query must show of the route on which it was sent.
-pub(crate) struct Expected {
-    sent_at: Duration,
-    /// Where the route claimed to end.
-    claimed: Destination,
-    /// The least that an honest route gives. A retry is answered by the first certified node on the way.
-    at_least: Destination,
+    /// When a query was last answered through it, and how long that has lately taken.
+    answered_at: Duration,
+    round_trip: Duration,
 }
 
 #[derive(Clone)]
@@ -107,19 +100,8 @@ struct Selected {
     /// None if this device is the end of the route.
     next_hop: Option<Peer>,
     route: Route,
+    /// Whether every route to its kind of destination has failed.
     is_avoided: bool,
-}
-
-impl Expected {
-    pub fn of(now: Duration, route: &Route, query: &Query) -> Self {
-        let claimed = route.destination;
-        let at_least = if query.question.is_retry { claimed.max(Destination::Certified) } else { claimed };
-        Self { sent_at: now, claimed, at_least }
-    }
-
-    pub fn sent_at(&self) -> Duration {
-        self.sent_at
-    }
 }
 
 impl Destination {
@@ -166,15 +148,23 @@ impl Router {
             routed_since: Duration::ZERO,
             ability: Ability::default(),
             review_at: None,
+            revision: 0,
         }
     }
 
     /// A link has come up.
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        self.links.insert(
-            peer,
-            Link { address, up_at: None, heard: None, told: None, contradicts_since: None, path_is_false_until: None },
-        );
+        let link = Link {
+            address,
+            up_at: None,
+            heard: None,
+            told: None,
+            contradicts_since: None,
+            path_is_false_until: None,
+            answered_at: Duration::ZERO,
+            round_trip: Duration::ZERO,
+        };
+        self.links.insert(peer, link);
         self.review_at = Some(Duration::ZERO);
     }
 
@@ -209,14 +199,14 @@ impl Router {
         self.links.get(&self.next_hop()?)?.up_at
     }
 
-    /// Whether its route leads to a certified node or the ledger, through a neighbour that is not being avoided.
+    /// Whether its route leads to a certified node or the ledger, and not every such route has failed.
     pub fn is_working(&self) -> bool {
         self.selected.as_ref().is_some_and(|it| it.route.destination.is_trusted() && !it.is_avoided)
     }
 
-    /// Whether any neighbour that is not being avoided claims such a route.
+    /// Whether any neighbour that has not failed claims such a route.
     pub fn has_route_to_try(&self) -> bool {
-        self.routed_neighbours().any(|(peer, route)| route.destination.is_trusted() && !self.is_avoided(peer))
+        self.routed_neighbours().any(|(peer, route)| route.destination.is_trusted() && !self.has_failed(peer))
     }
 
     /// Whether queries end here, or are passed on.
@@ -246,36 +236,66 @@ impl Router {
         self.route_for(from)?.next_hop
     }
 
-    /// A query has been sent on this link. Returns how long its answer may take.
-    pub fn note_query(&mut self, clock: &Clock, peer: Peer, query: &Query) -> Duration {
+    /// Whether this link is up.
+    pub(crate) fn is_linked(&self, peer: Peer) -> bool {
+        self.links.contains_key(&peer)
+    }
+
+    /// Changes whenever any route may have.
+    pub(crate) fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// The links whose routes claim to reach a node that is at least this good.
+    pub(crate) fn alternatives(&self, at_least: Destination) -> impl Iterator<Item = Peer> {
+        self.loop_free().filter(move |(_, route)| route.destination <= at_least).map(|(peer, _)| peer)
+    }
+
+    /// How long the answer to a query may take on this link. Somebody waits for a retry, so it gets no time for congestion.
+    pub(crate) fn patience(&self, peer: Peer, query: &Query) -> Duration {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
-        let time = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
-        self.penalties.expect_answer(clock, self.links[&peer].address, clock.now() + time);
-        time
-    }
-
-    /// A query on this link has been answered by this kind of node. Returns whether that is as good as was expected.
-    pub(crate) fn note_answer(
-        &mut self,
-        now: Duration,
-        peer: Peer,
-        expected: &Expected,
-        answerer: Destination,
-    ) -> bool {
-        let Some(link) = self.links.get(&peer) else { return false };
-        if answerer > expected.at_least {
-            self.penalties.note_failure(now, link.address);
-            return false;
+        let idle = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
+        if query.question.is_retry {
+            return idle;
         }
-        self.penalties.note_answer(&link.address, expected.sent_at, answerer <= expected.claimed);
-        true
+        idle + (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period())
     }
 
-    /// The answers that were due through this link do not come.
-    pub fn note_failure(&mut self, now: Duration, peer: Peer) {
-        if let Some(link) = self.links.get(&peer) {
-            self.penalties.note_failure(now, link.address);
+    /// A query that was sent on this link at `sent_at` has been answered by the kind of node that its route claims.
+    pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.answered_at = clock.now();
+        link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
+        self.penalties.note_success(&link.address);
+    }
+
+    /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.
+    pub(crate) fn note_overdue(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
+        if let Some(link) = self.links.get(&peer)
+            && link.answered_at <= sent_at
+        {
+            self.penalties.note_failure(clock, link.address);
+        }
+    }
+
+    /// Another link has answered a query that this one had first. From now on that link's route is the cheaper.
+    pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
+        let Some((heard, winners)) = self.heard(peer).zip(self.heard(winner)) else { return };
+        let (ours, theirs) = (self.via(peer, heard).route, self.via(winner, winners).route);
+        if ours.destination == theirs.destination && ours.cost <= theirs.cost {
+            let at_least = (theirs.cost - heard.cost).saturating_add(1);
+            self.penalties.raise_cost(clock, self.links[&peer].address, at_least);
+        }
+    }
+
+    /// The route on this link has been shown to be less than it claimed.
+    pub fn note_failure(&mut self, clock: &Clock, peer: Peer) {
+        if let Some(link) = self.links.get(&peer)
+            && !self.penalties.has_failed(&link.address)
+        {
+            self.penalties.raise_cost(clock, link.address, 0);
+            self.penalties.note_failure(clock, link.address);
         }
     }
 
@@ -286,6 +306,7 @@ impl Router {
             return Vec::new();
         }
         self.ability = ability;
+        self.revision += 1;
         self.links.values_mut().for_each(|link| _ = link.up_at.get_or_insert(clock.now()));
         self.find_false_paths(clock.now());
         self.select(clock.now());
@@ -346,14 +367,16 @@ impl Router {
     /// The route through each neighbour that has one and no loop, and the one that ends here.
     fn candidates(&self) -> impl Iterator<Item = Selected> {
         let own = self.ability.destination.map(|destination| {
-            let route = Route { destination, path: vec![self.me], cost: 0, epoch: 0 };
+            let route = Route { destination, path: vec![self.me], cost: 0 };
             Selected { next_hop: None, route, is_avoided: false }
         });
-        let is_loop = |peer: Peer, heard: &Route| {
-            heard.path.contains(&self.me) && self.links[&peer].path_is_false_until.is_none()
-        };
-        let heard = self.routed_neighbours().filter(move |(peer, heard)| !is_loop(*peer, heard));
-        heard.map(|(peer, heard)| self.via(peer, heard)).chain(own)
+        self.loop_free().map(|(peer, heard)| self.via(peer, heard)).chain(own)
+    }
+
+    /// The neighbours' routes that do not pass through this device.
+    fn loop_free(&self) -> impl Iterator<Item = (Peer, &Route)> {
+        self.routed_neighbours()
+            .filter(|(peer, heard)| !heard.path.contains(&self.me) || self.links[peer].path_is_false_until.is_some())
     }
 
     /// The route that a neighbour is told of, and that its queries take: this device's own, unless that starts there.
@@ -373,15 +396,13 @@ impl Router {
     }
 
     fn via(&self, peer: Peer, heard: &Route) -> Selected {
-        let answers_here = self.ability.uplink == Some(peer);
         let route = Route {
             destination: heard.destination,
             path: [heard.path.as_slice(), &[self.me]].concat(),
             cost: heard.cost.saturating_add(self.penalties.cost(&self.links[&peer].address)),
-            // It mixes in this link, and whether queries end here, so that it changes when either does.
-            epoch: heard.epoch.rotate_left(5) ^ (peer.0 as u32).wrapping_mul(2) ^ u32::from(answers_here),
         };
-        Selected { next_hop: Some(peer), route, is_avoided: self.is_avoided(peer) }
+        let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
+        Selected { next_hop: Some(peer), route, is_avoided: alike.all(|(other, _)| self.has_failed(other)) }
     }
 
     fn announce(&mut self, now: Duration) -> Vec<(Peer, Message)> {
@@ -400,8 +421,8 @@ impl Router {
         out
     }
 
-    fn is_avoided(&self, peer: Peer) -> bool {
-        self.penalties.is_avoided(&self.links[&peer].address)
+    fn has_failed(&self, peer: Peer) -> bool {
+        self.penalties.has_failed(&self.links[&peer].address)
     }
 }
 

@@ -19,7 +19,7 @@ const MOST_WEIGHT: usize = 128 << 10;
 const QUERY_WEIGHT: usize = 8;
 const REVIEWED_WEIGHT: usize = 16 << 10;
 /// The kilobytes of evidence that are sent through one neighbour: at once, and then in a second.
-const REPORTED_KB: (u32, u32) = (8 << 10, 64);
+const REPORTED_KB: (u32, u32) = (4 << 10, 64);
 /// The cap on a proof of funds is shared among the links that it must cross, but is never less than this.
 const LEAST_PROOF_BYTES: usize = 16 << 10;
 /// So many items of each list of the asker's leaf are shown.
@@ -144,9 +144,17 @@ impl Server {
         self.remove_all(|subscription| subscription.arrival.peer == peer);
     }
 
-    /// Forgets the queries that have been answered. The node has stopped being the end of their route.
-    pub fn clear(&mut self) {
+    /// A neighbour wants no more reports under this label.
+    pub fn cancel(&mut self, peer: Peer, label: u32) {
+        self.remove((peer, label));
+    }
+
+    /// Closes the queries that have been answered. The node has stopped being the end of their route.
+    pub fn close_all(&mut self) -> Vec<(Peer, Message)> {
+        let answered = self.subscriptions.iter().filter(|(_, subscription)| subscription.last.is_some());
+        let messages = answered.map(|((peer, label), _)| (*peer, Message::Closed(*label))).collect();
         self.remove_all(|subscription| subscription.last.is_some());
+        messages
     }
 
     /// The first reports on new queries. They may leave once the node's log is synced.
@@ -246,7 +254,7 @@ impl Subscription {
             evidence: Hash::default(),
         };
         let leaf = node.prover.leaf_digest(&asker);
-        let has_new_leaf = has_budget && leaf.is_some() && leaf != self.question.leaf;
+        let has_new_leaf = has_budget && !self.question.is_retry && leaf.is_some() && leaf != self.question.leaf;
 
         let mut news = all.clone();
         if let Some(last) = &self.last {

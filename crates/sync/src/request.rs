@@ -38,7 +38,7 @@ impl<K: Ord + Clone> Requests<K> {
     pub fn ask(&mut self, clock: &Clock, key: K) -> bool {
         let is_new = !self.open.contains_key(&key);
         let request = self.open.entry(key).or_insert(Request { asked_at: clock.now(), waiting_since: clock.now() });
-        clock.reached(request.waiting_since + self.timer.period() * self.patience);
+        clock.wake_by(request.waiting_since + self.timer.period() * self.patience);
         is_new
     }
 

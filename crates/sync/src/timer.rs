@@ -109,11 +109,21 @@ timers! {
     QueryTimeout = 2_000,
     /// and this much more for each link on its route, and again for each 8 KB that may cross that link.
     QueryHop = 700,
-    /// A neighbour through which a query got no answer is avoided for this long. Each further silence triples it,
+    /// It also gets twice as long as answers have lately taken on that link, up to this.
+    LongestCongestion = 20_000,
+    /// A device sends an overdue query through its other neighbours at most this often.
+    Hedge = 2_000,
+    /// When one of those answers, the link that had the query first has this much longer, or its cost is raised.
+    HedgeGrace = 1_000,
+    /// A wallet gives up on a query after this long, and on each further one after [`Timer::IdleQuery`].
+    LostQuery = 60_000,
+    /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.
+    StaleQuery = 1_000,
+    /// A neighbour through which no answer comes has failed for this long. Each further failure triples it,
     RoutePenalty = 10_000,
     /// up to this.
     LongestRoutePenalty = 600_000,
-    /// Each such failure also doubles the cost of its link, which is halved again after this long without one.
+    /// The cost of a link is halved again after this long without a penalty.
     RouteCostFades = 300_000,
     /// A device that has lost its route takes no longer one for this long, since that may be an echo of the lost one.
     RouteHoldDown = 500,
@@ -331,10 +341,15 @@ impl Clock {
 
     /// Whether this moment has come. If not, a wake-up is booked for it.
     pub fn reached(&self, moment: Duration) -> bool {
+        self.wake_by(moment);
+        self.now >= moment
+    }
+
+    /// Books a wake-up for this moment, if it is still to come.
+    pub fn wake_by(&self, moment: Duration) {
         if self.now < moment {
             self.wake_at.set(Some(self.wake_at.get().map_or(moment, |earlier| earlier.min(moment))));
         }
-        self.now >= moment
     }
 
     /// Books a wake-up for when this timer would run out if it started now.

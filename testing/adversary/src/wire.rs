@@ -126,9 +126,9 @@ impl Wire {
         evidence
     }
 
-    /// Announces a route that no honest one beats: it says that it is the ledger. Each call has another epoch.
+    /// Announces a route that no honest one beats: it says that it is the ledger.
     pub fn claim_to_be_the_ledger(&self) {
-        let route = Route { destination: Destination::Ledger, path: vec![[0; 4]], cost: 0, epoch: rand::random() };
+        let route = Route { destination: Destination::Ledger, path: vec![[0; 4]], cost: 0 };
         self.send(Light::Route(Some(route)));
     }
 

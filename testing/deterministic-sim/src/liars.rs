@@ -58,8 +58,7 @@ impl World {
     fn announce_false_route(&mut self, host: usize, peer: Peer) -> Checked {
         self.coverage.note(Event::FalseRoute);
         let path = (0..self.random.within(1..=2)).map(|_| self.random.bytes()).collect();
-        let epoch = self.random.sometimes(1..=1000) as u32;
-        let route = Route { destination: Destination::Ledger, path, cost: self.random.percent(50).into(), epoch };
+        let route = Route { destination: Destination::Ledger, path, cost: self.random.percent(50).into() };
         self.send(host, peer, &kestrel_light::Message::Route(Some(route)).into())
     }
 

@@ -452,6 +452,10 @@ impl<D: Disk> Role<D> for Full<D> {
         self.roots.receive(&self.lattice, peer, root);
     }
 
+    fn cancel_query(&mut self, peer: Peer, label: u32) {
+        self.serving.cancel(peer, label);
+    }
+
     fn take_query(&mut self, cx: &mut Context<D>, arrival: Arrival, query: Box<Query>) -> Option<Box<Query>> {
         if !self.answers(cx, arrival.peer, &query) {
             return Some(query);

@@ -97,6 +97,10 @@ impl Serving {
     pub fn link_down(&mut self, peer: Peer) {
         self.server.link_down(peer);
     }
+
+    pub fn cancel(&mut self, peer: Peer, label: u32) {
+        self.server.cancel(peer, label);
+    }
 }
 
 /// Its place on routes.
@@ -230,7 +234,9 @@ impl<D: Disk> Full<D> {
     /// Says all that is due to light wallets. While the state tree moves, which takes milliseconds, they wait.
     pub(super) fn serve(&mut self, cx: &mut Context<D>) {
         if self.serving.was_answering && !cx.router.answers() {
-            self.serving.server.clear();
+            // These must not overtake reports that wait for a sync.
+            let closed = self.serving.server.close_all();
+            cx.promises.extend(closed.into_iter().map(|(peer, message)| Action::Send(peer, message.into())));
         }
         self.serving.was_answering = cx.router.answers();
         if self.roots.is_busy(&self.lattice) {

@@ -12,7 +12,7 @@ use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 /// Makes a device claim to be the ledger itself, and say nothing else.
 pub fn claim_to_be_the_ledger(mesh: &mut Mesh, liar: usize) {
-    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0, epoch: 0 };
+    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
     mesh.meddle(move |from, to, message| match message {
         Message::Light(Light::Hello(_)) if from == liar => vec![message, Light::Route(Some(lie.clone())).into()],
         _ if from == liar || to == liar => Vec::new(),

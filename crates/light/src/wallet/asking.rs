@@ -14,12 +14,12 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 use kestrel_wallet::View;
 
 use super::memory::RETURNED_BLOCKS;
-use super::queries::{Answer, Asked, Queries, Turn};
+use super::queries::{Asked, Queries, Turn};
 use super::watch::{Watch, Watches, backoff};
 use super::{LightWallet, Record};
 use crate::query::{MOST_BLOCKS, MOST_WANTS};
 use crate::relay::kilobytes;
-use crate::{Confirmation, Destination, Item, Message, Query, Question, Report, Router, Standing, Want};
+use crate::{Answer, Confirmation, Destination, Item, Query, Question, Relay, Report, Router, Standing, Want};
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
@@ -323,9 +323,8 @@ impl LightWallet {
         self.asking.hears_of_certified_node = router.routed_neighbours().any(|(_, it)| it.destination.is_trusted());
     }
 
-    /// The queries that are due. They may leave once the owner's wallet log is synced.
-    pub fn ask(&mut self, clock: &Clock, router: &mut Router) -> Vec<(Peer, Message)> {
-        self.asking.queries.expire(clock, router);
+    /// Gives the relay the queries that are due. They may leave once the owner's wallet log is synced.
+    pub fn ask(&mut self, clock: &Clock, router: &Router, relay: &mut Relay) {
         self.payees.poll(clock);
         self.poll_restoring(clock);
         if self.checks.end_waits(clock) {
@@ -336,39 +335,36 @@ impl LightWallet {
             self.asking.watches.add(*send, Duration::ZERO, true);
         }
 
-        let turn = self.asking.queries.turn(clock);
-        let must_retry = self.asking.queries.take_failure() || !slow.is_empty();
-        if turn == Turn::Wait && !must_retry {
-            return Vec::new();
+        self.ask_on_route(clock, router, relay);
+        let neighbours = if slow.is_empty() { Vec::new() } else { self.asking.queries.free_for_retry(clock, router) };
+        if !neighbours.is_empty() {
+            let slow = Vec::from_iter(slow.into_iter().take(MOST_BLOCKS).map(|send| (send, true)));
+            let (query, asked) = self.sign_query(clock, &slow, true);
+            self.asking.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, query, asked);
+        }
+    }
+
+    fn ask_on_route(&mut self, clock: &Clock, router: &Router, relay: &mut Relay) {
+        let turn = self.asking.queries.turn(clock, router, relay);
+        if turn == Turn::Wait {
+            return;
         }
         let mut watches = std::mem::take(&mut self.asking.watches);
         let blocks = watches.first(clock, |id| self.matters(id));
         self.asking.watches = watches;
         let has_question = blocks.iter().any(|(_, is_due)| *is_due) || self.payees.unanswered().next().is_some();
-
-        let mut out = Vec::new();
-        if turn == Turn::Due || turn == Turn::Free && has_question {
-            out.extend(self.send_query(clock, router, &blocks, false));
+        if turn == Turn::Due || has_question {
+            let (query, asked) = self.sign_query(clock, &blocks, false);
+            self.asking.queries.send(clock, self.holdings.held.network(), relay, query, asked);
         }
-        if must_retry {
-            // It goes through every neighbour, and most often because links are congested, so it must be small.
-            let slow = Vec::from_iter(slow.into_iter().take(MOST_BLOCKS).map(|send| (send, true)));
-            out.extend(self.send_query(clock, router, &slow, true));
-        }
-        out
     }
 
     /// `blocks` are those to ask about, each with whether it is due.
-    fn send_query(
-        &mut self,
-        clock: &Clock,
-        router: &mut Router,
-        blocks: &[(BlockId, bool)],
-        is_retry: bool,
-    ) -> Vec<(Peer, Message)> {
+    fn sign_query(&mut self, clock: &Clock, blocks: &[(BlockId, bool)], is_retry: bool) -> (Query, Asked) {
         let due = Vec::from_iter(blocks.iter().filter(|(_, is_due)| *is_due).map(|(id, _)| *id));
         let (mut asked, evidence) = self.gather(clock, &due);
         if is_retry {
+            // It goes through every neighbour, and most often because links are congested, so its answer must be small.
             asked.wants.clear();
         }
         let question = Question {
@@ -380,8 +376,7 @@ impl LightWallet {
             wants: asked.wants.clone(),
             payees: asked.payees.clone(),
         };
-        let network = self.holdings.held.network();
-        self.asking.queries.send(clock, network, router, &Query::sign(network, &self.key, question, evidence), &asked)
+        (Query::sign(self.held().network(), &self.key, question, evidence), asked)
     }
 
     /// The wants and the blocks to deliver for as many of the due watches as one query has room for.
@@ -444,21 +439,11 @@ impl LightWallet {
 
 /// Reports.
 impl LightWallet {
-    /// Takes a report with one of the wallet's own labels, from the neighbour with this address.
-    pub fn hear_report(
-        &mut self,
-        clock: &Clock,
-        router: &mut Router,
-        (peer, from): (Peer, Address),
-        label: u32,
-        report: Report,
-    ) -> Received {
-        let (network, minute) = (self.holdings.held.network(), self.minute());
-        let Some(answer) = self.asking.queries.hear(clock, network, router, (peer, label), &report, minute) else {
-            return Received::default();
-        };
-        let Report { signed, evidence } = report;
-        let (confirmation, is_certified) = (&signed.confirmation, answer.destination.is_trusted());
+    /// Takes a report that has come through the neighbour with this address.
+    pub fn hear_report(&mut self, clock: &Clock, (peer, from): (Peer, Address), answer: Answer) -> Received {
+        let Some(asked) = self.asking.queries.hear(peer, &answer) else { return Received::default() };
+        let (Report { signed, evidence }, destination) = (*answer.report, answer.destination);
+        let (confirmation, is_certified) = (&signed.confirmation, destination.is_trusted());
         let bytes = evidence.bytes();
         // False evidence is the signer's doing, and the neighbour may be an honest relay.
         let evidence =
@@ -472,14 +457,14 @@ impl LightWallet {
                 self.asking.reported_leaf = Some((proof.number, is_certified));
             }
         }
-        self.hear_account(clock, confirmation, answer.destination);
-        for (payee, is_enrolled) in answer.asked.payees.iter().zip(&confirmation.payees) {
+        self.hear_account(clock, confirmation, destination);
+        for (payee, is_enrolled) in asked.payees.iter().zip(&confirmation.payees) {
             self.payees.hear(*payee, *is_enrolled, is_certified);
         }
         for standing in &confirmation.blocks {
-            self.hear_standing(clock, standing, &answer);
+            self.hear_standing(clock, standing, &asked, is_certified);
         }
-        self.charge_for_waste(clock, &answer.asked, bytes);
+        self.charge_for_waste(clock, &asked, bytes);
         // Any enrolled device can be a witness.
         let mut enrolments = received.evidence.bases().iter().filter_map(Base::enrolment);
         if is_certified || enrolments.any(|enrolment| enrolment.key == signed.key) {
@@ -542,13 +527,13 @@ impl LightWallet {
         }
     }
 
-    fn hear_standing(&mut self, clock: &Clock, standing: &Standing, answer: &Answer) {
+    fn hear_standing(&mut self, clock: &Clock, standing: &Standing, asked: &Asked, is_certified: bool) {
         let id = standing.id;
         let Some(&old) = self.asking.watches.get(&id) else { return };
         let mut watch = old;
         watch.standing = Some(*standing);
         if let Some(theirs) = standing.judgement
-            && answer.destination.is_trusted()
+            && is_certified
         {
             if watch.confirmed_at.is_none() {
                 watch.confirmed_at = Some(clock.now());
@@ -559,7 +544,7 @@ impl LightWallet {
             }
         }
 
-        let page_end = answer.asked.blocks.get(&id);
+        let page_end = asked.blocks.get(&id);
         if let Some(page_end) = page_end {
             // After the last page it starts again from what the node says that it has.
             watch.page_end = page_end.filter(|end| *end != id);
@@ -569,7 +554,7 @@ impl LightWallet {
             watch.repeats = 0;
         } else if page_end.is_none() {
             return self.asking.watches.update(id, watch);
-        } else if watch.page_end.is_none() && !self.is_getting_own_chain(&id, answer) {
+        } else if watch.page_end.is_none() && !self.is_getting_own_chain(&id, asked) {
             watch.repeats += 1;
         }
         let pause = self.pause(clock, &id, &watch);
@@ -577,8 +562,8 @@ impl LightWallet {
     }
 
     /// Whether the report has brought another page of the owner's lost chain.
-    fn is_getting_own_chain(&self, id: &BlockId, answer: &Answer) -> bool {
-        let asked = answer.asked.wants.iter().find(|want| want.item == Item::Chain(*id));
+    fn is_getting_own_chain(&self, id: &BlockId, asked: &Asked) -> bool {
+        let asked = asked.wants.iter().find(|want| want.item == Item::Chain(*id));
         asked.is_some_and(|want| want.known != self.held().head(&self.me))
     }
 

@@ -16,8 +16,8 @@ use crate::{Destination, Router, SignedConfirmation, Standing};
 pub(super) struct Checks {
     /// The word that counts for each payment, and the statement that it is part of, which is kept for the agency.
     answers: BTreeMap<BlockId, (Standing, Arc<SignedConfirmation>)>,
-    /// The payments that wait for an answer, and since when.
-    pending: BTreeMap<BlockId, Duration>,
+    /// The payments that wait for an answer.
+    pending: BTreeMap<BlockId, Wait>,
     /// When it last asked about them through every neighbour.
     asked_around_at: Option<Duration>,
     /// Those whose wait is over.
@@ -30,13 +30,19 @@ pub(super) struct Checks {
     silent_since: Option<Duration>,
 }
 
+struct Wait {
+    since: Duration,
+    /// Whether a certified node has reported on it, even if what it said does not count or does not end the wait.
+    is_reported: bool,
+}
+
 impl Checks {
     /// A payment counts while a certified node may be in reach. Nothing changes if one has been asked about it before.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
         if self.pending.contains_key(&send) || self.ended.contains(&send) || self.answers.contains_key(&send) {
             return;
         }
-        self.pending.insert(send, clock.now());
+        self.pending.insert(send, Wait { since: clock.now(), is_reported: false });
         clock.wake_after(Timer::AskAround);
     }
 
@@ -86,8 +92,10 @@ impl Checks {
     pub fn hear(&mut self, signed: &SignedConfirmation, is_open: impl Fn(&BlockId) -> bool) -> Vec<BlockId> {
         let (shared, mut news) = (Arc::new(signed.clone()), Vec::new());
         let signer = signed.key.address();
-        for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id) && it.id.account != signer) {
+        for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id)) {
+            self.pending.entry(standing.id).and_modify(|wait| wait.is_reported = true);
             let counts = match self.answers.get(&standing.id) {
+                _ if standing.id.account == signer => false,
                 None => true,
                 Some((old, by)) if old == standing => signed.confirmation.destination < by.confirmation.destination,
                 Some((_, by)) if by.key == signed.key => true,
@@ -103,7 +111,7 @@ impl Checks {
 
     /// Ends the waits that are over, and says whether there were any.
     pub fn end_waits(&mut self, clock: &Clock) -> bool {
-        let over = self.pending.iter().filter(|(send, since)| self.is_wait_over(clock, send, **since));
+        let over = self.pending.iter().filter(|(send, wait)| self.is_wait_over(clock, send, wait));
         let over = Vec::from_iter(over.map(|(send, _)| *send));
         for send in &over {
             self.pending.remove(send);
@@ -117,7 +125,7 @@ impl Checks {
         if self.pending.is_empty() || self.asked_around_at.is_some_and(|at| !clock.expired(Timer::AskAround, at)) {
             return Vec::new();
         }
-        let slow = self.pending.iter().filter(|(_, since)| clock.expired(Timer::AskAround, **since));
+        let slow = self.pending.iter().filter(|(_, wait)| clock.expired(Timer::AskAround, wait.since));
         let slow = Vec::from_iter(slow.map(|(send, _)| *send));
         if !slow.is_empty() {
             self.asked_around_at = Some(clock.now());
@@ -126,18 +134,18 @@ impl Checks {
         slow
     }
 
-    fn is_wait_over(&self, clock: &Clock, send: &BlockId, since: Duration) -> bool {
+    fn is_wait_over(&self, clock: &Clock, send: &BlockId, wait: &Wait) -> bool {
         if self.is_answered(send) {
             return true;
         }
-        if !clock.expired(Timer::Check, since) {
+        if !clock.expired(Timer::Check, wait.since) {
             return false;
         }
         // A payment goes unchecked only once no route is left to try, and relays have had time to find another.
         let is_cut_off = self.silent_since.is_some_and(|since| clock.reached(since + 2 * Timer::AskAround.period()));
         // While answers come, other payments are only ahead of this one, and a flood of those must not get it past its check.
-        let is_starved = clock.expired(Timer::LongestCheck, since.max(self.heard_at));
-        self.answers.contains_key(send) || is_cut_off || is_starved
+        let is_starved = clock.expired(Timer::LongestCheck, wait.since.max(self.heard_at));
+        wait.is_reported || is_cut_off || is_starved
     }
 
     /// Forgets all but the payments that `matters`, and returns the records of those.

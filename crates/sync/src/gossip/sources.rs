@@ -69,7 +69,7 @@ impl Sources {
             ended.filter(|source| lattice.find(source).is_some()).for_each(|_| self.misses.refund(key));
             while link.done < self.scanned && !is_bringing(peer) {
                 if self.misses.left(clock.now(), &key) == 0 {
-                    clock.reached(clock.now() + Timer::SourceMiss.period());
+                    clock.wake_after(Timer::SourceMiss);
                     break;
                 }
                 let Some((account, at)) = link.next(&self.waiting) else {

@@ -137,7 +137,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         pair.run(4);
         seeds.append(&mut pair.heard);
     }
-    let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254], cost: 0, epoch: u32::MAX };
+    let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254], cost: 0 };
     let mut messages = vec![Message::Light(kestrel_light::Message::Route(Some(route)))];
     let [own, last] = [CHEAT, 4].map(|who| {
         WORLD.blocks.iter().map(|(id, ..)| *id).rfind(|id| id.account == WORLD.people[who].address()).unwrap()
@@ -191,7 +191,7 @@ pub fn records(bytes: &[u8]) {
         LightWallet::open(&WORLD.fixture.network, victim.key.clone(), victim.enrolment.clone().unwrap(), log, [0; 32])
     };
     let mut wallet = open(true_records().into_iter().take(kept.into()).chain(records).collect());
-    wallet.ask(&clock, &mut Router::new(victim.address()));
+    wallet.ask(&clock, &Router::new(victim.address()), &mut kestrel_light::Relay::default());
     wallet.view().balance();
     wallet.entries().for_each(|(send, _)| _ = wallet.view().trace(send));
     open(wallet.compact(&clock, Config::DEFAULT.light_slack_bytes + 1).unwrap());

@@ -1,0 +1,172 @@
+//! One query at one device, from when it is passed on until its reports end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::Hash;
+use kestrel_sync::{Clock, Peer, Timer};
+
+use crate::{Destination, Message, Query, Router};
+
+/// Who waits for a query's reports.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Asker {
+    /// This device's wallet, which asks along its route.
+    Wallet,
+    /// The same, asking through this neighbour and no other.
+    WalletThrough(Peer),
+    /// A neighbour, with its label for the query.
+    Neighbour(Peer, u32),
+}
+
+pub(super) struct Flow {
+    pub digest: Hash,
+    pub since: Duration,
+    pub is_retry: bool,
+    pub askers: BTreeSet<Asker>,
+    /// The links on which it has been sent, and that have not answered.
+    pub attempts: BTreeMap<Peer, Attempt>,
+    pub state: State,
+}
+
+pub(super) enum State {
+    Unanswered(Unanswered),
+    Answered(Answered),
+}
+
+pub(super) struct Unanswered {
+    pub held: Held,
+    /// When the answer on the first link became overdue, or will. Neither a new route nor a new link puts that off.
+    pub due_at: Option<Duration>,
+}
+
+/// A query that may have to be sent on.
+#[derive(Clone)]
+pub(super) struct Held {
+    pub query: Box<Query>,
+    pub hops_left: u8,
+    pub bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Answered {
+    /// The link that answered first. Only its later reports are taken, since they say what has changed since its first.
+    pub source: Peer,
+    pub at: Duration,
+    pub reports: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    pub sent_at: Duration,
+    /// Where the neighbour's route claimed to end.
+    pub claimed: Destination,
+    /// None once that time has passed, or a worthless answer has come.
+    pub due_at: Option<Duration>,
+}
+
+impl Asker {
+    /// The link to which its queries should go now, if they do not end here.
+    pub fn next_hop(self, router: &Router) -> Option<Peer> {
+        match self {
+            Self::Wallet => router.next_hop(),
+            Self::WalletThrough(peer) => Some(peer),
+            Self::Neighbour(peer, _) => router.next_hop_for(peer),
+        }
+    }
+
+    pub fn neighbour(self) -> Option<Peer> {
+        match self {
+            Self::Neighbour(peer, _) => Some(peer),
+            Self::Wallet | Self::WalletThrough(_) => None,
+        }
+    }
+}
+
+impl Unanswered {
+    pub fn is_overdue(&self, clock: &Clock) -> bool {
+        self.due_at.is_some_and(|at| at <= clock.now())
+    }
+}
+
+impl Flow {
+    pub fn new(now: Duration, digest: Hash, held: Held) -> Self {
+        let is_retry = held.query.question.is_retry;
+        let state = State::Unanswered(Unanswered { held, due_at: None });
+        Self { digest, since: now, is_retry, askers: BTreeSet::new(), attempts: BTreeMap::new(), state }
+    }
+
+    /// An earlier asker must not be able to keep the query from going as far as this one's may.
+    pub fn add_asker(&mut self, asker: Asker, hops_left: u8) {
+        self.askers.insert(asker);
+        if let State::Unanswered(Unanswered { held, .. }) = &mut self.state {
+            held.hops_left = held.hops_left.max(hops_left);
+        }
+    }
+
+    /// The least that an honest route to this destination gives. A retry is answered by the first certified node on the way.
+    pub fn least_answer(&self, claimed: Destination) -> Destination {
+        if self.is_retry { claimed.max(Destination::Certified) } else { claimed }
+    }
+
+    /// The message that sends it on a link, unless it is there already, or would run out of hops on that neighbour's route.
+    pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Option<(Peer, Message)> {
+        let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return None };
+        let route = router.heard(peer)?;
+        if self.attempts.contains_key(&peer) || route.path.len() > held.hops_left.into() {
+            return None;
+        }
+        let answer_due_at = clock.now() + router.patience(peer, &held.query);
+        due_at.get_or_insert(answer_due_at);
+        let attempt = Attempt { sent_at: clock.now(), claimed: route.destination, due_at: Some(answer_due_at) };
+        self.attempts.insert(peer, attempt);
+        Some((peer, Message::Query { label, hops_left: held.hops_left - 1, query: held.query.clone() }))
+    }
+
+    /// The times at which it may need attention.
+    pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
+        let own = match &self.state {
+            State::Unanswered(unanswered) => unanswered.due_at,
+            State::Answered(answered) => Some(answered.at + Timer::HedgeGrace.period()),
+        };
+        self.attempts.values().filter_map(|attempt| attempt.due_at).chain(own)
+    }
+
+    pub fn unanswered(&self) -> Option<&Unanswered> {
+        match &self.state {
+            State::Unanswered(unanswered) => Some(unanswered),
+            State::Answered(_) => None,
+        }
+    }
+
+    pub fn is_asked_by(&self, peer: Peer) -> bool {
+        self.askers.iter().any(|asker| asker.neighbour() == Some(peer))
+    }
+
+    /// Whether it may go through any neighbour.
+    pub fn may_be_hedged(&self) -> bool {
+        !self.askers.iter().any(|asker| matches!(asker, Asker::WalletThrough(_)))
+    }
+
+    /// The best node that its askers can expect to reach now.
+    pub fn best_destination(&self, router: &Router) -> Option<Destination> {
+        let next_hops = self.askers.iter().filter_map(|asker| asker.next_hop(router));
+        next_hops.filter_map(|peer| router.heard(peer)).map(|route| route.destination).min()
+    }
+
+    /// Whether some neighbour that has it may yet bring as good an answer as can be had.
+    pub fn is_under_way(&self, router: &Router) -> bool {
+        let best = self.best_destination(router).unwrap_or(Destination::Full);
+        let leads_on = |peer: Peer| router.heard(peer).is_some_and(|route| route.destination <= best);
+        self.attempts.iter().any(|(peer, it)| it.due_at.is_some() && leads_on(*peer) && !self.is_asked_by(*peer))
+    }
+
+    /// The links on which others still keep it.
+    pub fn links(&self) -> impl Iterator<Item = Peer> {
+        let source = match self.state {
+            State::Answered(answered) => Some(answered.source),
+            State::Unanswered(_) => None,
+        };
+        self.attempts.keys().copied().chain(source)
+    }
+}

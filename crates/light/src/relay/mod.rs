@@ -1,0 +1,397 @@
+//! Passes queries on towards a full node, and the reports back along the same links.
+//!
+//! It works as the forwarding plane of Named Data Networking does. A device keeps each query until it is answered, and copies
+//! of it that arrive meanwhile wait for the same answer. Links are reliable, so a query is sent again only on another link:
+//! when its route has broken, or as a hedge when its answer is overdue. Congestion therefore wastes nothing that is in flight.
+//!
+//! A relay holds nothing of the accounts that it serves. It checks each report's signature, and so sees for itself which
+//! of its neighbours bring answers.
+
+mod flow;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, Network};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use self::flow::{Answered, Asker, Flow, Held, State, Unanswered};
+use crate::{Destination, Message, Query, Report, Router};
+
+/// So many of one neighbour's queries may be under way at once. The overdue ones do not count.
+const WINDOW: usize = 128;
+/// A link may have so many queries that can still get reports, and so many bytes of those that have had none.
+const MOST_FLOWS: usize = 2048;
+const MOST_HELD_BYTES: usize = 1 << 20;
+/// The kilobytes of queries and reports that are relayed for one key: at once, and then in a second.
+const RELAYED_KB: (u32, u32) = (8 << 10, 64);
+
+/// One device's queries in transit: its neighbours', and its own wallet's.
+pub struct Relay {
+    links: BTreeMap<Peer, Link>,
+    /// By the label that they have on the links that they are sent on.
+    flows: BTreeMap<u32, Flow>,
+    labels: BTreeMap<Asker, u32>,
+    /// The flows that have no answer, or still wait for one on some link.
+    open: BTreeSet<u32>,
+    next_label: u32,
+    /// It hedges one query at a time, so none before this.
+    next_hedge_at: Duration,
+    /// The router's revision when the open flows were last looked at, and when they must next be.
+    reviewed: u64,
+    review_at: Option<Duration>,
+    relayed: Meter,
+    out: Vec<(Peer, Message)>,
+}
+
+struct Link {
+    address: Address,
+    /// Its queries that wait for room in the window, or for budget, each with its label.
+    queue: VecDeque<(u32, Held)>,
+}
+
+/// A neighbour's query whose route has come to end at this device while it was held here.
+pub struct Arrived {
+    /// The link on which it came.
+    pub peer: Peer,
+    /// Its label there.
+    pub label: u32,
+    /// How many more links it could have crossed.
+    pub hops_left: u8,
+    /// The query.
+    pub query: Box<Query>,
+}
+
+/// An authentic report on a query of this device's own wallet.
+pub struct Answer {
+    /// The report.
+    pub report: Box<Report>,
+    /// How far it shows that the route goes.
+    pub destination: Destination,
+}
+
+impl Default for Relay {
+    fn default() -> Self {
+        Self {
+            links: BTreeMap::new(),
+            flows: BTreeMap::new(),
+            labels: BTreeMap::new(),
+            open: BTreeSet::new(),
+            next_label: 0,
+            next_hedge_at: Duration::ZERO,
+            reviewed: 0,
+            review_at: None,
+            relayed: Meter::new(RELAYED_KB.0, Duration::from_secs(1) / RELAYED_KB.1),
+            out: Vec::new(),
+        }
+    }
+}
+
+/// For the device's own wallet.
+impl Relay {
+    /// Sends a query along the route, in place of the last one.
+    pub(crate) fn ask(&mut self, clock: &Clock, network: &Network, query: Query) {
+        self.begin(clock, network, Asker::Wallet, Held { query: Box::new(query), hops_left: u8::MAX, bytes: 0 });
+    }
+
+    /// Whether that query can still get reports.
+    pub(crate) fn is_asking(&self) -> bool {
+        self.labels.contains_key(&Asker::Wallet)
+    }
+
+    /// Sends a query through one neighbour, in place of the last that was sent so.
+    pub(crate) fn ask_through(&mut self, clock: &Clock, network: &Network, peer: Peer, query: Query) {
+        let held = Held { query: Box::new(query), hops_left: u8::MAX, bytes: 0 };
+        self.begin(clock, network, Asker::WalletThrough(peer), held);
+    }
+}
+
+/// Events.
+impl Relay {
+    /// A link has come up.
+    pub fn link_up(&mut self, peer: Peer, address: Address) {
+        self.links.insert(peer, Link { address, queue: VecDeque::new() });
+    }
+
+    /// A link has gone down. The unanswered queries that were sent on it will go another way.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.links.remove(&peer);
+        for asker in Vec::from_iter(self.askers_on(peer).chain([Asker::WalletThrough(peer)])) {
+            self.cancel(asker);
+        }
+        for label in Vec::from_iter(self.flows.keys().copied()) {
+            self.flows.entry(label).and_modify(|flow| _ = flow.attempts.remove(&peer));
+            self.hear_closed(peer, label);
+        }
+        self.out.retain(|(to, _)| *to != peer);
+        self.review_at = Some(Duration::ZERO);
+    }
+
+    /// Takes a neighbour's query of so many bytes, to pass on in its turn. The label must be free.
+    pub fn hear_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>, bytes: usize) {
+        let unanswered: usize = self.unanswered_from(peer).map(|it| it.held.bytes).sum();
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let queued: usize = link.queue.iter().map(|(_, held)| held.bytes).sum();
+        if link.queue.len() < MOST_FLOWS && unanswered + queued + bytes <= MOST_HELD_BYTES {
+            link.queue.push_back((label, Held { query, hops_left, bytes }));
+        }
+    }
+
+    /// A neighbour wants no more reports under this label.
+    pub fn hear_cancel(&mut self, peer: Peer, label: u32) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.queue.retain(|(queued, _)| *queued != label);
+        }
+        self.cancel(Asker::Neighbour(peer, label));
+    }
+
+    /// A neighbour will send no more reports under this label. It may say so only once it has sent one.
+    pub fn hear_closed(&mut self, peer: Peer, label: u32) {
+        let Some(Flow { state: State::Answered(answered), .. }) = self.flows.get(&label) else { return };
+        if answered.source == peer {
+            self.close(label);
+        }
+    }
+
+    /// Passes a report back if it is authentic, and returns it if the wallet here asked. `minute` is the ledger's clock.
+    pub fn hear_report(
+        &mut self,
+        clock: &Clock,
+        network: &Network,
+        router: &mut Router,
+        (peer, label): (Peer, u32),
+        report: Box<Report>,
+        minute: u32,
+    ) -> Option<Answer> {
+        let flow = self.flows.get_mut(&label)?;
+        let destination = match &mut flow.state {
+            State::Answered(answered) if answered.source == peer => {
+                let destination = report.verify(network, &flow.digest, answered.reports, minute)?;
+                answered.reports = report.signed.confirmation.counter;
+                destination
+            }
+            _ => {
+                let attempt = *flow.attempts.get(&peer)?;
+                let destination = report.verify(network, &flow.digest, 0, minute)?;
+                if destination > flow.least_answer(attempt.claimed) {
+                    router.note_failure(clock, peer);
+                } else if destination <= attempt.claimed {
+                    router.note_answer(clock, peer, attempt.sent_at);
+                }
+                if !self.take_first_report(clock, router, (peer, label), destination, &report) {
+                    return None;
+                }
+                destination
+            }
+        };
+
+        let mut answer = None;
+        for asker in &self.flows[&label].askers {
+            if let Asker::Neighbour(peer, label) = *asker {
+                self.relayed.spend(clock.now(), self.links[&peer].address, kilobytes(report.evidence.bytes()));
+                self.out.push((peer, Message::Report(label, report.clone())));
+            } else {
+                answer = Some(Answer { report: report.clone(), destination });
+            }
+        }
+        answer
+    }
+
+    /// Whether a link's first report is the flow's answer. It is not if another link was quicker, or if a better node is in reach.
+    fn take_first_report(
+        &mut self,
+        clock: &Clock,
+        router: &Router,
+        (peer, label): (Peer, u32),
+        destination: Destination,
+        report: &Report,
+    ) -> bool {
+        self.review_at = Some(Duration::ZERO);
+        let flow = self.flows.get_mut(&label).expect("a report has come on it");
+        if flow.unanswered().is_none() {
+            flow.attempts.remove(&peer);
+            self.out.push((peer, Message::Cancel(label)));
+            return false;
+        }
+        if flow.best_destination(router).is_some_and(|best| destination > flow.least_answer(best)) {
+            flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
+            return false;
+        }
+        let winner = flow.attempts.remove(&peer).expect("it was sent on this link");
+        // The links that had a head start get a moment more, since they may be bringing the same report.
+        for (other, _) in flow.attempts.extract_if(.., |_, attempt| attempt.sent_at >= winner.sent_at) {
+            self.out.push((other, Message::Cancel(label)));
+        }
+        let reports = report.signed.confirmation.counter;
+        flow.state = State::Answered(Answered { source: peer, at: clock.now(), reports });
+        true
+    }
+}
+
+/// Sending.
+impl Relay {
+    /// Does what is due. Returns the queries that this device should now answer itself.
+    pub fn poll(&mut self, clock: &Clock, network: &Network, router: &mut Router) -> Vec<Arrived> {
+        for peer in Vec::from_iter(self.links.iter().filter(|(_, it)| !it.queue.is_empty()).map(|(peer, _)| *peer)) {
+            self.admit_queued(clock, network, peer);
+        }
+        if self.reviewed == router.revision() && self.review_at.is_none_or(|at| !clock.reached(at)) {
+            return Vec::new();
+        }
+        let mut arrived = Vec::new();
+        for label in Vec::from_iter(self.open.iter().copied()) {
+            match self.flows[&label].state {
+                State::Unanswered(_) => arrived.extend(self.forward(clock, router, label)),
+                State::Answered(answered) => self.end_race(clock, router, label, answered),
+            }
+        }
+        self.reviewed = router.revision();
+        let deadlines = self.open.iter().flat_map(|label| self.flows[label].deadlines());
+        self.review_at = deadlines.chain([self.next_hedge_at]).filter(|at| *at > clock.now()).min();
+        if let Some(at) = self.review_at {
+            clock.wake_by(at);
+        }
+        arrived
+    }
+
+    /// The messages to send.
+    pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
+        std::mem::take(&mut self.out)
+    }
+
+    fn admit_queued(&mut self, clock: &Clock, network: &Network, peer: Peer) {
+        let under_way = self.unanswered_from(peer).filter(|it| !it.is_overdue(clock)).count();
+        for _ in under_way..WINDOW {
+            let link = self.links.get_mut(&peer).expect("only a link has a queue");
+            if self.relayed.left(clock.now(), &link.address) == 0 {
+                return clock.wake_after(Timer::FollowUp);
+            }
+            let Some((label, held)) = link.queue.pop_front() else { return };
+            self.relayed.spend(clock.now(), link.address, kilobytes(held.bytes));
+            self.make_room(clock, peer);
+            self.begin(clock, network, Asker::Neighbour(peer, label), held);
+        }
+    }
+
+    /// Adds an asker to the flow that waits for the answer to the same query, or to a new one.
+    fn begin(&mut self, clock: &Clock, network: &Network, asker: Asker, held: Held) {
+        self.cancel(asker);
+        let digest = held.query.digest(network);
+        let is_same = |flow: &Flow| flow.digest == digest && flow.unanswered().is_some() && flow.may_be_hedged();
+        let same = self.open.iter().copied().find(|label| is_same(&self.flows[label]));
+        let label = same.unwrap_or_else(|| {
+            self.next_label = self.next_label.wrapping_add(1);
+            self.next_label
+        });
+        let hops_left = held.hops_left;
+        let flow = self.flows.entry(label).or_insert_with(|| Flow::new(clock.now(), digest, held));
+        flow.add_asker(asker, hops_left);
+        self.labels.insert(asker, label);
+        self.open.insert(label);
+        self.review_at = Some(Duration::ZERO);
+    }
+
+    /// Sends an unanswered query on whichever links it should be on by now.
+    fn forward(&mut self, clock: &Clock, router: &mut Router, label: u32) -> Vec<Arrived> {
+        let flow = self.flows.get_mut(&label).expect("an open flow is held");
+        for (peer, attempt) in &mut flow.attempts {
+            if attempt.due_at.is_some_and(|at| at <= clock.now()) {
+                attempt.due_at = None;
+                router.note_overdue(clock, *peer, attempt.sent_at);
+            }
+        }
+        let unanswered = flow.unanswered().expect("only an unanswered query is forwarded");
+        let is_overdue = unanswered.is_overdue(clock);
+        if !is_overdue && flow.is_under_way(router) {
+            return Vec::new();
+        }
+
+        let (mut arrived, mut links, held) = (Vec::new(), BTreeSet::new(), &unanswered.held);
+        for asker in &flow.askers {
+            match *asker {
+                Asker::Neighbour(peer, label) if router.answers_for(peer) => {
+                    arrived.push(Arrived { peer, label, hops_left: held.hops_left, query: held.query.clone() });
+                }
+                _ => links.extend(asker.next_hop(router)),
+            }
+        }
+        let may_hedge = is_overdue && flow.may_be_hedged() && clock.now() >= self.next_hedge_at;
+        if may_hedge && let Some(best) = flow.best_destination(router) {
+            let is_new = |peer: &Peer| !flow.attempts.contains_key(peer) && !flow.is_asked_by(*peer);
+            let hedges = Vec::from_iter(router.alternatives(flow.least_answer(best)).filter(is_new));
+            if !hedges.is_empty() {
+                self.next_hedge_at = clock.now() + Timer::Hedge.period();
+            }
+            links.extend(hedges);
+        }
+        for peer in links {
+            self.out.extend(flow.send(clock, router, peer, label));
+        }
+        for Arrived { peer, label, .. } in &arrived {
+            self.cancel(Asker::Neighbour(*peer, *label));
+        }
+        arrived
+    }
+
+    /// The links that had a head start, and have still not answered, have lost to the one that did.
+    fn end_race(&mut self, clock: &Clock, router: &mut Router, label: u32, answered: Answered) {
+        let flow = self.flows.get_mut(&label).expect("an open flow is held");
+        if flow.attempts.is_empty() || clock.now() >= answered.at + Timer::HedgeGrace.period() {
+            self.open.remove(&label);
+            for (peer, _) in std::mem::take(&mut flow.attempts) {
+                router.note_outrun(clock, peer, answered.source);
+                self.out.push((peer, Message::Cancel(label)));
+            }
+        }
+    }
+}
+
+/// Forgetting.
+impl Relay {
+    fn askers_on(&self, peer: Peer) -> impl Iterator<Item = Asker> {
+        self.labels.range(Asker::Neighbour(peer, 0)..=Asker::Neighbour(peer, u32::MAX)).map(|(asker, _)| *asker)
+    }
+
+    fn unanswered_from(&self, peer: Peer) -> impl Iterator<Item = &Unanswered> {
+        let flows = self.open.iter().map(|label| &self.flows[label]);
+        flows.filter(move |flow| flow.is_asked_by(peer)).filter_map(Flow::unanswered)
+    }
+
+    /// Forgets a link's queries that are too old, and its oldest if it has too many.
+    fn make_room(&mut self, clock: &Clock, peer: Peer) {
+        let mut askers = Vec::from_iter(self.askers_on(peer).map(|it| (self.flows[&self.labels[&it]].since, it)));
+        askers.sort_unstable();
+        let excess = (askers.len() + 1).saturating_sub(MOST_FLOWS);
+        for (index, (since, asker)) in askers.into_iter().enumerate() {
+            if index < excess || clock.now() > since + Timer::QueryLifetime.period() {
+                self.cancel(asker);
+            }
+        }
+    }
+
+    /// Takes an asker out of its flow. A flow ends with its last asker.
+    fn cancel(&mut self, asker: Asker) {
+        let Some(label) = self.labels.remove(&asker) else { return };
+        let flow = self.flows.get_mut(&label).expect("an asker has a flow");
+        flow.askers.remove(&asker);
+        if flow.askers.is_empty() {
+            self.out.extend(flow.links().map(|peer| (peer, Message::Cancel(label))));
+            self.flows.remove(&label);
+            self.open.remove(&label);
+        }
+    }
+
+    /// Tells a flow's askers that it will get no more reports.
+    fn close(&mut self, label: u32) {
+        for asker in self.flows[&label].askers.clone() {
+            if let Asker::Neighbour(peer, label) = asker {
+                self.out.push((peer, Message::Closed(label)));
+            }
+            self.cancel(asker);
+        }
+    }
+}
+
+pub(crate) fn kilobytes(bytes: usize) -> u64 {
+    bytes.div_ceil(1 << 10).max(1) as u64
+}
