@@ -1,6 +1,11 @@
 //! A light wallet that starts again from its own disk, an old one or an empty one never signs a sequence number twice.
 
-use kestrel_wallet::Refusal;
+use kestrel_device::Message;
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::{Block, Run, StoredProof};
+use kestrel_proof::Evidence;
+use kestrel_sync::Peer;
+use kestrel_wallet::{Recalled, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -156,4 +161,30 @@ fn the_wallet_log_has_the_blocks_that_came_back_from_a_neighbour_once_she_signs_
     mesh.chain(&[LEDGER, GATEWAY, WALLET]);
     mesh.within(30, |mesh| mesh[WALLET].may_sign() && mesh.is_final(WALLET, &second));
     mesh.assert_nobody_cheated();
+}
+
+#[test]
+fn a_wallet_that_is_shown_the_end_of_a_dead_branch_of_its_own_fetches_that_branch_and_signs_again() {
+    let mut mesh = Mesh::new("LGll");
+    let (fork, key) = (mesh.town.heads[WALLET], mesh.town.keys[WALLET].clone());
+    mesh.chain(&[LEDGER, GATEWAY, WALLET]);
+    let winner = mesh.pay(WALLET, GATEWAY, 7);
+    mesh.within(5, |mesh| mesh.is_final(WALLET, &winner));
+
+    // An earlier disk of hers had signed another branch, which reaches the gateway only now.
+    let (mut head, mut last) = (fork, Evidence::default());
+    for cents in 1..=3 {
+        let block = Block::after(&head, send(mesh.address(GATEWAY), cents));
+        head = mesh.town.fixture.network.id(&block);
+        let signed = key.sign_block(&head);
+        mesh[GATEWAY].admit(|lattice| lattice.insert(&head, &block, Some(&StoredProof::Signed(signed))));
+        last = Evidence::of_run(Run::of_block(block, signed));
+    }
+    let (stranger, now) = (Peer(1 << 20), mesh.now);
+    let recalled = Recalled { is_caught_up: true, head: None, evidence: last, checkpoints: Vec::new() };
+    let stranger_key = mesh.town.keys[NEIGHBOUR].public();
+    mesh[WALLET].link_up(stranger, stranger_key);
+    mesh[WALLET].receive(stranger, &Message::Owner(kestrel_wallet::Message::Recalled(recalled)).encode(), now);
+    assert!(!mesh[WALLET].may_sign());
+    mesh.within(5, |mesh| mesh[WALLET].may_sign());
 }

@@ -246,7 +246,8 @@ impl LightWallet {
 
     /// Whether this is a block of the owner's that she must get back.
     fn lacks_own(&self, id: &BlockId) -> bool {
-        let is_reported = [self.asking.reported_head, self.asking.certified_head()].contains(&Some(*id));
+        let is_reported =
+            [self.asking.reported_head, self.asking.certified_head(), self.unrooted_own].contains(&Some(*id));
         Some(*id) == self.payments.memory.missing || is_reported && !self.view().holds(id)
     }
 

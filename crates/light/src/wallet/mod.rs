@@ -33,7 +33,7 @@ pub use holdings::Usage;
 use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Keyring, Network, Run, SecretKey};
 use kestrel_proof::{Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Verified};
 use kestrel_sync::{Clock, Config, Meter};
-use kestrel_wallet::{Keeping, Listing, Placement};
+use kestrel_wallet::{Keeping, Listing, Placement, View};
 pub use payments::Entry;
 pub use record::Record;
 pub use view::LightView;
@@ -73,6 +73,8 @@ pub struct LightWallet {
     equivocation: Option<(u64, Vec<Checkpoint>)>,
     /// The last blocks in the owner's wallet log of branches that a leaf has shown to be dead.
     dead_tips: BTreeSet<BlockId>,
+    /// The highest block of the owner's that evidence has shown, and that could not be held without the blocks before it.
+    unrooted_own: Option<BlockId>,
     /// See [`LightWallet::take_claimable`].
     claimable: BTreeSet<BlockId>,
     /// See [`kestrel_wallet::View::revision`].
@@ -103,6 +105,7 @@ impl LightWallet {
             is_restored: false,
             equivocation: None,
             dead_tips: BTreeSet::new(),
+            unrooted_own: None,
             claimable: BTreeSet::new(),
             revision: 0,
             records: if log.is_empty() { vec![Record::of_network(network)] } else { Vec::new() },
@@ -339,6 +342,7 @@ impl LightWallet {
     fn take(&mut self, clock: &Clock, verified: &Verified) -> Changes {
         let changes = self.holdings.insert(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
+        self.note_unrooted_own(clock, verified);
         if changes.accounts.is_empty() {
             return changes;
         }
@@ -369,6 +373,17 @@ impl LightWallet {
         }
         self.spreading.note_changes(&self.holdings.held, &changes);
         changes
+    }
+
+    /// The owner signs nothing until she holds every later block of hers that she has been shown. So the wallet asks for
+    /// such a block, even if no node would name it because its branch has lost.
+    fn note_unrooted_own(&mut self, clock: &Clock, verified: &Verified) {
+        let shown = verified.runs().iter().map(|run| run.last()).chain(self.unrooted_own);
+        let highest = shown.filter(|id| id.account == self.me && !self.view().holds(id)).max();
+        if highest != self.unrooted_own {
+            self.unrooted_own = highest;
+            highest.into_iter().for_each(|id| self.watch(clock, id));
+        }
     }
 
     /// Looks at every payment and account, after the evidence has been read back or rebuilt.
