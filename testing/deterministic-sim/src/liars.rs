@@ -135,7 +135,10 @@ impl World {
             _ => Some(NodeCertificate::sign(&network, &self.fixture.key(0), address, 0)),
         };
         let evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default();
-        Report::sign(&network, key, certificate, confirmation, evidence)
+        if let Some(asker) = self.hosts.iter().position(|host| host.address == question.asker) {
+            self.note_replayed(asker, &evidence);
+        }
+        Report::sign(&network, &self.hosts[host].identity.key, certificate, confirmation, evidence)
     }
 
     fn false_standing(&mut self, id: BlockId) -> Standing {

@@ -100,6 +100,8 @@ pub struct Observed {
     told: Option<u32>,
     /// The reports under its own key that have come to it. Two ledgers share a key, and either may relay for the other.
     own_reports_heard: Vec<kestrel_light::Report>,
+    /// The blocks of its owner's that an attacker has shown it, out of messages that it overheard.
+    replayed_own: BTreeSet<BlockId>,
     /// Blocks whose whole past is known to be durable.
     durable_past: BTreeSet<Ref>,
     /// Payments that clients will be told of after the next flush.
