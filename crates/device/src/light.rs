@@ -224,7 +224,10 @@ impl<D: Disk> Role<D> for Light<D> {
     }
 
     fn list(&mut self) -> (Listing, bool) {
-        (self.wallet.list(), !self.is_durable())
+        // A restart would find her own payments again in the wallet log, but might number them otherwise than the page has.
+        let listing = self.wallet.list();
+        self.needs_sync |= !listing.payments.is_empty();
+        (listing, !self.is_durable())
     }
 
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
