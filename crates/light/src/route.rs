@@ -91,7 +91,7 @@ struct Link {
     /// Until when it is not believed that its route passes through this device.
     path_is_false_until: Option<Duration>,
     /// When a query was last answered through it, and how long that has lately taken.
-    answered_at: Duration,
+    answered_at: Option<Duration>,
     round_trip: Duration,
 }
 
@@ -161,7 +161,7 @@ impl Router {
             told: None,
             contradicts_since: None,
             path_is_false_until: None,
-            answered_at: Duration::ZERO,
+            answered_at: None,
             round_trip: Duration::ZERO,
         };
         self.links.insert(peer, link);
@@ -241,6 +241,11 @@ impl Router {
         self.links.contains_key(&peer)
     }
 
+    /// Whether a query has ever been answered through this link.
+    pub(crate) fn has_answered(&self, peer: Peer) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.answered_at.is_some())
+    }
+
     /// Changes whenever any route may have.
     pub(crate) fn revision(&self) -> u64 {
         self.revision
@@ -265,7 +270,7 @@ impl Router {
     /// A query that was sent on this link at `sent_at` has been answered by the kind of node that its route claims.
     pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        link.answered_at = clock.now();
+        link.answered_at = Some(clock.now());
         link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
         self.penalties.note_success(&link.address);
     }
@@ -273,7 +278,7 @@ impl Router {
     /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.
     pub(crate) fn note_overdue(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
         if let Some(link) = self.links.get(&peer)
-            && link.answered_at <= sent_at
+            && link.answered_at <= Some(sent_at)
         {
             self.penalties.note_failure(clock, link.address);
         }

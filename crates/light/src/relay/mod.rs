@@ -218,7 +218,6 @@ impl Relay {
             return false;
         }
         let winner = flow.attempts.remove(&peer).expect("it was sent on this link");
-        // The links that had a head start get a moment more, since they may be bringing the same report.
         for (other, _) in flow.attempts.extract_if(.., |_, attempt| attempt.sent_at >= winner.sent_at) {
             self.out.push((other, Message::Cancel(label)));
         }
@@ -333,15 +332,20 @@ impl Relay {
         arrived
     }
 
-    /// The links that had a head start, and have still not answered, have lost to the one that did.
+    /// The links that had a head start, and have still not answered, have lost to the one that did. One that has ever brought
+    /// an answer gets a moment more, since it may be bringing the same report.
     fn end_race(&mut self, clock: &Clock, router: &mut Router, label: u32, answered: Answered) {
         let flow = self.flows.get_mut(&label).expect("an open flow is held");
-        if flow.attempts.is_empty() || clock.now() >= answered.at + Timer::HedgeGrace.period() {
+        let is_grace_over = clock.now() >= answered.at + Timer::HedgeGrace.period();
+        let losers =
+            Vec::from_iter(flow.attempts.keys().copied().filter(|it| is_grace_over || !router.has_answered(*it)));
+        for peer in losers {
+            flow.attempts.remove(&peer);
+            router.note_outrun(clock, peer, answered.source);
+            self.out.push((peer, Message::Cancel(label)));
+        }
+        if flow.attempts.is_empty() {
             self.open.remove(&label);
-            for (peer, _) in std::mem::take(&mut flow.attempts) {
-                router.note_outrun(clock, peer, answered.source);
-                self.out.push((peer, Message::Cancel(label)));
-            }
         }
     }
 }
