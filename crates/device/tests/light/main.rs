@@ -3,6 +3,7 @@
 
 mod claims;
 mod cost;
+mod fourth_audit;
 mod ledger_key;
 mod limits;
 mod reports;

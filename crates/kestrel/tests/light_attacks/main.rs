@@ -15,6 +15,7 @@ mod delivery;
 mod eclipse;
 mod exhaustion;
 mod first_audit;
+mod fourth_audit;
 mod replay;
 mod third_audit;
 

@@ -21,7 +21,7 @@ use crate::{
 const CUSTOMER: usize = 3;
 
 /// Whether something happens within so many seconds.
-fn happens_within(seconds: u64, mut holds: impl FnMut() -> bool) -> bool {
+pub fn happens_within(seconds: u64, mut holds: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !holds() {
         if began.elapsed().as_secs() >= seconds {
@@ -33,7 +33,7 @@ fn happens_within(seconds: u64, mut holds: impl FnMut() -> bool) -> bool {
 }
 
 /// Passes a wallet's queries to a node, and the reports back.
-fn relay(wallet: &mut Wire, node: &mut Wire) {
+pub fn relay(wallet: &mut Wire, node: &mut Wire) {
     while let Some((label, query)) = wallet.take_query() {
         node.send(Light::Query { label, hops_left: u8::MAX, query });
     }
@@ -47,7 +47,7 @@ fn route(path: Vec<[u8; 4]>) -> Light {
 }
 
 /// The cheat spends his whole grant, and that becomes final. Returns his leaves from before and after.
-fn spend_the_grant(cluster: &Cluster, cheat: &Cheat, gateway: &Process) -> [Evidence; 2] {
+pub fn spend_the_grant(cluster: &Cluster, cheat: &Cheat, gateway: &Process) -> [Evidence; 2] {
     let old_leaf = cheat.wire(gateway).leaf(cheat.head);
     let (spent, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[BYSTANDER], GRANT, minute())]);
     cheat.give(gateway, [run]);

@@ -1,0 +1,57 @@
+//! The fourth audit's attacks that need links with a delay.
+
+use std::time::Duration;
+
+use kestrel_device::Message;
+use kestrel_light::{Destination, Message as Light, Query, Question};
+use kestrel_proof::Evidence;
+use kestrel_sync::Peer;
+
+use crate::rig::{LEDGER, Mesh};
+
+/// The attacker announces no route. Once a second he links, asks, and hangs up before the answer is back. The relay
+/// forgets the query and goes on awaiting its answer, so it blames the gateway and turns to an uncertified full node.
+#[test]
+#[ignore = "this attack still works"]
+fn frame_an_asker_who_hangs_up_cannot_make_a_relay_blame_an_honest_gateway() {
+    const GATEWAY: usize = 1;
+    const RELAY: usize = 2;
+    const STALL: usize = 3;
+    const UNCERTIFIED: usize = 4;
+    const ATTACKER: usize = 5;
+    let mut mesh = Mesh::new("LGllF");
+    mesh.chain(&[LEDGER, GATEWAY, RELAY, STALL]);
+    mesh.join(RELAY, UNCERTIFIED);
+    mesh.wait(20);
+    assert_eq!(mesh.route(STALL), Some((Destination::Ledger, 3)));
+
+    let (key, network) = (mesh.town.keys[ATTACKER].clone(), mesh.town.fixture.network.clone());
+    let (mut steps, mut misled) = (0, 0);
+    for round in 0..300u64 {
+        let question = Question {
+            challenge: u128::from(round).to_le_bytes(),
+            asker: key.public().address(),
+            is_retry: false,
+            leaf: None,
+            blocks: Vec::new(),
+            wants: Vec::new(),
+            payees: Vec::new(),
+        };
+        let query = Box::new(Query::sign(&network, &key, question, Evidence::default()));
+        let bytes = Message::from(Light::Query { label: 0, hops_left: 9, query }).encode();
+        let (peer, now) = (Peer((1 << 20) + round), mesh.now);
+        // He keeps to one of the gateway's turns, so that the other node is never blamed.
+        if mesh.route(RELAY).is_some_and(|(destination, _)| destination == Destination::Ledger) {
+            mesh[RELAY].link_up(peer, key.public());
+            mesh[RELAY].receive(peer, &bytes, now);
+            mesh.step();
+            mesh[RELAY].link_down(peer);
+        }
+        while mesh.now < now + Duration::from_secs(1) {
+            mesh.step();
+            steps += 1;
+            misled += u32::from(mesh.route(STALL).is_none_or(|(destination, _)| destination != Destination::Ledger));
+        }
+    }
+    assert_eq!(misled, 0, "for {misled} of {steps} steps the stall knew of no certified node");
+}

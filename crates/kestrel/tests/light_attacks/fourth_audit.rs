@@ -1,0 +1,327 @@
+//! The attacks of the fourth audit: on the hold-down of routes, on the end of a check, and on what counts as an answer.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use kestrel_adversary::cheat::{Cheat, minute, send};
+use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
+use kestrel_adversary::wire::Wire;
+use kestrel_lattice::BlockId;
+use kestrel_light::{Destination, Item, Message as Light, Query, Question, Report, Route, Want};
+use kestrel_node::Message;
+use kestrel_proof::Evidence;
+use serde_json::Value;
+
+use crate::third_audit::{happens_within, relay, spend_the_grant};
+use crate::{
+    BYSTANDER, CHEAT, GATEWAY, MULE, STALL, account, after, await_applied_for_good, await_signing, cluster,
+    first_advice, invented, light, mainland, page, payment, ready, show_pages,
+};
+
+/// An honest light wallet between the gateway and the stall.
+const NEAR: usize = 4;
+/// A certified node that is cut off from the ledger.
+const VILLAGE: usize = 5;
+
+fn route_to(destination: Destination) -> Light {
+    Light::Route(Some(Route { destination, path: vec![[0; 4]], cost: 0, epoch: 0 }))
+}
+
+fn take_report(wire: &mut Wire) -> Option<(u32, Box<Report>)> {
+    wire.take(|it| match it {
+        Message::Light(Light::Report(label, report)) => Some((*label, report.clone())),
+        _ => None,
+    })
+}
+
+fn pass_on(wire: &Wire, (label, query): (u32, Box<Query>)) {
+    wire.send(Light::Query { label, hops_left: u8::MAX, query });
+}
+
+/// A query of an attacker's own.
+fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
+    let (member, asker) = (cluster.member(account), cluster.addresses[account]);
+    let (challenge, blocks, payees) = (rand::random(), Vec::new(), Vec::new());
+    let question = Question { challenge, asker, is_retry: false, leaf: None, blocks, wants, payees };
+    Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()))
+}
+
+/// Starts a certified node that holds all that is final so far, and has no links.
+fn cut_off_village(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -> Process {
+    let village = cluster.start(VILLAGE, &[GATEWAY]);
+    settle(&[&village]);
+    agree(&[ledger, gateway, &village]);
+    eventually("it has the root", || village.status()["state_root"] == ledger.status()["checkpoint"]);
+    await_signing(&village);
+    drop(village);
+    let village = cluster.start(VILLAGE, &[]);
+    eventually("it serves", || village.status()["certified"] == true);
+    village
+}
+
+/// While `work` runs, the mule keeps offering a wallet the best route and taking it back, and relays all its queries.
+fn while_flapping<T>(cluster: &Cluster, wallet: &Process, gateway: &Process, work: impl FnOnce() -> T) -> T {
+    let (mule, is_over) = (Cheat::new(cluster, MULE), AtomicBool::new(false));
+    let (mut wire, mut link) = (mule.wire(wallet), mule.wire(gateway));
+    wire.send(route_to(Destination::Ledger));
+    happens_within(1, || {
+        relay(&mut wire, &mut link);
+        false
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = Instant::now();
+            while !is_over.load(Ordering::Relaxed) && began.elapsed().as_secs() < 200 {
+                for destination in [Destination::Full, Destination::Ledger] {
+                    wire.send(route_to(destination));
+                    relay(&mut wire, &mut link);
+                    sleep(Duration::from_millis(5));
+                }
+            }
+        });
+        sleep(Duration::from_secs(1));
+        let result = work();
+        is_over.store(true, Ordering::Relaxed);
+        result
+    })
+}
+
+/// Each loss of the mule's route holds the true one down, so the stall is told of none and begins no check.
+#[test]
+#[ignore = "this attack still works"]
+fn flap_a_route_that_keeps_being_lost_does_not_switch_off_the_checks_beyond() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let [stall] = ready(&cluster, [STALL], &[NEAR]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let [old_leaf, _] = spend_the_grant(&cluster, &cheat, &gateway);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+    let seen = while_flapping(&cluster, &near, &gateway, || {
+        cheat.wire(&stall).keep(id, after(&old_leaf, [run]));
+        first_advice(&stall, &id)
+    });
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// The same hides the gateway from a restored wallet. The cheat relays her queries to a certified node that is behind.
+#[test]
+#[ignore = "this attack still works"]
+fn flap_nor_does_it_make_a_restored_wallet_fork() {
+    let cluster = cluster();
+    let nodes = mainland(&cluster);
+    let [ledger, gateway] = &nodes;
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let village = cut_off_village(&cluster, &nodes);
+    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let leaf = cheat.wire(gateway).leaf(cheat.head);
+    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
+    old_phone.give(gateway, [run]);
+    await_applied_for_good(gateway, head);
+
+    let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
+    let wallet = while_flapping(&cluster, &near, gateway, || {
+        let wallet = light(&cluster, STALL, &[NEAR]);
+        let (mut wire, mut link) = (cheat.wire(&wallet), cheat.wire(&village));
+        wire.send(route_to(Destination::Certified));
+        wire.keep(id, after(&leaf, [run]));
+        happens_within(90, || {
+            relay(&mut wire, &mut link);
+            page(&wallet, &id)["claimed"] == true
+        });
+        wallet
+    });
+    eventually("she claims the cent", || page(&wallet, &id)["claimed"] == true);
+    let is_branded = happens_within(20, || account(ledger, &head)["cheat"] == true);
+    assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
+}
+
+/// The liar draws the route of the stall's only neighbour, and drops her queries alone. The mule's queries keep that
+/// neighbour from blaming him, so she blames the neighbour first and takes herself for cut off.
+#[test]
+#[ignore = "this attack still works"]
+fn sieve_dropping_one_stall_s_queries_two_links_away_does_not_end_her_check() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let [stall] = ready(&cluster, [STALL], &[NEAR]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let [old_leaf, _] = spend_the_grant(&cluster, &cheat, &gateway);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+    let (mut wire, mut link, mule) = (cheat.wire(&near), cheat.wire(&gateway), Cheat::new(&cluster, MULE).wire(&near));
+    wire.claim_to_be_the_ledger();
+    happens_within(7, || {
+        relay(&mut wire, &mut link);
+        false
+    });
+
+    cheat.wire(&stall).keep(id, after(&old_leaf, [run]));
+    let mut seen = Value::Null;
+    eventually("the page gives advice", || {
+        pass_on(&mule, (0, query(&cluster, MULE, Vec::new())));
+        while let Some(asked) = wire.take_query() {
+            if asked.1.question.asker != cluster.addresses[STALL] {
+                pass_on(&link, asked);
+            }
+        }
+        while let Some((label, report)) = take_report(&mut link) {
+            wire.send(Light::Report(label, report));
+        }
+        seen = page(&stall, &id);
+        seen["advice"] != "wait"
+    });
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// The mule's cent uses up the one retry that the gateway next door gets in five seconds. The cheat's new epochs get him
+/// further retries, and he takes the one that matters to a certified node that is behind.
+#[test]
+#[ignore = "this attack still works"]
+fn decoy_a_certified_node_that_is_behind_passes_no_check_that_the_gateway_was_not_asked() {
+    let cluster = cluster();
+    let nodes = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let village = cut_off_village(&cluster, &nodes);
+    let (cheat, mule, hers) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE), cluster.addresses[STALL]);
+    let [old_leaf, _] = spend_the_grant(&cluster, &cheat, &nodes[1]);
+    let mule_leaf = mule.wire(&nodes[1]).leaf(mule.head);
+    let (cent, decoy) = mule.sign(&mule.head, vec![send(hers, 1, minute())]);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(hers, GRANT, minute())]);
+    let (mut wire, mut links) = (cheat.wire(&stall), [cheat.wire(&nodes[1]), cheat.wire(&village)]);
+    wire.claim_to_be_the_ledger();
+    happens_within(7, || {
+        relay(&mut wire, &mut links[0]);
+        false
+    });
+
+    mule.wire(&stall).keep(cent, after(&mule_leaf, [decoy]));
+    sleep(Duration::from_millis(300));
+    wire.keep(id, after(&old_leaf, [run]));
+    let mut seen = Value::Null;
+    eventually("the page gives advice", || {
+        wire.claim_to_be_the_ledger();
+        while let Some(asked) = wire.take_query() {
+            if asked.1.question.is_retry {
+                pass_on(&links[usize::from(asked.1.question.blocks.contains(&id))], asked);
+            }
+        }
+        while let Some((label, report)) = links.iter_mut().find_map(take_report) {
+            wire.send(Light::Report(label, report));
+        }
+        seen = page(&stall, &id);
+        seen["advice"] != "wait"
+    });
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// The stall is next to the gateway, and the liar draws her route. `tend` is his part. She is then paid, and that becomes
+/// final. She must hear of it within the time of an idle query.
+fn hears_of_her_payment(cluster: &Cluster, gateway: &Process, stall: &Process, mut tend: impl FnMut(&mut Wire)) {
+    let (mut wire, payer) = (Cheat::new(cluster, CHEAT).wire(stall), Cheat::new(cluster, BYSTANDER));
+    let mut tend_until = |seconds, is_done: &dyn Fn() -> bool, wire: &mut Wire| {
+        happens_within(seconds, || {
+            tend(wire);
+            is_done()
+        })
+    };
+    wire.claim_to_be_the_ledger();
+    tend_until(7, &|| false, &mut wire);
+    let (id, run) = payer.sign(&payer.head, vec![send(cluster.addresses[STALL], 1000, minute())]);
+    payer.give(gateway, [run]);
+    let has_heard = tend_until(130, &|| payment(stall, id)["final"] == true, &mut wire);
+    assert_eq!(payment(gateway, id)["final"], true);
+    assert!(has_heard, "it is {} on her phone, and her route is {}", payment(stall, id), stall.status()["route"]);
+}
+
+/// The liar uses up his own budget of evidence at the gateway. Her reports then come through him in time, truly signed,
+/// and with no leaf or proof in them.
+#[test]
+#[ignore = "this attack still works"]
+fn husk_reports_with_no_evidence_do_not_keep_a_false_route_in_use() {
+    const OWN_LABEL: u32 = 7;
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (last, run) = cheat.sign(&cheat.head, invented(&cheat, 1024));
+    let mut link = cheat.wire(&gateway);
+    show_pages(&cheat, &mut link, vec![run]);
+    let dear = query(&cluster, CHEAT, vec![Want { item: Item::Tail(last, 1024), known: None }]);
+    let mut is_drained = false;
+    while !is_drained {
+        pass_on(&link, (OWN_LABEL, dear.clone()));
+        eventually("he has a report", || {
+            take_report(&mut link).inspect(|(_, report)| is_drained = report.evidence.is_empty()).is_some()
+        });
+    }
+    let mut waiting = Vec::new();
+    hears_of_her_payment(&cluster, &gateway, &stall, |wire| {
+        pass_on(&link, (OWN_LABEL, dear.clone()));
+        waiting.extend(wire.take_query());
+        while let Some((label, report)) = take_report(&mut link) {
+            if label == OWN_LABEL && !report.evidence.is_empty() {
+                // His budget is in debt for a second now.
+                waiting.drain(..).for_each(|asked| pass_on(&link, asked));
+            } else if label != OWN_LABEL && report.signed.confirmation.counter == 1 {
+                wire.send(Light::Report(label, report));
+            }
+        }
+    });
+}
+
+/// The liar drops the first report on each query, which has all that she asked for. A send of his that waits, and so
+/// costs nothing, makes the gateway sign a second one, and she takes that for her answer.
+#[test]
+#[ignore = "this attack still works"]
+fn skip_a_later_report_does_not_stand_for_the_first() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (mut head, run): (BlockId, _) = cheat.sign(&cheat.head, invented(&cheat, 1));
+    let (mut link, mut unanswered) = (cheat.wire(&gateway), None);
+    link.keep(head, Evidence::of_run(run));
+    hears_of_her_payment(&cluster, &gateway, &stall, |wire| {
+        // The gateway forgets its queries when it begins to pass them on to the ledger, so he repeats a late one.
+        let late = unanswered.take_if(|(_, at): &mut (_, Instant)| at.elapsed() > Duration::from_secs(1));
+        if let Some(asked) = wire.take_query().or(late.map(|(asked, _)| asked)) {
+            pass_on(&link, asked.clone());
+            unanswered = Some((asked, Instant::now()));
+        }
+        while let Some((label, report)) = take_report(&mut link) {
+            let confirmation = &report.signed.confirmation;
+            let is_harmless = report.evidence.is_empty() && confirmation.incoming.iter().all(|it| *it == head);
+            if unanswered.is_some() && confirmation.counter > 1 && is_harmless {
+                wire.send(Light::Report(label, report));
+                unanswered = None;
+            } else if unanswered.is_some() {
+                let run;
+                (head, run) = cheat.sign(&head, vec![send(cluster.addresses[STALL], 2 * GRANT, minute())]);
+                link.keep(head, Evidence::of_run(run));
+            }
+        }
+    });
+}
+
+/// The liar's route names the restored wallet, as in the third audit. The mule offers her one that is as good and silent,
+/// so the true one never counts as better, and she goes on taking it for a loop.
+#[test]
+#[ignore = "this attack still works"]
+fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let (mut wire, mut link) = (cheat.wire(&near), cheat.wire(&gateway));
+    let path = vec![*cluster.addresses[STALL].0.first_chunk().unwrap()];
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0, epoch: 0 })));
+    let wallet = light(&cluster, STALL, &[NEAR]);
+    let silent = Cheat::new(&cluster, MULE).wire(&wallet);
+    silent.claim_to_be_the_ledger();
+    let may_sign = happens_within(130, || {
+        relay(&mut wire, &mut link);
+        wallet.status()["may_sign"] == true
+    });
+    assert!(may_sign, "she may not sign, and her route is {}", wallet.status()["route"]);
+}
