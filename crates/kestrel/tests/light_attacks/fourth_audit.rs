@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually, settle};
 use kestrel_adversary::wire::Wire;
-use kestrel_lattice::BlockId;
+use kestrel_lattice::{BlockId, Body};
 use kestrel_light::{Destination, Item, Message as Light, Query, Question, Report, Route, Want};
 use kestrel_node::Message;
 use kestrel_proof::Evidence;
@@ -324,4 +324,167 @@ fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
         wallet.status()["may_sign"] == true
     });
     assert!(may_sign, "she may not sign, and her route is {}", wallet.status()["route"]);
+}
+
+/// The cheat first shows his payment without its money, and takes her query to a certified node that is behind. He says
+/// that it has come a long way, so the proof is too large for the report. When he shows that himself, no check begins.
+/// The mule's silent route takes her next query.
+#[test]
+#[ignore = "this attack still works"]
+fn early_a_lesser_node_s_answer_that_comes_before_the_proof_passes_no_check() {
+    const CENTS: usize = 300;
+    let cluster = cluster();
+    let nodes = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let village = cut_off_village(&cluster, &nodes);
+    let cheat = Cheat::new(&cluster, CHEAT);
+    let [old_leaf, _] = spend_the_grant(&cluster, &cheat, &nodes[1]);
+    let claim = vec![Body::Receive { source: cheat.grant() }];
+    let padding = vec![send(cluster.addresses[MULE], 1, minute()); CENTS];
+    let goods = vec![send(cluster.addresses[STALL], GRANT - CENTS as u64, minute())];
+    let (id, run) = cheat.sign(&cheat.open(), [claim, padding, goods].concat());
+    cheat.give(&village, [run.clone()]);
+    let (mut wire, mut link, mut far) = (cheat.wire(&stall), cheat.wire(&nodes[1]), cheat.wire(&village));
+    wire.claim_to_be_the_ledger();
+    happens_within(7, || {
+        relay(&mut wire, &mut link);
+        false
+    });
+
+    let silent = Cheat::new(&cluster, MULE).wire(&stall);
+    silent.claim_to_be_the_ledger();
+    wire.show(cheat.bare([run]));
+    happens_within(1, || {
+        if let Some((label, query)) = wire.take_query() {
+            far.send(Light::Query { label, hops_left: 0, query });
+        }
+        take_report(&mut far).map(|(label, report)| wire.send(Light::Report(label, report))).is_some()
+    });
+    sleep(Duration::from_millis(100));
+    wire.show(old_leaf);
+    let seen = first_advice(&stall, &id);
+    assert_ne!(seen["advice"], "accept", "{seen}");
+}
+
+/// One key draws the route of a restored wallet's only neighbour. He drops her queries on the route, and takes her retries
+/// to a certified node that is behind, which costs him no penalty.
+#[test]
+#[ignore = "this attack still works"]
+fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork() {
+    let cluster = cluster();
+    let nodes = mainland(&cluster);
+    let [ledger, gateway] = &nodes;
+    let [near] = ready(&cluster, [NEAR], &[GATEWAY]);
+    let village = cut_off_village(&cluster, &nodes);
+    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let leaf = cheat.wire(gateway).leaf(cheat.head);
+    let (head, run) = old_phone.sign(&old_phone.head, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 2]);
+    old_phone.give(gateway, [run]);
+    await_applied_for_good(gateway, head);
+    let (mut wire, mut links) = (cheat.wire(&near), [cheat.wire(gateway), cheat.wire(&village)]);
+    let mule = Cheat::new(&cluster, MULE).wire(&near);
+    wire.claim_to_be_the_ledger();
+
+    let wallet = light(&cluster, STALL, &[NEAR]);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(head.account, 1, minute())]);
+    let mut to_her = cheat.wire(&wallet);
+    let her_blocks = links[1].ask(Item::Tail(old_phone.head, 64)).runs;
+    to_her.show(after(&links[1].leaf(old_phone.head), her_blocks));
+    to_her.keep(id, after(&leaf, [run]));
+    eventually("she claims the cent", || {
+        pass_on(&mule, (0, query(&cluster, MULE, Vec::new())));
+        while let Some(asked) = wire.take_query() {
+            let is_hers = asked.1.question.asker == head.account;
+            if !is_hers || asked.1.question.is_retry {
+                pass_on(&links[usize::from(is_hers)], asked);
+            }
+        }
+        while let Some((label, report)) = links.iter_mut().find_map(take_report) {
+            wire.send(Light::Report(label, report));
+        }
+        page(&wallet, &id)["claimed"] == true
+    });
+    drop(wire);
+    let is_branded = happens_within(30, || account(ledger, &head)["cheat"] == true);
+    assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
+}
+
+/// Gives a node a long dead branch. Returns the link, and a query for which a node walks that branch many times.
+fn dear_query(cluster: &Cluster, mule: &Cheat, node: &Process) -> (Wire, Box<Query>) {
+    let (last, dead) = mule.sign_pages(&mule.open(), vec![send(mule.head.account, 1, 0); 100_000]);
+    let mut wire = mule.wire(node);
+    show_pages(mule, &mut wire, dead);
+    eventually("the node has them", || payment(node, last)["verdict"] == "lost");
+    (wire, query(cluster, MULE, vec![Want { item: Item::Chain(last), known: Some(last) }; 16]))
+}
+
+/// The mule asks about his own long dead branch. Each answer takes long to find, and is too small to cost him anything.
+#[test]
+#[ignore = "this attack still works"]
+fn treadmill_one_key_s_dear_questions_do_not_silence_a_gateway() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let [old_leaf, _] = spend_the_grant(&cluster, &cheat, &gateway);
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
+    let (wire, dear) = dear_query(&cluster, &mule, &gateway);
+
+    (0..2000).for_each(|label| pass_on(&wire, (label, dear.clone())));
+    sleep(Duration::from_secs(1));
+    cheat.wire(&stall).keep(id, after(&old_leaf, [run]));
+    let seen = first_advice(&stall, &id);
+    let paid = stall.pay(1, cluster.addresses[GATEWAY]).1;
+    let is_final = happens_within(60, || payment(&stall, paid["id"].as_str().unwrap())["final"] == true);
+    assert!(seen["advice"] != "accept" && is_final, "her own payment is final: {is_final}, and her page says {seen}");
+}
+
+/// A send that waits makes a quiet gateway pass queries on, so the mule's reach the ledger. Another gateway then pays.
+#[test]
+#[ignore = "this attack still works"]
+fn treadmill_nor_do_they_stop_the_ledger() {
+    let cluster = cluster();
+    let [ledger, gateway] = mainland(&cluster);
+    let other = cluster.start(VILLAGE, &[0]);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    let (wire, dear) = dear_query(&cluster, &mule, &gateway);
+    await_signing(&other);
+    let waiting = [invented(&cheat, 1), vec![send(mule.head.account, 2 * GRANT, minute())]].concat();
+    let (id, run) = cheat.sign(&cheat.head, waiting);
+    cheat.wire(&gateway).keep(id, Evidence::of_run(run));
+    agree(&[&ledger, &gateway, &other]);
+    sleep(Duration::from_secs(25));
+
+    (0..500).for_each(|label| pass_on(&wire, (label, dear.clone())));
+    sleep(Duration::from_secs(1));
+    let (began, paid) = (Instant::now(), other.pay(1, cluster.addresses[BYSTANDER]).1);
+    await_applied_for_good(&other, paid["id"].as_str().unwrap());
+    assert!(began.elapsed().as_secs() < 10, "finality took {:?}", began.elapsed());
+}
+
+/// These queries want nothing. But for each, at every change, the gateway reads all the asker's unanchored blocks.
+#[test]
+#[ignore = "this attack still works"]
+fn treadmill_nor_do_open_queries_in_the_name_of_a_long_waiting_chain() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let [wallet] = ready(&cluster, [STALL], &[GATEWAY]);
+    let (cheat, mule) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, MULE));
+    cheat.give(&gateway, [cheat.sign(&cheat.open(), vec![send(mule.head.account, 1, 0)]).1]);
+    let waiting = [invented(&mule, 1), vec![send(cheat.head.account, 2 * GRANT, 0); 120_000]].concat();
+    let (last, runs) = mule.sign_pages(&mule.head, waiting);
+    let mut wire = mule.wire(&gateway);
+    show_pages(&mule, &mut wire, runs);
+    eventually("the gateway has them", || payment(&gateway, last)["verdict"] == "waiting");
+    let time_to_finality = |key: u32| {
+        let began = Instant::now();
+        await_applied_for_good(&wallet, wallet.pay(key, cluster.addresses[GATEWAY]).1["id"].as_str().unwrap());
+        began.elapsed()
+    };
+    let (usual, idle) = (time_to_finality(0), query(&cluster, MULE, Vec::new()));
+
+    (0..16_000).for_each(|label| pass_on(&wire, (label, idle.clone())));
+    sleep(Duration::from_secs(1));
+    let slowest = (1..=3).map(time_to_finality).max().unwrap();
+    assert!(slowest.as_secs() < 10, "finality took {slowest:?} instead of {usual:?}");
 }
