@@ -488,3 +488,30 @@ fn treadmill_nor_do_open_queries_in_the_name_of_a_long_waiting_chain() {
     let slowest = (1..=3).map(time_to_finality).max().unwrap();
     assert!(slowest.as_secs() < 10, "finality took {slowest:?} instead of {usual:?}");
 }
+
+/// The cheat paid the stall 40.00 long ago, and she claimed it. She has since restored her wallet. He shows her the payment
+/// as he did then, together with her own claim of it, and signs nothing twice. Her till must find no new payment to accept.
+#[test]
+#[ignore = "this attack still works"]
+fn encore_an_old_payment_that_comes_with_her_claim_of_it_is_not_accepted_again() {
+    let cluster = cluster();
+    let [_ledger, gateway] = mainland(&cluster);
+    let (cheat, old_phone) = (Cheat::new(&cluster, CHEAT), Cheat::new(&cluster, STALL));
+    let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], 4000, minute())]);
+    let mut archive = cheat.wire(&gateway);
+    let mut evidence = after(&archive.leaf(cheat.head), [run.clone()]);
+    cheat.give(&gateway, [run]);
+    let (claim, run) = old_phone.sign(&old_phone.head, vec![Body::Receive { source: id }]);
+    old_phone.give(&gateway, [run.clone()]);
+    evidence.append(after(&archive.leaf(claim), [run]));
+    let (head, run) = old_phone.sign(&claim, vec![send(cluster.addresses[BYSTANDER], 1, minute()); 70]);
+    old_phone.give(&gateway, [run]);
+    archive.leaf(head);
+
+    let [stall] = ready(&cluster, [STALL], &[GATEWAY]);
+    let next_number = stall.get("wallet").1["payments"].as_u64();
+    cheat.wire(&stall).show(evidence);
+    eventually("her page has stopped waiting", || page(&stall, &id)["advice"] != "wait");
+    let seen = page(&stall, &id);
+    assert!(!(seen["number"].as_u64() >= next_number && seen["advice"] == "accept"), "{next_number:?}: {seen}");
+}
