@@ -98,12 +98,30 @@ impl<D: Disk> Device<D> {
         self.open_along_route();
     }
 
-    fn open_along_route(&mut self) {
-        let (circuits, cx) = (&mut self.circuits, &self.cx);
-        let Some((next_hop, route)) = cx.router.next_hop().zip(cx.router.route()) else { return };
-        if !cx.is_light(next_hop) {
-            return;
+    /// The light wallet through which it needs a circuit, if there is one.
+    ///
+    /// A node that has not caught up can be no end of another's circuit, and sends no query that would expose a false route.
+    /// So if its route starts at a full node that cannot help it either, it tries the best route of a light neighbour.
+    fn first_relay(&self) -> Option<Peer> {
+        let (cx, next_hop) = (&self.cx, self.cx.router.next_hop()?);
+        if cx.is_light(next_hop) {
+            return Some(next_hop);
         }
+        if self.role.is_caught_up() || cx.neighbours.get(&next_hop)?.recall.is_caught_up {
+            return None;
+        }
+        if !cx.clock.expired(Timer::CircuitHandshake, cx.router.next_hop_since()?) {
+            return None;
+        }
+        let me = cx.identity.address();
+        let relays = cx.router.routed_neighbours().filter(|(peer, route)| cx.is_light(*peer) && !route.passes(&me));
+        relays.min_by_key(|(_, route)| (route.destination, route.cost)).map(|(peer, _)| peer)
+    }
+
+    fn open_along_route(&mut self) {
+        let Some(next_hop) = self.first_relay() else { return };
+        let (circuits, cx) = (&mut self.circuits, &self.cx);
+        let Some(route) = cx.router.heard(next_hop) else { return };
         let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
         if circuits.ends.values().any(is_on_route) {
             circuits.failures = 0;

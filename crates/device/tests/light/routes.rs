@@ -164,3 +164,17 @@ fn a_full_node_that_is_not_certified_relays_to_one_that_is() {
     let send = mesh.pay(4, 2, 7);
     mesh.within(3, |mesh| mesh.is_final(4, &send) && mesh.is_final(2, &send));
 }
+
+#[test]
+fn a_new_full_node_that_a_false_route_has_drawn_catches_up_through_a_light_wallet() {
+    const NEW: usize = 3;
+    const LIAR: usize = 4;
+    let mut mesh = Mesh::new("LGlFF");
+    claim_to_be_the_ledger(&mut mesh, LIAR);
+    mesh.lose_disk(NEW);
+    mesh.lose_disk(LIAR);
+    mesh.join(NEW, LIAR);
+    mesh.within(1, |mesh| mesh.route(NEW) == Some((Ledger, 1)));
+    mesh.chain(&[LEDGER, 1, 2, NEW]);
+    mesh.within(60, |mesh| mesh[NEW].is_caught_up());
+}
