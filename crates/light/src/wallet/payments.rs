@@ -173,7 +173,7 @@ impl Payments {
         let mut changed = self.read_own_chain(&holdings.held);
 
         let mut reviewed = self.judge_stale(&holdings.held);
-        let refused = holdings.keep_proofs(self.pledges(&reviewed, is_starting), config);
+        let refused = holdings.keep_proofs(self.pledges(&holdings.held, &reviewed, is_starting), config);
         for (send, entry) in &mut reviewed {
             let old = self.get(send).map_or(Judgement::WAITING, |old| old.judgement);
             // A verdict that lowers the amount is recorded even if there is no room for its proof.
@@ -210,14 +210,15 @@ impl Payments {
     }
 
     /// The proofs that must be kept for these entries to have their verdicts.
-    fn pledges(&self, reviewed: &[(BlockId, Entry)], is_starting: bool) -> Vec<Pledge> {
+    fn pledges(&self, held: &PartialLattice, reviewed: &[(BlockId, Entry)], is_starting: bool) -> Vec<Pledge> {
         // The owner's own sends rest on the payments that she has claimed, and those usually have their own proofs kept.
+        // That is not so for a send with a sequence number that her leaf covers, since the claims before it are closed.
         let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
         let mut pledges = Vec::new();
         for (send, entry) in reviewed {
             let payee = entry.terms.map_or(self.owner, |terms| terms.to);
             let is_decided = entry.closed_at.is_none() && entry.judgement != Judgement::WAITING;
-            if is_decided && (payee == self.owner || has_unproved_claim) {
+            if is_decided && (payee == self.owner || has_unproved_claim || held.covered_since(send).is_some()) {
                 let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
                 let is_free = send.account == self.owner || entry.judgement.is_final;
                 pledges.push(Pledge { payee, send: *send, is_free, was_kept });
