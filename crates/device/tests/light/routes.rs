@@ -170,7 +170,11 @@ fn a_new_full_node_that_a_false_route_has_drawn_catches_up_through_a_light_walle
     const NEW: usize = 3;
     const LIAR: usize = 4;
     let mut mesh = Mesh::new("LGlFF");
-    claim_to_be_the_ledger(&mut mesh, LIAR);
+    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
+    mesh.meddle(move |from, _, message| match message {
+        _ if from == LIAR => vec![Light::Route(Some(lie.clone())).into()],
+        _ => vec![message],
+    });
     mesh.lose_disk(NEW);
     mesh.lose_disk(LIAR);
     mesh.join(NEW, LIAR);
