@@ -47,7 +47,7 @@ impl<D: Disk> Device<D> {
         match message {
             Message::Hello(hello) => self.hear_hello(peer, &hello),
             Message::Root(root) => self.role.hear_root(peer, root),
-            Message::Route(route) => self.cx.router.hear(peer, route),
+            Message::Route(route) => self.cx.router.hear(&self.cx.clock, peer, route),
             Message::Query { label, hops_left, query } => {
                 self.cancel_query(peer, label);
                 if let Some(query) = self.offer_query(peer, label, hops_left, query) {

@@ -436,7 +436,16 @@ fn future_requests_with_the_last_possible_numbers_crash_no_node() {
                 wire.wait_for(|it| matches!(it, Message::Light(Light::Supply(..))).then_some(())).unwrap();
             }
             let (asker, leaf, blocks) = (cheat.head.account, Some(Hash::MAX), ids.to_vec());
-            let question = Question { challenge: [0; 16], asker, is_retry: true, leaf, blocks, wants, payees: vec![] };
+            let question = Question {
+                challenge: [0; 16],
+                asker,
+                is_retry: true,
+                pause_seconds: 0,
+                leaf,
+                blocks,
+                wants,
+                payees: vec![],
+            };
             let query = Query::sign(&member.network, &member.identity.key, question, Evidence::default());
             wire.send(Light::Query { label: u32::MAX, hops_left: u8::MAX, query: query.into() });
             wire.wait_for(|it| matches!(it, Message::Light(Light::Report(..))).then_some(())).unwrap();

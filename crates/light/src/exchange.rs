@@ -12,6 +12,7 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use crate::message::MOST_OFFERED;
 use crate::relay::kilobytes;
+use crate::server::STEPS_A_BYTE;
 use crate::{Item, Message, Want};
 
 /// So many requests may be open on a link, each way.
@@ -31,6 +32,11 @@ pub trait Host {
 
     /// The evidence for a neighbour's request.
     fn supply(&self, want: &Want) -> Evidence;
+
+    /// How many blocks it has read to supply that. A store that is small need not count.
+    fn steps(&self) -> u64 {
+        0
+    }
 }
 
 /// One device's exchanges with all its neighbours.
@@ -130,11 +136,6 @@ impl Exchange {
         }
     }
 
-    /// Whether a neighbour has yet to answer for an item.
-    pub fn is_fetching(&self, peer: Peer, item: &Item) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.asked.contains_key(item) || link.available.contains_key(item))
-    }
-
     /// Takes a neighbour's offer.
     pub fn hear_offer(&mut self, peer: Peer, items: &[Item]) {
         let Some(link) = self.links.get_mut(&peer) else { return };
@@ -184,8 +185,9 @@ impl Exchange {
             while self.supplied.left(clock.now(), &link.address) > 0
                 && let Some(want) = link.wants.pop_front()
             {
-                let evidence = host.supply(&want);
-                self.supplied.spend(clock.now(), link.address, kilobytes(evidence.bytes()));
+                let (first_step, evidence) = (host.steps(), host.supply(&want));
+                let work = (host.steps() - first_step) / STEPS_A_BYTE;
+                self.supplied.spend(clock.now(), link.address, kilobytes(evidence.bytes() + work as usize));
                 messages.push(Message::Supply(want.item, evidence));
             }
             if !link.wants.is_empty() {

@@ -27,6 +27,6 @@ pub use item::{Item, Want};
 pub use message::{Hello, Message, cheats_digest};
 pub use query::{AccountStanding, Confirmation, Query, Question, Report, SignedConfirmation, Standing};
 pub use relay::{Answer, Arrived, Relay};
-pub use route::{Ability, Destination, Route, Router};
+pub use route::{Ability, Destination, Reach, Route, Router};
 pub use server::{Answerer, Arrival, Server};
 pub use wallet::{Entry, LightView, LightWallet, Received, Record, Usage, cheat_evidence};

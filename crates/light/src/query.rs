@@ -37,6 +37,8 @@ pub struct Question {
     pub asker: Address,
     /// Whether a check is slow on her usual route. The first certified node then answers, once, even if it is cut off.
     pub is_retry: bool,
+    /// The least time between two reports. She sets it by how congested her route is, which the node cannot see.
+    pub pause_seconds: u8,
     /// The digest of her newest leaf. Any other is sent to her.
     pub leaf: Option<Hash>,
     /// The blocks whose standing she wants.
@@ -155,12 +157,13 @@ impl Report {
         Self { signed: SignedConfirmation { confirmation, key: key.public(), certificate, signature }, evidence }
     }
 
-    /// If it is a signed answer to this query, and later than report number `after`: how far it shows that the route
+    /// If it is a signed answer to this query, and the next after report number `after`: how far it shows that the route
     /// goes. `minute` is the ledger's clock, as far as the reader knows.
     pub fn verify(&self, network: &Network, query: &Hash, after: u32, minute: u32) -> Option<Destination> {
         let SignedConfirmation { confirmation, key, certificate, signature } = &self.signed;
         let is_authentic = confirmation.query == *query
-            && (after + 1..=MOST_REPORTS).contains(&confirmation.counter)
+            && confirmation.counter == after + 1
+            && confirmation.counter <= MOST_REPORTS
             && confirmation.evidence == hash(network, &self.evidence)
             && key.signed(Domain::Confirmation, &hash(network, confirmation), signature);
         if !is_authentic {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use kestrel_lattice::Address;
 use kestrel_lattice::bounded::at_most;
-use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_sync::{Clock, Meter, Peer, Timer};
 use serde::{Deserialize, Serialize};
 
 use crate::penalties::Penalties;
@@ -23,6 +23,8 @@ use crate::{Message, Query};
 
 /// The most devices on a route.
 const LONGEST: usize = u8::MAX as usize;
+/// A link gets so many announcements at once, and then one in each [`Timer::RouteAnnounceRefill`].
+const ANNOUNCEMENTS: u32 = 8;
 /// A query is given time for at most so many links, since a liar could claim any number.
 const MOST_TIMED_HOPS: usize = 16;
 /// It gets the time of one more link for each so many bytes, and a report with proofs is taken to have this many.
@@ -61,16 +63,33 @@ pub struct Ability {
     pub uplink: Option<Peer>,
 }
 
+/// What a device's neighbours say, and have shown, of the certified nodes in reach.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Reach {
+    /// The best such node to which a neighbour claims a route, or did a moment ago.
+    pub claimed: Option<Destination>,
+    /// The same among the neighbours that have lately brought an answer from such a node.
+    pub proved: Option<Destination>,
+    /// Whether any neighbour that has not failed claims such a route.
+    pub has_route_to_try: bool,
+    /// See [`Router::is_working`].
+    pub is_working: bool,
+    /// Since when the first link of the device's own route has been up.
+    pub next_hop_since: Option<Duration>,
+}
+
 /// One device's routes.
 pub struct Router {
     me: [u8; 4],
     links: BTreeMap<Peer, Link>,
     penalties: Penalties,
     selected: Option<Selected>,
-    /// When its route was lost, and how good that was.
+    /// When it last began to hold routes down, and how good the route was that it had lost.
     hold_down: Option<(Duration, Metric)>,
     /// Since when it has had a route.
     routed_since: Duration,
+    /// How many announcements each link has lately had.
+    announcements: Meter<Peer>,
     ability: Ability,
     /// When the routes must next be compared and announced. None if nothing has changed.
     review_at: Option<Duration>,
@@ -90,8 +109,10 @@ struct Link {
     contradicts_since: Option<Duration>,
     /// Until when it is not believed that its route passes through this device.
     path_is_false_until: Option<Duration>,
-    /// When a query was last answered through it, and how long that has lately taken.
-    answered_at: Option<Duration>,
+    /// What it claimed before its route last grew worse, and when that was.
+    lost: Option<(Destination, Duration)>,
+    /// When a query was last answered through it and by what, and how long that has lately taken.
+    answered: Option<(Duration, Destination)>,
     round_trip: Duration,
 }
 
@@ -136,6 +157,15 @@ impl Route {
     }
 }
 
+impl Link {
+    /// The best that its route has claimed in the last moments. A liar next to it can make it lose its route for that long.
+    fn claimed(&self, clock: &Clock) -> Option<Destination> {
+        let lost = self.lost.filter(|(_, at)| clock.now() < *at + Timer::RouteMemory.period());
+        let claims = self.heard.iter().map(|route| route.destination).chain(lost.map(|(destination, _)| destination));
+        claims.min()
+    }
+}
+
 impl Router {
     /// The router of the device with this address.
     pub fn new(me: Address) -> Self {
@@ -146,6 +176,7 @@ impl Router {
             selected: None,
             hold_down: None,
             routed_since: Duration::ZERO,
+            announcements: Meter::new(ANNOUNCEMENTS, Timer::RouteAnnounceRefill.period()),
             ability: Ability::default(),
             review_at: None,
             revision: 0,
@@ -161,7 +192,8 @@ impl Router {
             told: None,
             contradicts_since: None,
             path_is_false_until: None,
-            answered_at: None,
+            lost: None,
+            answered: None,
             round_trip: Duration::ZERO,
         };
         self.links.insert(peer, link);
@@ -175,10 +207,15 @@ impl Router {
     }
 
     /// A neighbour has announced or withdrawn its route.
-    pub fn hear(&mut self, peer: Peer, route: Option<Route>) {
+    pub fn hear(&mut self, clock: &Clock, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
             // A long path must not be cheap, or it would leave no room for the devices beyond this one.
             let route = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
+            if let Some(old) = link.claimed(clock)
+                && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
+            {
+                link.lost = Some((old, clock.now()));
+            }
             link.heard = route.map(|route| Route { cost: route.cost.max(route.links() as u16), ..route });
             self.review_at = Some(Duration::ZERO);
         }
@@ -194,19 +231,27 @@ impl Router {
         self.selected.as_ref()?.next_hop
     }
 
-    /// Since when that link has been up.
-    pub fn next_hop_since(&self) -> Option<Duration> {
-        self.links.get(&self.next_hop()?)?.up_at
+    /// What is known of the certified nodes in reach.
+    pub fn reach(&self, clock: &Clock) -> Reach {
+        let mut reach = Reach { is_working: self.is_working(), ..Reach::default() };
+        reach.next_hop_since = self.next_hop().and_then(|peer| self.links.get(&peer)?.up_at);
+        for (peer, link) in &self.links {
+            let Some(claimed) = link.claimed(clock).filter(|claimed| claimed.is_trusted()) else { continue };
+            reach.claimed = reach.claimed.into_iter().chain([claimed]).min();
+            reach.has_route_to_try |= link.heard.is_some() && !self.has_failed(*peer);
+            if let Some((at, answerer)) = link.answered
+                && answerer.is_trusted()
+                && clock.now() < at + Timer::QueryLifetime.period()
+            {
+                reach.proved = reach.proved.into_iter().chain([claimed.max(answerer)]).min();
+            }
+        }
+        reach
     }
 
     /// Whether its route leads to a certified node or the ledger, and not every such route has failed.
     pub fn is_working(&self) -> bool {
         self.selected.as_ref().is_some_and(|it| it.route.destination.is_trusted() && !it.is_avoided)
-    }
-
-    /// Whether any neighbour that has not failed claims such a route.
-    pub fn has_route_to_try(&self) -> bool {
-        self.routed_neighbours().any(|(peer, route)| route.destination.is_trusted() && !self.has_failed(peer))
     }
 
     /// Whether queries end here, or are passed on.
@@ -243,7 +288,7 @@ impl Router {
 
     /// Whether a query has ever been answered through this link.
     pub(crate) fn has_answered(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.answered_at.is_some())
+        self.links.get(&peer).is_some_and(|link| link.answered.is_some())
     }
 
     /// Changes whenever any route may have.
@@ -251,9 +296,9 @@ impl Router {
         self.revision
     }
 
-    /// The links whose routes claim to reach a node that is at least this good.
+    /// The links whose routes claim to reach a node that is at least this good. A path that lists this device may be false.
     pub(crate) fn alternatives(&self, at_least: Destination) -> impl Iterator<Item = Peer> {
-        self.loop_free().filter(move |(_, route)| route.destination <= at_least).map(|(peer, _)| peer)
+        self.routed_neighbours().filter(move |(_, route)| route.destination <= at_least).map(|(peer, _)| peer)
     }
 
     /// How long the answer to a query may take on this link. Somebody waits for a retry, so it gets no time for congestion.
@@ -268,9 +313,9 @@ impl Router {
     }
 
     /// A query that was sent on this link at `sent_at` has been answered by the kind of node that its route claims.
-    pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
+    pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration, by: Destination) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        link.answered_at = Some(clock.now());
+        link.answered = Some((clock.now(), by));
         link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
         self.penalties.note_success(&link.address);
     }
@@ -278,7 +323,7 @@ impl Router {
     /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.
     pub(crate) fn note_overdue(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
         if let Some(link) = self.links.get(&peer)
-            && link.answered_at <= Some(sent_at)
+            && link.answered.is_none_or(|(at, _)| at <= sent_at)
         {
             self.penalties.note_failure(clock, link.address);
         }
@@ -287,9 +332,16 @@ impl Router {
     /// Another link has answered a query that this one had first. From now on that link's route is the cheaper.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
         let Some((heard, winners)) = self.heard(peer).zip(self.heard(winner)) else { return };
+        let (heard_cost, is_loop) = (heard.cost, winners.path.contains(&self.me));
         let (ours, theirs) = (self.via(peer, heard).route, self.via(winner, winners).route);
+        if is_loop && self.has_failed(peer) {
+            // The answer has not come through this device, whatever that path says.
+            let until = clock.now() + Timer::LongestRoutePenalty.period();
+            self.links.entry(winner).and_modify(|link| link.path_is_false_until = Some(until));
+            self.review_at = Some(Duration::ZERO);
+        }
         if ours.destination == theirs.destination && ours.cost <= theirs.cost {
-            let at_least = (theirs.cost - heard.cost).saturating_add(1);
+            let at_least = (theirs.cost - heard_cost).saturating_add(1);
             self.penalties.raise_cost(clock, self.links[&peer].address, at_least);
         }
     }
@@ -315,12 +367,15 @@ impl Router {
         self.links.values_mut().for_each(|link| _ = link.up_at.get_or_insert(clock.now()));
         self.find_false_paths(clock.now());
         self.select(clock.now());
-        let out = self.announce(clock.now());
+        let mut out = Vec::new();
+        let is_told = self.announce(clock.now(), &mut out);
 
         let hold_down = self.hold_down.map(|(since, _)| since + Timer::RouteHoldDown.period());
+        let retry = if is_told { None } else { Some(clock.now() + Timer::RouteAnnounceRefill.period()) };
         let contradictions =
             self.links.values().filter_map(|link| Some(link.contradicts_since? + Timer::RouteEcho.period()));
-        let timers = contradictions.chain(hold_down).chain([self.routed_since + Timer::RouteAnnounce.period()]);
+        let timers =
+            contradictions.chain(hold_down).chain(retry).chain([self.routed_since + Timer::RouteAnnounce.period()]);
         self.review_at = timers.filter(|at| !clock.reached(*at)).min();
         out
     }
@@ -342,14 +397,14 @@ impl Router {
 
     /// A route that is worse than the one just lost may lead through a device that has not heard of the loss yet. So the
     /// loss is announced first, and only then is such a route taken. A route that has only grown dearer is not lost, and
-    /// one that was being avoided is no loss.
+    /// one that was being avoided is no loss. Hold-downs are spaced out, or a flapping route would hide all others for good.
     fn select(&mut self, now: Duration) {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
         let mut candidates = Vec::from_iter(self.candidates());
         candidates.sort_by_key(|it| (it.is_avoided, it.route.metric(), it.next_hop != current));
 
-        if self.hold_down.is_some_and(|(since, _)| now >= since + Timer::RouteHoldDown.period()) {
+        if self.hold_down.is_some_and(|(since, _)| now >= since + Timer::RouteMemory.period()) {
             self.hold_down = None;
         }
         if let Some(old) = old.as_ref().filter(|old| !old.is_avoided) {
@@ -360,8 +415,9 @@ impl Router {
                 self.hold_down = Some((now, old.route.metric()));
             }
         }
+        let hold_down = self.hold_down.filter(|(since, _)| now < *since + Timer::RouteHoldDown.period());
         let is_feasible =
-            |it: &Selected| it.next_hop.is_none() || self.hold_down.is_none_or(|(_, lost)| it.route.metric() <= lost);
+            |it: &Selected| it.next_hop.is_none() || hold_down.is_none_or(|(_, lost)| it.route.metric() <= lost);
         let has_choice = candidates.first().is_some_and(|best| !best.is_avoided);
         self.selected = candidates.into_iter().find(|it| is_feasible(it) && !(has_choice && it.is_avoided));
         if old.is_none() && self.selected.is_some() {
@@ -410,20 +466,26 @@ impl Router {
         Selected { next_hop: Some(peer), route, is_avoided: alike.all(|(other, _)| self.has_failed(other)) }
     }
 
-    fn announce(&mut self, now: Duration) -> Vec<(Peer, Message)> {
+    /// Says whether every neighbour has been told all.
+    fn announce(&mut self, now: Duration, out: &mut Vec<(Peer, Message)>) -> bool {
         let is_ripe = self.selected.is_some() && now >= self.routed_since + Timer::RouteAnnounce.period();
-        let mut out = Vec::new();
+        let mut is_told = true;
         for peer in Vec::from_iter(self.links.keys().copied()) {
             let route = self.route_for(peer).map(|it| it.route);
             let link = self.links.get_mut(&peer).expect("it was just listed");
             // A route that the neighbour knows already is not withdrawn while it stands, or the two could flap for ever.
             let route = if is_ripe || link.told == route { route } else { None };
-            if link.told != route {
+            if link.told == route {
+                continue;
+            }
+            if self.announcements.take(now, peer) {
                 link.told = route.clone();
                 out.push((peer, Message::Route(route)));
+            } else {
+                is_told = false;
             }
         }
-        out
+        is_told
     }
 
     fn has_failed(&self, peer: Peer) -> bool {

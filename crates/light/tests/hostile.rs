@@ -74,6 +74,7 @@ fn a_question_that_asks_too_much_is_not_read() {
             challenge: [0; 16],
             asker: id.account,
             is_retry: false,
+            pause_seconds: 0,
             leaf: None,
             blocks: vec![id; blocks],
             wants: vec![Want { item: Item::Payment(id), known: Some(id) }; wants],

@@ -1,5 +1,6 @@
 //! A full node as a prover.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{
@@ -12,6 +13,8 @@ use crate::{Base, BaseId, Judgement, Prover, Start, State, StateRoot};
 const WAITING_SHOWN: usize = 64;
 /// A run goes on past an aggregate signature for this many blocks in the hope of a plain one, which is far smaller.
 const FURTHER: usize = 200;
+/// Finding a block by its id takes as long as walking back over so many.
+const LOOK_UP_STEPS: usize = 8;
 
 /// A lattice, with its state tree at a checkpoint whose root is held.
 ///
@@ -20,13 +23,29 @@ const FURTHER: usize = 200;
 pub struct FullProver<'a, S> {
     lattice: &'a Lattice<S>,
     tree: Option<(&'a State, StateRoot)>,
+    steps: Cell<u64>,
 }
 
 impl<'a, S: BlockStore> FullProver<'a, S> {
     /// `tree` must be ready, and its root the ledger's.
     pub fn new(lattice: &'a Lattice<S>, tree: Option<(&'a State, StateRoot)>) -> Self {
         assert!(tree.is_none_or(|(state, root)| state.is_ready() && root.number == state.number()));
-        Self { lattice, tree }
+        Self { lattice, tree, steps: Cell::new(0) }
+    }
+
+    /// About how many blocks it has read. A short answer can take many, so whoever asks must be charged for them.
+    pub fn steps(&self) -> u64 {
+        self.steps.get()
+    }
+
+    /// Adds work that was done beside it for the same answer.
+    pub fn count_steps(&self, steps: usize) {
+        self.steps.set(self.steps.get() + steps as u64);
+    }
+
+    /// A block and those before it.
+    fn lineage(&self, at: Ref) -> impl Iterator<Item = Ref> {
+        self.lattice.lineage(at).inspect(|_| self.count_steps(1))
     }
 
     /// The root at which it proves accounts.
@@ -93,7 +112,7 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
     /// For a block that has lost, the start of its branch.
     fn first_lost(&self, id: &BlockId) -> Option<Ref> {
         let lattice = self.lattice;
-        lattice.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost).last()
+        self.lineage(lattice.find(id)?).take_while(|at| lattice.status(*at).verdict == Verdict::Lost).last()
     }
 
     /// The lowest place where an account has two blocks, or else two of its receives that name one send.
@@ -112,6 +131,7 @@ impl<'a, S: BlockStore> FullProver<'a, S> {
 
 impl<S: BlockStore> Prover for FullProver<'_, S> {
     fn block(&self, id: &BlockId) -> Option<Block> {
+        self.count_steps(LOOK_UP_STEPS);
         self.lattice.find(id).filter(|_| id.seq > 0).map(|at| self.lattice.block(at))
     }
 
@@ -146,7 +166,7 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
     fn leads_to(&self, earlier: &BlockId, later: &BlockId) -> bool {
         let lattice = self.lattice;
         let Some((first, last)) = lattice.find(earlier).zip(lattice.find(later)) else { return false };
-        let met = lattice.lineage(last).find(|at| *at == first || lattice.is_winner(*at));
+        let met = self.lineage(last).find(|at| *at == first || lattice.is_winner(*at));
         let is_before = |winner: Ref| lattice.is_winner(first) && earlier.seq <= lattice.fields(winner).seq;
         earlier.account == later.account && met.is_some_and(|at| at == first || is_before(at))
     }

@@ -111,7 +111,9 @@ timers! {
     QueryHop = 700,
     /// It also gets twice as long as answers have lately taken on that link, up to this.
     LongestCongestion = 20_000,
-    /// A device sends an overdue query through its other neighbours at most this often.
+    /// A route on which answers take longer than this is congested.
+    PromptAnswer = 1_500,
+    /// A device sends one neighbour's overdue queries through its other neighbours at most this often.
     Hedge = 2_000,
     /// When one of those answers, the link that had the query first has this much longer, or its cost is raised.
     HedgeGrace = 1_000,
@@ -131,6 +133,10 @@ timers! {
     RouteEcho = 3_000,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.
     RouteAnnounce = 30,
+    /// A route that keeps changing is announced this often.
+    RouteAnnounceRefill = 500,
+    /// A neighbour that has lost its route is taken to claim it for this much longer. Two hold-downs begin at least so far apart.
+    RouteMemory = 2_000,
     /// The far end of a circuit has this long to prove its key.
     CircuitHandshake = 30_000,
     /// A circuit is closed after this long with no message. Its ends reconcile more often than that.

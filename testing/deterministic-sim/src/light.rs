@@ -148,8 +148,16 @@ impl World {
             return vec![greeting(), kestrel_wallet::Message::Keep(Keep { id, evidence }).into()];
         }
         let (challenge, asker, blocks) = (self.random.bytes(), id.account, vec![id]);
-        let question =
-            Question { challenge, asker, is_retry: false, leaf: None, blocks, wants: Vec::new(), payees: Vec::new() };
+        let question = Question {
+            challenge,
+            asker,
+            is_retry: false,
+            pause_seconds: 0,
+            leaf: None,
+            blocks,
+            wants: Vec::new(),
+            payees: Vec::new(),
+        };
         let query = Box::new(Query::sign(network, &identity.key, question, evidence));
         vec![greeting(), kestrel_light::Message::Query { label: 0, hops_left: u8::MAX, query }.into()]
     }

@@ -271,8 +271,7 @@ impl<D: Disk> Full<D> {
             destination: route.map_or(own, |route| route.destination),
             proof_bytes: cx.config.proof_bytes,
         };
-        let mut reports = self.serving.server.answer(&cx.clock, &node);
-        reports.extend(self.serving.server.review(&cx.clock, &node));
+        let reports = self.serving.server.poll(&cx.clock, &node);
         cx.promises.extend(reports.into_iter().map(|(peer, report)| Action::Send(peer, report.into())));
     }
 
@@ -305,6 +304,10 @@ impl<S: BlockStore> Host for Supplier<'_, S> {
             Item::Payment(send) => Some(*send),
             Item::Cheat(_) | Item::Tail(..) | Item::Leaf(_) => None,
         }
+    }
+
+    fn steps(&self) -> u64 {
+        self.prover.steps()
     }
 
     fn supply(&self, want: &Want) -> Evidence {

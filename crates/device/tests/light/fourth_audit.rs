@@ -12,7 +12,6 @@ use crate::rig::{LEDGER, Mesh};
 /// The attacker announces no route. Once a second he links, asks, and hangs up before the answer is back. The relay
 /// forgets the query and goes on awaiting its answer, so it blames the gateway and turns to an uncertified full node.
 #[test]
-#[ignore = "this attack still works"]
 fn frame_an_asker_who_hangs_up_cannot_make_a_relay_blame_an_honest_gateway() {
     const GATEWAY: usize = 1;
     const RELAY: usize = 2;
@@ -32,6 +31,7 @@ fn frame_an_asker_who_hangs_up_cannot_make_a_relay_blame_an_honest_gateway() {
             challenge: u128::from(round).to_le_bytes(),
             asker: key.public().address(),
             is_retry: false,
+            pause_seconds: 0,
             leaf: None,
             blocks: Vec::new(),
             wants: Vec::new(),

@@ -35,6 +35,7 @@ fn frame_an_asker_cannot_make_a_relay_blame_an_honest_gateway() {
             challenge: steps.to_le_bytes(),
             asker: key.public().address(),
             is_retry: false,
+            pause_seconds: 0,
             leaf: None,
             blocks: Vec::new(),
             wants: Vec::new(),

@@ -138,17 +138,20 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
     }
     sources.chunks(14).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
 
-    // Ever shorter branches, so that they fill whatever room is left.
+    // Ever shorter branches, so that they fill whatever room is left. A mule shows them, since the cheat may bring only so
+    // many blocks of his own.
+    let mut mule = Cheat::new(&cluster, MULE).wire(&stall);
     for (batch, length) in (1u32..).zip([1000; 9].into_iter().chain([200, 30, 4, 0])) {
         let branch = |n| [vec![send(me, 1, 8 * batch + n); length], vec![send(hers, 1, 8 * batch + n)]].concat();
         let (ids, runs): (Vec<_>, Vec<_>) = (0..6).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
-        wire.keep(ids[0], after(&leaf, runs));
+        mule.show(after(&leaf, runs));
+        wire.keep(ids[0], Evidence::default());
     }
     // His evidence is still read, so it is not his budget for checking that has held him back.
     let (last, run) = cheat.sign(&cheat.open(), vec![send(me, 1, u32::MAX)]);
     wire.show(cheat.bare([run]));
     assert_ne!(wire.ask(Item::Tail(last, 1)), Evidence::default());
-    drop(wire);
+    drop((wire, mule));
 
     let (id, run) = customer.sign(&customer.head, vec![send(hers, 100, minute())]);
     let (leaf, mut wire) = (customer.wire(&gateway).leaf(customer.head), customer.wire(&stall));

@@ -25,7 +25,7 @@ const NEAR: usize = 4;
 const VILLAGE: usize = 5;
 
 fn route_to(destination: Destination) -> Light {
-    Light::Route(Some(Route { destination, path: vec![[0; 4]], cost: 0, epoch: 0 }))
+    Light::Route(Some(Route { destination, path: vec![[0; 4]], cost: 0 }))
 }
 
 fn take_report(wire: &mut Wire) -> Option<(u32, Box<Report>)> {
@@ -43,7 +43,7 @@ fn pass_on(wire: &Wire, (label, query): (u32, Box<Query>)) {
 fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
     let (member, asker) = (cluster.member(account), cluster.addresses[account]);
     let (challenge, blocks, payees) = (rand::random(), Vec::new(), Vec::new());
-    let question = Question { challenge, asker, is_retry: false, leaf: None, blocks, wants, payees };
+    let question = Question { challenge, asker, is_retry: false, pause_seconds: 0, leaf: None, blocks, wants, payees };
     Box::new(Query::sign(&member.network, &member.identity.key, question, Evidence::default()))
 }
 
@@ -89,7 +89,6 @@ fn while_flapping<T>(cluster: &Cluster, wallet: &Process, gateway: &Process, wor
 
 /// Each loss of the mule's route holds the true one down, so the stall is told of none and begins no check.
 #[test]
-#[ignore = "this attack still works"]
 fn flap_a_route_that_keeps_being_lost_does_not_switch_off_the_checks_beyond() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -107,7 +106,6 @@ fn flap_a_route_that_keeps_being_lost_does_not_switch_off_the_checks_beyond() {
 
 /// The same hides the gateway from a restored wallet. The cheat relays her queries to a certified node that is behind.
 #[test]
-#[ignore = "this attack still works"]
 fn flap_nor_does_it_make_a_restored_wallet_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -140,7 +138,6 @@ fn flap_nor_does_it_make_a_restored_wallet_fork() {
 /// The liar draws the route of the stall's only neighbour, and drops her queries alone. The mule's queries keep that
 /// neighbour from blaming him, so she blames the neighbour first and takes herself for cut off.
 #[test]
-#[ignore = "this attack still works"]
 fn sieve_dropping_one_stall_s_queries_two_links_away_does_not_end_her_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -177,7 +174,6 @@ fn sieve_dropping_one_stall_s_queries_two_links_away_does_not_end_her_check() {
 /// The mule's cent uses up the one retry that the gateway next door gets in five seconds. The cheat's new epochs get him
 /// further retries, and he takes the one that matters to a certified node that is behind.
 #[test]
-#[ignore = "this attack still works"]
 fn decoy_a_certified_node_that_is_behind_passes_no_check_that_the_gateway_was_not_asked() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -237,7 +233,6 @@ fn hears_of_her_payment(cluster: &Cluster, gateway: &Process, stall: &Process, m
 /// The liar uses up his own budget of evidence at the gateway. Her reports then come through him in time, truly signed,
 /// and with no leaf or proof in them.
 #[test]
-#[ignore = "this attack still works"]
 fn husk_reports_with_no_evidence_do_not_keep_a_false_route_in_use() {
     const OWN_LABEL: u32 = 7;
     let cluster = cluster();
@@ -248,12 +243,15 @@ fn husk_reports_with_no_evidence_do_not_keep_a_false_route_in_use() {
     let mut link = cheat.wire(&gateway);
     show_pages(&cheat, &mut link, vec![run]);
     let dear = query(&cluster, CHEAT, vec![Want { item: Item::Tail(last, 1024), known: None }]);
+    // His budget is used up once a report is empty, or has to wait.
     let mut is_drained = false;
     while !is_drained {
+        let asked_at = Instant::now();
         pass_on(&link, (OWN_LABEL, dear.clone()));
         eventually("he has a report", || {
             take_report(&mut link).inspect(|(_, report)| is_drained = report.evidence.is_empty()).is_some()
         });
+        is_drained |= asked_at.elapsed() > Duration::from_millis(500);
     }
     let mut waiting = Vec::new();
     hears_of_her_payment(&cluster, &gateway, &stall, |wire| {
@@ -273,7 +271,6 @@ fn husk_reports_with_no_evidence_do_not_keep_a_false_route_in_use() {
 /// The liar drops the first report on each query, which has all that she asked for. A send of his that waits, and so
 /// costs nothing, makes the gateway sign a second one, and she takes that for her answer.
 #[test]
-#[ignore = "this attack still works"]
 fn skip_a_later_report_does_not_stand_for_the_first() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -307,7 +304,6 @@ fn skip_a_later_report_does_not_stand_for_the_first() {
 /// The liar's route names the restored wallet, as in the third audit. The mule offers her one that is as good and silent,
 /// so the true one never counts as better, and she goes on taking it for a loop.
 #[test]
-#[ignore = "this attack still works"]
 fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -315,7 +311,7 @@ fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
     let cheat = Cheat::new(&cluster, CHEAT);
     let (mut wire, mut link) = (cheat.wire(&near), cheat.wire(&gateway));
     let path = vec![*cluster.addresses[STALL].0.first_chunk().unwrap()];
-    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0, epoch: 0 })));
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0 })));
     let wallet = light(&cluster, STALL, &[NEAR]);
     let silent = Cheat::new(&cluster, MULE).wire(&wallet);
     silent.claim_to_be_the_ledger();
@@ -330,7 +326,6 @@ fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
 /// that it has come a long way, so the proof is too large for the report. When he shows that himself, no check begins.
 /// The mule's silent route takes her next query.
 #[test]
-#[ignore = "this attack still works"]
 fn early_a_lesser_node_s_answer_that_comes_before_the_proof_passes_no_check() {
     const CENTS: usize = 300;
     let cluster = cluster();
@@ -369,7 +364,6 @@ fn early_a_lesser_node_s_answer_that_comes_before_the_proof_passes_no_check() {
 /// One key draws the route of a restored wallet's only neighbour. He drops her queries on the route, and takes her retries
 /// to a certified node that is behind, which costs him no penalty.
 #[test]
-#[ignore = "this attack still works"]
 fn detour_a_lesser_node_s_answer_to_a_retry_does_not_make_a_restored_wallet_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -420,7 +414,6 @@ fn dear_query(cluster: &Cluster, mule: &Cheat, node: &Process) -> (Wire, Box<Que
 
 /// The mule asks about his own long dead branch. Each answer takes long to find, and is too small to cost him anything.
 #[test]
-#[ignore = "this attack still works"]
 fn treadmill_one_key_s_dear_questions_do_not_silence_a_gateway() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -441,7 +434,6 @@ fn treadmill_one_key_s_dear_questions_do_not_silence_a_gateway() {
 
 /// A send that waits makes a quiet gateway pass queries on, so the mule's reach the ledger. Another gateway then pays.
 #[test]
-#[ignore = "this attack still works"]
 fn treadmill_nor_do_they_stop_the_ledger() {
     let cluster = cluster();
     let [ledger, gateway] = mainland(&cluster);
@@ -464,7 +456,6 @@ fn treadmill_nor_do_they_stop_the_ledger() {
 
 /// These queries want nothing. But for each, at every change, the gateway reads all the asker's unanchored blocks.
 #[test]
-#[ignore = "this attack still works"]
 fn treadmill_nor_do_open_queries_in_the_name_of_a_long_waiting_chain() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -492,7 +483,6 @@ fn treadmill_nor_do_open_queries_in_the_name_of_a_long_waiting_chain() {
 /// The cheat paid the stall 40.00 long ago, and she claimed it. She has since restored her wallet. He shows her the payment
 /// as he did then, together with her own claim of it, and signs nothing twice. Her till must find no new payment to accept.
 #[test]
-#[ignore = "this attack still works"]
 fn encore_an_old_payment_that_comes_with_her_claim_of_it_is_not_accepted_again() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);

@@ -152,13 +152,19 @@ fn echo_a_replayed_query_does_not_keep_its_signer_s_payments_from_the_gateway() 
     eventually("her route leads to him", || wallet.status()["route"]["links"] == 1);
     let bodies = [invented(&cheat, 1000), vec![send(cluster.addresses[STALL], 1, minute())]].concat();
     wire.show(after(&leaf, [cheat.sign(&cheat.head, bodies).1]));
-    let query = wire.wait_for(|it| match it {
-        Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 30_000 => Some(query.clone()),
-        _ => None,
+    // She sends the whole chain once the gateway has said that it lacks it.
+    let (mut query, mut link) = (None, cheat.wire(&gateway));
+    eventually("she delivers his chain", || {
+        query = wire.take(|it| match it {
+            Message::Light(Light::Query { query, .. }) if query.evidence.bytes() > 30_000 => Some(query.clone()),
+            _ => None,
+        });
+        relay(&mut wire, &mut link);
+        query.is_some()
     });
     drop(wire);
 
-    let (query, mut link) = (query.unwrap(), cheat.wire(&gateway));
+    let query = query.unwrap();
     let mut replay = || {
         link.send(Light::Query { label: 0, hops_left: u8::MAX, query: query.clone() });
         while link.take(|_| Some(())).is_some() {}
@@ -254,6 +260,7 @@ fn pump_a_full_node_s_reports_have_a_budget() {
         challenge: [0; 16],
         asker: last.account,
         is_retry: false,
+        pause_seconds: 0,
         leaf: None,
         blocks: Vec::new(),
         wants: vec![Want { item: Item::Tail(last, 1024), known: None }],
@@ -324,6 +331,7 @@ fn subscribe_one_key_s_open_queries_take_little_of_a_gateway_s_memory_and_time()
         challenge: [0; 16],
         asker: cluster.addresses[BYSTANDER],
         is_retry: false,
+        pause_seconds: 0,
         leaf: None,
         blocks: vec![cheat.grant(); 64],
         wants: Vec::new(),

@@ -35,8 +35,8 @@ pub struct Relay {
     /// The flows that have no answer, or still wait for one on some link.
     open: BTreeSet<u32>,
     next_label: u32,
-    /// It hedges one query at a time, so none before this.
-    next_hedge_at: Duration,
+    /// When it may next hedge a query of each neighbour, or of its own. Under congestion all are overdue, and one is enough.
+    next_hedge_at: BTreeMap<Option<Peer>, Duration>,
     /// The router's revision when the open flows were last looked at, and when they must next be.
     reviewed: u64,
     review_at: Option<Duration>,
@@ -78,7 +78,7 @@ impl Default for Relay {
             labels: BTreeMap::new(),
             open: BTreeSet::new(),
             next_label: 0,
-            next_hedge_at: Duration::ZERO,
+            next_hedge_at: BTreeMap::new(),
             reviewed: 0,
             review_at: None,
             relayed: Meter::new(RELAYED_KB.0, Duration::from_secs(1) / RELAYED_KB.1),
@@ -176,7 +176,7 @@ impl Relay {
                 if destination > flow.least_answer(attempt.claimed) {
                     router.note_failure(clock, peer);
                 } else if destination <= attempt.claimed {
-                    router.note_answer(clock, peer, attempt.sent_at);
+                    router.note_answer(clock, peer, attempt.sent_at, destination);
                 }
                 if !self.take_first_report(clock, router, (peer, label), destination, &report) {
                     return None;
@@ -237,6 +237,7 @@ impl Relay {
         if self.reviewed == router.revision() && self.review_at.is_none_or(|at| !clock.reached(at)) {
             return Vec::new();
         }
+        self.next_hedge_at.retain(|_, at| *at > clock.now());
         let mut arrived = Vec::new();
         for label in Vec::from_iter(self.open.iter().copied()) {
             match self.flows[&label].state {
@@ -246,7 +247,7 @@ impl Relay {
         }
         self.reviewed = router.revision();
         let deadlines = self.open.iter().flat_map(|label| self.flows[label].deadlines());
-        self.review_at = deadlines.chain([self.next_hedge_at]).filter(|at| *at > clock.now()).min();
+        self.review_at = deadlines.chain(self.next_hedge_at.values().copied()).filter(|at| *at > clock.now()).min();
         if let Some(at) = self.review_at {
             clock.wake_by(at);
         }
@@ -314,12 +315,16 @@ impl Relay {
                 _ => links.extend(asker.next_hop(router)),
             }
         }
-        let may_hedge = is_overdue && flow.may_be_hedged() && clock.now() >= self.next_hedge_at;
-        if may_hedge && let Some(best) = flow.best_destination(router) {
+        let mut askers = flow.askers.iter().map(|asker| asker.neighbour());
+        if is_overdue
+            && flow.may_be_hedged()
+            && let Some(sponsor) = askers.find(|asker| !self.next_hedge_at.contains_key(asker))
+            && let Some(best) = flow.best_destination(router)
+        {
             let is_new = |peer: &Peer| !flow.attempts.contains_key(peer) && !flow.is_asked_by(*peer);
             let hedges = Vec::from_iter(router.alternatives(flow.least_answer(best)).filter(is_new));
             if !hedges.is_empty() {
-                self.next_hedge_at = clock.now() + Timer::Hedge.period();
+                self.next_hedge_at.insert(sponsor, clock.now() + Timer::Hedge.period());
             }
             links.extend(hedges);
         }

@@ -19,7 +19,7 @@ use super::watch::{Watch, Watches, backoff};
 use super::{LightWallet, Record};
 use crate::query::{MOST_BLOCKS, MOST_WANTS};
 use crate::relay::kilobytes;
-use crate::{Answer, Confirmation, Destination, Item, Query, Question, Relay, Report, Router, Standing, Want};
+use crate::{Answer, Confirmation, Destination, Item, Query, Question, Reach, Relay, Report, Router, Standing, Want};
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
@@ -50,13 +50,10 @@ pub(super) struct Asking {
     certified_head: Option<(BlockId, Duration)>,
     /// Whether it has been restored in this run, and has yet to ask for the proof of some payment that she has claimed.
     is_fetching_first_proofs: bool,
-    /// Whether a certified node with a fresh state root has answered.
+    /// Whether a certified node has answered that has a fresh state root, and is as good as any that a route claims.
     has_fresh_answer: bool,
-    /// Whether any neighbour claims a route to a certified node, and whether the route in use is such and works.
-    hears_of_certified_node: bool,
-    has_working_route: bool,
-    /// Since when the first link of that route has been up.
-    next_hop_since: Option<Duration>,
+    /// What the router last said.
+    reach: Reach,
     /// When a certified node last answered.
     answered_at: Option<Duration>,
     wasted: Meter,
@@ -97,9 +94,7 @@ impl Asking {
             certified_head: None,
             is_fetching_first_proofs: false,
             has_fresh_answer: false,
-            hears_of_certified_node: false,
-            has_working_route: false,
-            next_hop_since: None,
+            reach: Reach::default(),
             answered_at: None,
             wasted: Meter::new(WASTED_KB.0, Duration::from_hours(24) / WASTED_KB.1),
         }
@@ -124,11 +119,11 @@ impl Asking {
     }
 
     pub fn may_reach_certified_node(&self) -> bool {
-        self.hears_of_certified_node
+        self.reach.claimed.is_some()
     }
 
     pub fn has_working_route(&self) -> bool {
-        self.has_working_route
+        self.reach.is_working
     }
 
     /// Whether a certified node has answered lately, so that the route is at worst slow.
@@ -162,7 +157,7 @@ impl LightWallet {
             return;
         }
         let (due_at, is_sent_unasked) = match self.urgency(&id) {
-            Urgency::Awaited => (Duration::ZERO, id.account == self.me || self.asking.hears_of_certified_node),
+            Urgency::Awaited => (Duration::ZERO, id.account == self.me || self.asking.may_reach_certified_node()),
             Urgency::Next => (clock.now(), false),
             Urgency::Soon => (clock.now() + Timer::OthersBlock.period(), false),
             Urgency::Idle => (clock.now() + self.asking.watches.idle_pause(), false),
@@ -262,7 +257,8 @@ impl LightWallet {
     /// When a partition heals, that node sends a whole village's blocks in a few bytes each. But if the wallet has come to
     /// a new neighbour since, it may have walked out of the partition itself.
     fn is_being_delivered(&self, watch: &Watch) -> bool {
-        let has_stayed = watch.confirmed_at.zip(self.asking.next_hop_since).is_some_and(|(at, since)| since <= at);
+        let has_stayed =
+            watch.confirmed_at.zip(self.asking.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
         has_stayed && watch.repeats == 0 && watch.standing.is_some_and(|standing| standing.judgement.is_none())
     }
 
@@ -317,10 +313,8 @@ impl LightWallet {
         if self.asking.queries.follow_route(router) {
             self.asking.watches.restart(clock.now());
         }
-        self.checks.follow_routes(clock, router);
-        self.asking.has_working_route = router.is_working();
-        self.asking.next_hop_since = router.next_hop_since();
-        self.asking.hears_of_certified_node = router.routed_neighbours().any(|(_, it)| it.destination.is_trusted());
+        self.asking.reach = router.reach(clock);
+        self.checks.follow_routes(clock, self.asking.reach);
     }
 
     /// Gives the relay the queries that are due. They may leave once the owner's wallet log is synced.
@@ -371,6 +365,7 @@ impl LightWallet {
             challenge: self.asking.challenge(),
             asker: self.me,
             is_retry,
+            pause_seconds: self.asking.queries.congestion().as_secs() as u8,
             leaf: self.recent_leaf(),
             blocks: blocks.iter().map(|(id, _)| *id).collect(),
             wants: asked.wants.clone(),
@@ -422,7 +417,7 @@ impl LightWallet {
         let proof = self.held().leaves(&self.me).next()?;
         // Any neighbour can show her the leaf with its lists hidden, and the digest is the same.
         let is_reported = self.asking.reported_leaf.is_some_and(|(number, is_certified)| {
-            number == proof.number && (is_certified || !self.asking.hears_of_certified_node)
+            number == proof.number && (is_certified || !self.asking.may_reach_certified_node())
         });
         if !is_reported && !proof.leaf.is_complete() {
             return None;
@@ -441,7 +436,7 @@ impl LightWallet {
 impl LightWallet {
     /// Takes a report that has come through the neighbour with this address.
     pub fn hear_report(&mut self, clock: &Clock, (peer, from): (Peer, Address), answer: Answer) -> Received {
-        let Some(asked) = self.asking.queries.hear(peer, &answer) else { return Received::default() };
+        let Some(asked) = self.asking.queries.hear(clock, peer, &answer) else { return Received::default() };
         let (Report { signed, evidence }, destination) = (*answer.report, answer.destination);
         let (confirmation, is_certified) = (&signed.confirmation, destination.is_trusted());
         let bytes = evidence.bytes();
@@ -507,7 +502,9 @@ impl LightWallet {
             if !is_behind {
                 self.asking.certified_head = Some((head, since));
             }
-            self.asking.has_fresh_answer |= confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
+            let is_fresh = confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
+            self.asking.has_fresh_answer |=
+                is_fresh && self.asking.reach.claimed.is_none_or(|best| destination <= best);
         }
         if confirmation.counter == 1 {
             self.asking.incoming.clear();
@@ -616,7 +613,7 @@ impl LightWallet {
                 watch.is_some_and(|watch| watch.repeats == 0 && !self.wants(clock, send, watch).is_empty())
             };
             let has_untried = self.payments.unproved_claims().any(is_untried);
-            self.asking.is_fetching_first_proofs = has_untried && self.asking.has_working_route;
+            self.asking.is_fetching_first_proofs = has_untried && self.asking.reach.is_working;
         }
     }
 }

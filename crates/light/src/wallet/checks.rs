@@ -10,7 +10,7 @@ use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::Check;
 
 use super::Record;
-use crate::{Destination, Router, SignedConfirmation, Standing};
+use crate::{Destination, Reach, SignedConfirmation, Standing};
 
 #[derive(Default)]
 pub(super) struct Checks {
@@ -24,25 +24,24 @@ pub(super) struct Checks {
     ended: BTreeSet<BlockId>,
     /// When a certified node last answered anything.
     heard_at: Duration,
-    /// The best node to which a neighbour claims a route.
-    best: Option<Destination>,
+    reach: Reach,
     /// Since when every route to a certified node has been silent, or there has been none.
     silent_since: Option<Duration>,
 }
 
 struct Wait {
     since: Duration,
-    /// Whether a certified node has reported on it, even if what it said does not count or does not end the wait.
-    is_reported: bool,
+    /// The best node that has reported on it, even if what it said does not count or does not end the wait.
+    reported_by: Option<Destination>,
 }
 
 impl Checks {
-    /// A payment counts while a certified node may be in reach. Nothing changes if one has been asked about it before.
+    /// A payment counts while a certified node may be in reach. It waits only once.
     pub fn begin(&mut self, clock: &Clock, send: BlockId) {
-        if self.pending.contains_key(&send) || self.ended.contains(&send) || self.answers.contains_key(&send) {
+        if self.pending.contains_key(&send) || self.ended.contains(&send) || self.is_answered(&send) {
             return;
         }
-        self.pending.insert(send, Wait { since: clock.now(), is_reported: false });
+        self.pending.insert(send, Wait { since: clock.now(), reported_by: None });
         clock.wake_after(Timer::AskAround);
     }
 
@@ -52,9 +51,9 @@ impl Checks {
     }
 
     /// Takes note of what the neighbours claim, and which of them have been silent.
-    pub fn follow_routes(&mut self, clock: &Clock, router: &Router) {
-        self.best = router.routed_neighbours().map(|(_, route)| route.destination).min();
-        if router.has_route_to_try() {
+    pub fn follow_routes(&mut self, clock: &Clock, reach: Reach) {
+        self.reach = reach;
+        if reach.has_route_to_try {
             self.silent_since = None;
         } else {
             self.silent_since.get_or_insert(clock.now());
@@ -66,7 +65,7 @@ impl Checks {
     fn is_answered(&self, send: &BlockId) -> bool {
         let Some((standing, signed)) = self.answers.get(send) else { return false };
         let is_decided = standing.judgement.is_some_and(|judgement| judgement.verdict != Verdict::Waiting);
-        is_decided && (warns(standing) || self.best.is_none_or(|best| signed.confirmation.destination <= best))
+        is_decided && (warns(standing) || self.reach.claimed.is_none_or(|best| signed.confirmation.destination <= best))
     }
 
     /// What is known of a provisional payment that has this verdict here. None if no certified node has answered.
@@ -93,7 +92,10 @@ impl Checks {
         let (shared, mut news) = (Arc::new(signed.clone()), Vec::new());
         let signer = signed.key.address();
         for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id)) {
-            self.pending.entry(standing.id).and_modify(|wait| wait.is_reported = true);
+            if let Some(wait) = self.pending.get_mut(&standing.id) {
+                let destination = signed.confirmation.destination;
+                wait.reported_by = Some(wait.reported_by.map_or(destination, |other| other.min(destination)));
+            }
             let counts = match self.answers.get(&standing.id) {
                 _ if standing.id.account == signer => false,
                 None => true,
@@ -141,11 +143,18 @@ impl Checks {
         if !clock.expired(Timer::Check, wait.since) {
             return false;
         }
-        // A payment goes unchecked only once no route is left to try, and relays have had time to find another.
-        let is_cut_off = self.silent_since.is_some_and(|since| clock.reached(since + 2 * Timer::AskAround.period()));
         // While answers come, other payments are only ahead of this one, and a flood of those must not get it past its check.
-        let is_starved = clock.expired(Timer::LongestCheck, wait.since.max(self.heard_at));
-        wait.is_reported || is_cut_off || is_starved
+        let last_progress = if wait.reported_by.is_some() { wait.since } else { wait.since.max(self.heard_at) };
+        if clock.expired(Timer::LongestCheck, last_progress) {
+            return true;
+        }
+        // A route that has lately brought answers is at worst being held up, and its relays will find another way.
+        if let Some(proved) = self.reach.proved {
+            return wait.reported_by.is_some_and(|destination| destination <= proved);
+        }
+        // A mere claim must not stop a village from trading, so it gets only the time that relays need to test it.
+        let is_cut_off = self.silent_since.is_some_and(|since| clock.reached(since + 2 * Timer::AskAround.period()));
+        wait.reported_by.is_some() || is_cut_off
     }
 
     /// Forgets all but the payments that `matters`, and returns the records of those.

@@ -350,6 +350,10 @@ impl Payments {
         if is_anchored_or_dead && !is_listed && !self.memory.would_remember(held, send) {
             return None;
         }
+        // Nor must one that comes with her claim of it. Her claims get their entries when her chain is read.
+        if self.claim(held, &self.owner, send, None).is_some() {
+            return None;
+        }
         Some(self.new_entry(self.memory.read_to.seq))
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Queries {
     destination: Option<Destination>,
     /// How many queries in a row have had no answer on the route.
     losses: u32,
+    /// How long the answers on the route have lately taken.
+    round_trip: Duration,
 }
 
 struct Sent {
@@ -83,6 +85,11 @@ impl Queries {
         }
     }
 
+    /// How long all that can wait should wait. It is zero unless answers are slow.
+    pub fn congestion(&self) -> Duration {
+        (2 * self.round_trip.saturating_sub(Timer::PromptAnswer.period())).min(Timer::LongestCongestion.period())
+    }
+
     /// What the query on the route wants proved, until it is answered.
     pub fn awaited(&self) -> impl Iterator<Item = &Want> {
         self.routed.iter().flat_map(|sent| &sent.asked.wants)
@@ -120,9 +127,12 @@ impl Queries {
     }
 
     /// Finds the query that a report answers. Returns what that did, which is nothing unless this is its first report.
-    pub fn hear(&mut self, peer: Peer, answer: &Answer) -> Option<Asked> {
+    pub fn hear(&mut self, clock: &Clock, peer: Peer, answer: &Answer) -> Option<Asked> {
         let confirmation = &answer.report.signed.confirmation;
         if let Some(sent) = self.routed.as_mut().filter(|sent| sent.digest == confirmation.query) {
+            if sent.answered.is_none() {
+                self.round_trip = (self.round_trip + (clock.now() - sent.at)) / 2;
+            }
             sent.answered = Some((confirmation.counter, answer.destination));
             return Some(std::mem::take(&mut sent.asked));
         }

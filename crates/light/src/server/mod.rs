@@ -1,0 +1,244 @@
+//! A full node's answers to queries: one report at once, and another whenever what it would say changes.
+//!
+//! The neighbours take turns, and each has a budget for the bytes and the work of the reports that go through it. A query
+//! waits while that is used up, so every report that is signed is whole.
+
+mod subscription;
+mod unclaimed;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockStore, Enrolment, Hash, Lattice, NodeCertificate, SecretKey};
+use kestrel_proof::FullProver;
+use kestrel_sync::{Clock, Meter, Peer, Timer};
+
+use self::subscription::Subscription;
+use self::unclaimed::Unclaimed;
+use crate::query::MOST_REPORTS;
+use crate::{Destination, Message, Question};
+
+/// The queries that can still get reports may name so many blocks in all, which takes about 30 MB.
+const MOST_WEIGHT: usize = 128 << 10;
+/// So many are looked at again in each [`Timer::QueryReview`].
+const REVIEWED_WEIGHT: usize = 16 << 10;
+/// The bytes of evidence that are sent through one neighbour: at once, and then in a second.
+const REPORTED_BYTES: (u32, u32) = (4 << 20, 64 << 10);
+/// So many of a prover's steps cost a neighbour as much as a byte does.
+pub(crate) const STEPS_A_BYTE: u64 = 8;
+/// No further report is begun in a flush that has taken so many steps, which is some tens of milliseconds.
+const SLICE_STEPS: u64 = 1 << 19;
+/// The index of unclaimed sends is dropped once nobody has asked for this many blocks.
+const IDLE_BLOCKS: u32 = 1 << 16;
+
+/// A full node, as far as its reports need it.
+pub struct Answerer<'a, S> {
+    /// Its blocks.
+    pub lattice: &'a Lattice<S>,
+    /// The same, with its state tree.
+    pub prover: FullProver<'a, S>,
+    /// Its key.
+    pub key: &'a SecretKey,
+    /// Its enrolment.
+    pub enrolment: Option<&'a Enrolment>,
+    /// Its certificate.
+    pub certificate: Option<NodeCertificate>,
+    /// How far its own route goes.
+    pub destination: Destination,
+    /// See [`kestrel_sync::Config::proof_bytes`].
+    pub proof_bytes: usize,
+}
+
+/// How a query has come to a full node.
+#[derive(Debug, Clone, Copy)]
+pub struct Arrival {
+    /// The link.
+    pub peer: Peer,
+    /// The neighbour on it.
+    pub neighbour: Address,
+    /// The query's label there.
+    pub label: u32,
+    /// How many links the query has crossed, by that neighbour's word.
+    pub links: usize,
+}
+
+/// A query's link, and its label there.
+type Key = (Peer, u32);
+
+/// The queries that a full node has taken on.
+pub struct Server {
+    subscriptions: BTreeMap<Key, Subscription>,
+    by_neighbour: BTreeMap<Address, Share>,
+    reported: Meter,
+    unclaimed: Option<Unclaimed>,
+    /// The state of the node when all were last marked as stale, and when that was.
+    reviewed: Option<(NodeState, Duration)>,
+}
+
+/// Changes whenever a report may.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NodeState {
+    blocks: u32,
+    revisions: u64,
+    checkpoint: u64,
+    root: Option<u64>,
+}
+
+/// The queries that have come through one neighbour.
+#[derive(Default)]
+struct Share {
+    /// All of them, oldest first.
+    all: BTreeSet<(Duration, Key)>,
+    weight: usize,
+    /// Those that have had no report, oldest first.
+    unanswered: BTreeSet<(Duration, Key)>,
+    /// Those of which there may be news, by when that may be reported.
+    stale: BTreeSet<(Duration, Key)>,
+}
+
+impl Default for Server {
+    fn default() -> Self {
+        Self {
+            subscriptions: BTreeMap::new(),
+            by_neighbour: BTreeMap::new(),
+            reported: Meter::new(REPORTED_BYTES.0, Duration::from_secs(1) / REPORTED_BYTES.1),
+            unclaimed: None,
+            reviewed: None,
+        }
+    }
+}
+
+impl Server {
+    /// Takes on a question. `digest` is that of its query. Room is taken back from the neighbour that uses most.
+    pub fn add(&mut self, clock: &Clock, arrival: Arrival, question: Question, digest: Hash) {
+        let key = (arrival.peer, arrival.label);
+        self.remove(key);
+        let subscription = Subscription::new(clock.now(), arrival, question, digest);
+        let share = self.by_neighbour.entry(arrival.neighbour).or_default();
+        share.all.insert((clock.now(), key));
+        share.unanswered.insert((clock.now(), key));
+        share.weight += subscription.weight();
+        self.subscriptions.insert(key, subscription);
+        while self.weight() > MOST_WEIGHT {
+            let greediest = self.by_neighbour.values().max_by_key(|share| share.weight);
+            let Some(&(_, oldest)) = greediest.and_then(|share| share.all.first()) else { break };
+            self.remove(oldest);
+        }
+    }
+
+    /// Forgets a link's queries.
+    pub fn link_down(&mut self, peer: Peer) {
+        self.remove_all(|subscription| subscription.arrival.peer == peer);
+    }
+
+    /// A neighbour wants no more reports under this label.
+    pub fn cancel(&mut self, peer: Peer, label: u32) {
+        self.remove((peer, label));
+    }
+
+    /// Closes the queries that have been answered. The node has stopped being the end of their route.
+    pub fn close_all(&mut self) -> Vec<(Peer, Message)> {
+        let closed = self.remove_all(Subscription::is_answered);
+        closed.into_iter().map(|(peer, label)| (peer, Message::Closed(label))).collect()
+    }
+
+    /// The reports that are due, or one slice of them. They may leave once the node's log is synced.
+    pub fn poll<S: BlockStore>(&mut self, clock: &Clock, node: &Answerer<S>) -> Vec<(Peer, Message)> {
+        if self.subscriptions.is_empty() {
+            self.unclaimed.take_if(|unclaimed| node.lattice.len() - unclaimed.indexed > IDLE_BLOCKS);
+            return Vec::new();
+        }
+        self.mark_stale(clock, node);
+        let (mut out, last_step) = (Vec::new(), node.prover.steps() + SLICE_STEPS);
+        while let Some((neighbour, key)) = self.take_turn(clock) {
+            let first_step = node.prover.steps();
+            let bytes = self.report(clock, node, key, &mut out);
+            self.reported.spend(
+                clock.now(),
+                neighbour,
+                bytes as u64 + (node.prover.steps() - first_step) / STEPS_A_BYTE,
+            );
+            if node.prover.steps() >= last_step {
+                clock.wake_after(Timer::NextSlice);
+                break;
+            }
+        }
+        out
+    }
+
+    /// If the node has changed, every query that has been answered may have news.
+    fn mark_stale<S: BlockStore>(&mut self, clock: &Clock, node: &Answerer<S>) {
+        let lattice = node.lattice;
+        let (checkpoint, root) = (lattice.last_checkpoint().0, node.prover.root().map(|root| root.number));
+        let state = NodeState { blocks: lattice.len(), revisions: lattice.revisions(), checkpoint, root };
+        let pause = Timer::QueryReview.period() * (1 + self.weight() / REVIEWED_WEIGHT) as u32;
+        if self.reviewed.is_some_and(|(old, at)| old == state || !clock.reached(at + pause)) {
+            return;
+        }
+        self.reviewed = Some((state, clock.now()));
+        self.remove_all(|subscription| clock.now() >= subscription.since + Timer::QueryLifetime.period());
+        for (key, subscription) in self.subscriptions.iter().filter(|(_, it)| it.is_answered()) {
+            let share = self.by_neighbour.get_mut(&subscription.arrival.neighbour).expect("each query is in a share");
+            share.stale.insert((subscription.next_report_at, *key));
+        }
+    }
+
+    /// The next query to report on. It is from the neighbour with most budget left, and a new one if that has any.
+    fn take_turn(&mut self, clock: &Clock) -> Option<(Address, Key)> {
+        let has_work = |share: &Share| {
+            !share.unanswered.is_empty() || share.stale.first().is_some_and(|(at, _)| clock.reached(*at))
+        };
+        let waiting = self.by_neighbour.iter_mut().filter(|(_, share)| has_work(share));
+        let (neighbour, share) = waiting.max_by_key(|(neighbour, _)| self.reported.left(clock.now(), neighbour))?;
+        if self.reported.left(clock.now(), neighbour) == 0 {
+            clock.wake_after(Timer::FollowUp);
+            return None;
+        }
+        let (_, key) = share.unanswered.pop_first().or_else(|| share.stale.pop_first())?;
+        Some((*neighbour, key))
+    }
+
+    /// Reports on one query, if there is news. Returns the bytes of the evidence.
+    fn report<S: BlockStore>(
+        &mut self,
+        clock: &Clock,
+        node: &Answerer<S>,
+        key: Key,
+        out: &mut Vec<(Peer, Message)>,
+    ) -> usize {
+        let subscription = self.subscriptions.get_mut(&key).expect("only a query that is held has a turn");
+        let unclaimed = self.unclaimed.get_or_insert_with(|| Unclaimed::new(node.lattice));
+        unclaimed.follow(node.lattice);
+        let Some(report) = subscription.report(node, unclaimed) else { return 0 };
+        subscription.next_report_at = clock.now() + Duration::from_secs(subscription.question.pause_seconds.into());
+        if subscription.question.is_retry || report.signed.confirmation.counter == MOST_REPORTS {
+            self.remove(key);
+        }
+        let bytes = report.evidence.bytes();
+        out.push((key.0, Message::Report(key.1, Box::new(report))));
+        bytes
+    }
+
+    fn weight(&self) -> usize {
+        self.by_neighbour.values().map(|share| share.weight).sum()
+    }
+
+    fn remove_all(&mut self, is_over: impl Fn(&Subscription) -> bool) -> Vec<Key> {
+        let over = self.subscriptions.iter().filter(|(_, subscription)| is_over(subscription));
+        let keys = Vec::from_iter(over.map(|(key, _)| *key));
+        keys.iter().for_each(|key| self.remove(*key));
+        keys
+    }
+
+    fn remove(&mut self, key: Key) {
+        let Some(subscription) = self.subscriptions.remove(&key) else { return };
+        let share = self.by_neighbour.get_mut(&subscription.arrival.neighbour).expect("each query is in a share");
+        share.all.remove(&(subscription.since, key));
+        share.unanswered.remove(&(subscription.since, key));
+        share.stale.remove(&(subscription.next_report_at, key));
+        share.weight -= subscription.weight();
+        if share.all.is_empty() {
+            self.by_neighbour.remove(&subscription.arrival.neighbour);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! One query at a full node, and the reports on it.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, LocalBody};
+use kestrel_proof::{Base, Builder, Evidence, Prover};
+use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
+
+use super::unclaimed::{SEARCHED_BLOCKS, Unclaimed};
+use super::{Answerer, Arrival, SLICE_STEPS};
+use crate::{Confirmation, Destination, Item, Question, Report, Standing, Want};
+
+/// A query counts as so many blocks more than it names.
+const QUERY_WEIGHT: usize = 8;
+/// The cap on a proof of funds is never less than this.
+const LEAST_PROOF_BYTES: usize = 4 << 10;
+/// So many items of each list of the asker's leaf are shown.
+const SHOWN: usize = 32;
+/// A report takes no further proof once it has this many bytes, so that the next query need not wait long.
+const ENOUGH_BYTES: usize = 32 << 10;
+
+pub(super) struct Subscription {
+    pub question: Question,
+    pub arrival: Arrival,
+    pub since: Duration,
+    /// When its next report may be made.
+    pub next_report_at: Duration,
+    digest: Hash,
+    /// What the reports so far have said, taken together.
+    last: Option<Confirmation>,
+    /// The counts of cheats, losers and waiting blocks when her payments were last traced.
+    traced_at: [usize; 3],
+}
+
+impl Subscription {
+    pub fn new(now: Duration, arrival: Arrival, question: Question, digest: Hash) -> Self {
+        Self { question, arrival, since: now, next_report_at: now, digest, last: None, traced_at: [0; 3] }
+    }
+
+    pub fn weight(&self) -> usize {
+        QUERY_WEIGHT + self.question.blocks.len()
+    }
+
+    pub fn is_answered(&self) -> bool {
+        self.last.is_some()
+    }
+
+    /// The next report, unless it would say nothing new. The work is counted in the prover's steps.
+    pub fn report<S: BlockStore>(&mut self, node: &Answerer<S>, unclaimed: &mut Unclaimed) -> Option<Report> {
+        let (lattice, asker) = (node.lattice, self.question.asker);
+        let mut incoming = Vec::new();
+        if let Some(account) = lattice.enrolled(&asker).filter(|_| !self.question.is_retry) {
+            incoming = unclaimed.payments_to(lattice, account);
+            node.prover.count_steps(lattice.unanchored(account).len().min(SEARCHED_BLOCKS));
+        }
+        incoming.retain(|send| !self.question.blocks.contains(send));
+        let all = Confirmation {
+            query: self.digest,
+            counter: self.last.as_ref().map_or(1, |last| last.counter + 1),
+            destination: node.destination,
+            minute: node.prover.root().map_or(0, |root| root.minute),
+            account: head(lattice, &asker)
+                .zip(lattice.enrolled(&asker))
+                .map(|(head, account)| crate::AccountStanding { head, balance: lattice.balance(account) }),
+            blocks: self.standings(node),
+            incoming,
+            payees: self.question.payees.iter().map(|payee| lattice.enrolled(payee).is_some()).collect(),
+            evidence: Hash::default(),
+        };
+        let leaf = node.prover.leaf_digest(&asker);
+        let has_new_leaf = !self.question.is_retry && leaf.is_some() && leaf != self.question.leaf;
+
+        let mut news = all.clone();
+        if let Some(last) = &self.last {
+            news.blocks.retain(|standing| !last.blocks.contains(standing));
+            news.incoming.retain(|send| !last.incoming.contains(send));
+            let has_same_head = last.account.map(|it| it.head) == all.account.map(|it| it.head);
+            if has_same_head && !has_new_leaf && news.blocks.is_empty() && news.incoming.is_empty() {
+                return None;
+            }
+        }
+        let mut evidence = self.evidence(node, has_new_leaf);
+        // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
+        let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
+        if node.certificate.is_none() && news.blocks.iter().any(is_witness) {
+            evidence.bases.extend(node.enrolment.map(|enrolment| Base::Signer(Box::new(enrolment.clone()))));
+        }
+        if has_new_leaf {
+            self.question.leaf = leaf;
+        }
+        self.last = Some(all);
+        Some(Report::sign(lattice.network(), node.key, node.certificate, news, evidence))
+    }
+
+    fn standings<S: BlockStore>(&mut self, node: &Answerer<S>) -> Vec<Standing> {
+        let lattice = node.lattice;
+        let counts = [lattice.cheats().len(), lattice.losers(), lattice.waiting().len()];
+        let traced = if counts == self.traced_at { self.last.as_ref() } else { None };
+        let mut search = Provenance::new(lattice, Horizon::Checkpoint, TRACE_BUDGET);
+        let asker = lattice.account(&self.question.asker);
+        let mut standings = Vec::new();
+        for (index, id) in self.question.blocks.iter().enumerate() {
+            // A block that came in a slice of a large bundle has no proof until a later slice.
+            let Some(at) = lattice.find(id).filter(|at| lattice.is_provable(*at)) else {
+                let is_risky = lattice.account(&id.account).is_some_and(|account| lattice.is_cheat(account));
+                standings.push(Standing { id: *id, judgement: None, is_risky, head: head(lattice, &id.account) });
+                continue;
+            };
+            let judgement = Some(node.prover.judge(&self.question.asker, id));
+            let is_hers = matches!(lattice.fields(at).body, LocalBody::Send { to, .. } if Some(to) == asker);
+            let is_risky = match traced.map(|last| last.blocks[index]) {
+                Some(earlier) if earlier.judgement == judgement => earlier.is_risky,
+                _ => is_hers && counts != [0; 3] && search.of(at).origin != Origin::Clean,
+            };
+            standings.push(Standing { id: *id, judgement, is_risky, head: None });
+        }
+        self.traced_at = counts;
+        node.prover.count_steps((TRACE_BUDGET - search.budget()) as usize + QUERY_WEIGHT * self.weight());
+        standings
+    }
+
+    /// The asker's leaf, and in the first report what she wants proved.
+    fn evidence<S: BlockStore>(&mut self, node: &Answerer<S>, has_new_leaf: bool) -> Evidence {
+        let mut builder = Builder::new(&node.prover, Evidence::MOST_BYTES * 3 / 4);
+        if let Some(root) = node.prover.root()
+            && has_new_leaf
+        {
+            _ = builder.add_base((self.question.asker, root.number), &self.question.blocks, SHOWN);
+        }
+        let last_step = node.prover.steps() + SLICE_STEPS;
+        for want in std::mem::take(&mut self.question.wants) {
+            if builder.bytes() < ENOUGH_BYTES && node.prover.steps() < last_step {
+                want.add_to(&mut builder, &node.prover, self.proof_bytes(node, &want));
+            }
+        }
+        builder.finish_message()
+    }
+
+    /// The cap on a proof of funds. Each link on the way pays for it, so it is lower on a long or congested route.
+    fn proof_bytes<S: BlockStore>(&self, node: &Answerer<S>, want: &Want) -> usize {
+        let Item::Payment(send) = want.item else { return node.proof_bytes };
+        let is_claimed = node.lattice.find(&send).is_some_and(|at| node.lattice.claim(at).is_some());
+        let (links, congestion) = (self.arrival.links.max(1), 1 + usize::from(self.question.pause_seconds));
+        let divisor = if node.destination == Destination::Ledger {
+            // Finality will soon do as well.
+            links * links * congestion
+        } else if is_claimed || send.account == self.question.asker {
+            // The asker cannot pay without these.
+            congestion
+        } else {
+            links * congestion
+        };
+        (node.proof_bytes / divisor).max(LEAST_PROOF_BYTES).min(node.proof_bytes)
+    }
+}
+
+fn head(lattice: &Lattice<impl BlockStore>, account: &Address) -> Option<BlockId> {
+    Some(lattice.id(lattice.winners(lattice.account(account)?).last()?))
+}

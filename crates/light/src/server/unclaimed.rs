@@ -1,0 +1,73 @@
+//! A full node's index of the provisional payments that their payees may not have heard of.
+
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Acct, BlockId, BlockStore, Lattice, LocalBody, Ref, Verdict};
+
+use crate::query::MOST_BLOCKS;
+
+/// So many of a payee's latest blocks are searched for rejected claims. She asks about the earlier ones herself, now and then.
+pub(super) const SEARCHED_BLOCKS: usize = 1024;
+
+/// The provisional sends that their payees have not claimed, each after its payee.
+pub(super) struct Unclaimed {
+    sends: BTreeSet<(Acct, Ref)>,
+    /// It reflects the blocks below this.
+    pub indexed: u32,
+}
+
+impl Unclaimed {
+    pub fn new(lattice: &Lattice<impl BlockStore>) -> Self {
+        let mut unclaimed = Self { sends: BTreeSet::new(), indexed: lattice.len() };
+        lattice.unclaimed_sends().for_each(|send| unclaimed.add(lattice, send));
+        unclaimed
+    }
+
+    pub fn follow(&mut self, lattice: &Lattice<impl BlockStore>) {
+        for at in lattice.refs(self.indexed..lattice.len()) {
+            let fields = lattice.fields(at);
+            match fields.body {
+                LocalBody::Send { .. } => self.add(lattice, at),
+                LocalBody::Receive { source: Some(send), .. } => _ = self.sends.remove(&(fields.account, send)),
+                _ => {}
+            }
+        }
+        self.indexed = lattice.len();
+    }
+
+    fn add(&mut self, lattice: &Lattice<impl BlockStore>, send: Ref) {
+        if let LocalBody::Send { to, .. } = lattice.fields(send).body
+            && is_open(lattice, send)
+        {
+            self.sends.insert((to, send));
+        }
+    }
+
+    /// The latest provisional payments to an account that it has not claimed, or whose claims are rejected. Its leaf lists
+    /// those that are anchored.
+    pub fn payments_to(&mut self, lattice: &Lattice<impl BlockStore>, payee: Acct) -> Vec<BlockId> {
+        let hers = (payee, Ref(0))..=(payee, Ref(u32::MAX));
+        let (mut sends, mut stale) = (Vec::new(), Vec::new());
+        for &(_, send) in self.sends.range(hers).rev() {
+            if !is_open(lattice, send) {
+                stale.push(send);
+            } else if sends.len() < MOST_BLOCKS / 2 {
+                sends.push(send);
+            } else {
+                break;
+            }
+        }
+        stale.into_iter().for_each(|send| _ = self.sends.remove(&(payee, send)));
+        if lattice.losers() > 0 {
+            let is_rejected = |at: &Ref| !matches!(lattice.status(*at).verdict, Verdict::Applied | Verdict::Waiting);
+            let claims = lattice.unanchored(payee).iter().rev().take(SEARCHED_BLOCKS).copied().filter(is_rejected);
+            sends
+                .extend(claims.filter_map(|claim| lattice.source(claim, &lattice.record(claim))).take(MOST_BLOCKS / 2));
+        }
+        sends.into_iter().map(|send| lattice.id(send)).collect()
+    }
+}
+
+fn is_open(lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
+    !lattice.status(send).is_final && lattice.claim(send).is_none()
+}
