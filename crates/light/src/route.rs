@@ -296,9 +296,15 @@ impl Router {
         self.revision
     }
 
-    /// The links whose routes claim to reach a node that is at least this good. A path that lists this device may be false.
-    pub(crate) fn alternatives(&self, at_least: Destination) -> impl Iterator<Item = Peer> {
-        self.routed_neighbours().filter(move |(_, route)| route.destination <= at_least).map(|(peer, _)| peer)
+    /// Whether a neighbour's route lists this device, and is believed.
+    pub(crate) fn is_loop(&self, peer: Peer) -> bool {
+        let link = &self.links[&peer];
+        link.heard.as_ref().is_some_and(|heard| heard.path.contains(&self.me)) && link.path_is_false_until.is_none()
+    }
+
+    /// Whether its route has failed, and it has no other that has not.
+    pub(crate) fn has_all_failed(&self) -> bool {
+        self.selected.as_ref().is_some_and(|it| it.is_avoided)
     }
 
     /// How long the answer to a query may take on this link. Somebody waits for a retry, so it gets no time for congestion.
@@ -436,8 +442,7 @@ impl Router {
 
     /// The neighbours' routes that do not pass through this device.
     fn loop_free(&self) -> impl Iterator<Item = (Peer, &Route)> {
-        self.routed_neighbours()
-            .filter(|(peer, heard)| !heard.path.contains(&self.me) || self.links[peer].path_is_false_until.is_some())
+        self.routed_neighbours().filter(|(peer, _)| !self.is_loop(*peer))
     }
 
     /// The route that a neighbour is told of, and that its queries take: this device's own, unless that starts there.

@@ -115,6 +115,8 @@ timers! {
     PromptAnswer = 1_500,
     /// A device sends one neighbour's overdue queries through its other neighbours at most this often.
     Hedge = 2_000,
+    /// Each time that this is of no use, the pause doubles, up to this.
+    LongestHedge = 60_000,
     /// When one of those answers, the link that had the query first has this much longer, or its cost is raised.
     HedgeGrace = 1_000,
     /// A wallet gives up on a query after this long, and on each further one after [`Timer::IdleQuery`].
@@ -322,6 +324,13 @@ timers! {
 pub struct Clock {
     now: Duration,
     wake_at: Cell<Option<Duration>>,
+}
+
+impl Timer {
+    /// The pause before the next try, after so many that were of no use. It doubles each time, up to `longest`.
+    pub fn backoff(self, longest: Timer, repeats: u32) -> Duration {
+        self.period().saturating_mul(2u32.saturating_pow(repeats)).min(longest.period())
+    }
 }
 
 impl Clock {

@@ -154,6 +154,25 @@ impl Flow {
         next_hops.filter_map(|peer| router.heard(peer)).map(|route| route.destination).min()
     }
 
+    /// The links that it has not been on, and that claim to lead to as good an answer as can be had.
+    ///
+    /// A path that lists this device is most likely a loop. But it may be a lie, so the wallet here tries those too.
+    pub fn alternatives(&self, router: &Router) -> Vec<Peer> {
+        if !self.may_be_hedged() {
+            return Vec::new();
+        }
+        let Some(best) = self.best_destination(router) else { return Vec::new() };
+        let mut alternatives = Vec::new();
+        for (peer, route) in router.routed_neighbours() {
+            let is_new = !self.attempts.contains_key(&peer) && !self.is_asked_by(peer);
+            let may_lead_on = !router.is_loop(peer) || self.askers.contains(&Asker::Wallet) && router.has_all_failed();
+            if is_new && may_lead_on && route.destination <= self.least_answer(best) {
+                alternatives.push(peer);
+            }
+        }
+        alternatives
+    }
+
     /// Whether some neighbour that has it may yet bring as good an answer as can be had.
     pub fn is_under_way(&self, router: &Router) -> bool {
         let best = self.best_destination(router).unwrap_or(Destination::Full);

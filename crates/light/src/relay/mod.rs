@@ -8,6 +8,7 @@
 //! of its neighbours bring answers.
 
 mod flow;
+mod hedges;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use kestrel_lattice::{Address, Network};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::flow::{Answered, Asker, Flow, Held, State, Unanswered};
+use self::hedges::Hedges;
 use crate::{Destination, Message, Query, Report, Router};
 
 /// So many of one neighbour's queries may be under way at once. The overdue ones do not count.
@@ -35,8 +37,7 @@ pub struct Relay {
     /// The flows that have no answer, or still wait for one on some link.
     open: BTreeSet<u32>,
     next_label: u32,
-    /// When it may next hedge a query of each neighbour, or of its own. Under congestion all are overdue, and one is enough.
-    next_hedge_at: BTreeMap<Option<Peer>, Duration>,
+    hedges: Hedges,
     /// The router's revision when the open flows were last looked at, and when they must next be.
     reviewed: u64,
     review_at: Option<Duration>,
@@ -78,7 +79,7 @@ impl Default for Relay {
             labels: BTreeMap::new(),
             open: BTreeSet::new(),
             next_label: 0,
-            next_hedge_at: BTreeMap::new(),
+            hedges: Hedges::default(),
             reviewed: 0,
             review_at: None,
             relayed: Meter::new(RELAYED_KB.0, Duration::from_secs(1) / RELAYED_KB.1),
@@ -237,7 +238,6 @@ impl Relay {
         if self.reviewed == router.revision() && self.review_at.is_none_or(|at| !clock.reached(at)) {
             return Vec::new();
         }
-        self.next_hedge_at.retain(|_, at| *at > clock.now());
         let mut arrived = Vec::new();
         for label in Vec::from_iter(self.open.iter().copied()) {
             match self.flows[&label].state {
@@ -247,7 +247,7 @@ impl Relay {
         }
         self.reviewed = router.revision();
         let deadlines = self.open.iter().flat_map(|label| self.flows[label].deadlines());
-        self.review_at = deadlines.chain(self.next_hedge_at.values().copied()).filter(|at| *at > clock.now()).min();
+        self.review_at = deadlines.chain(self.hedges.deadlines()).filter(|at| *at > clock.now()).min();
         if let Some(at) = self.review_at {
             clock.wake_by(at);
         }
@@ -316,17 +316,12 @@ impl Relay {
             }
         }
         let mut askers = flow.askers.iter().map(|asker| asker.neighbour());
-        if is_overdue
-            && flow.may_be_hedged()
-            && let Some(sponsor) = askers.find(|asker| !self.next_hedge_at.contains_key(asker))
-            && let Some(best) = flow.best_destination(router)
-        {
-            let is_new = |peer: &Peer| !flow.attempts.contains_key(peer) && !flow.is_asked_by(*peer);
-            let hedges = Vec::from_iter(router.alternatives(flow.least_answer(best)).filter(is_new));
-            if !hedges.is_empty() {
-                self.next_hedge_at.insert(sponsor, clock.now() + Timer::Hedge.period());
+        if is_overdue && let Some(asker) = askers.find(|asker| self.hedges.is_allowed(clock, *asker)) {
+            let alternatives = flow.alternatives(router);
+            if !alternatives.is_empty() {
+                self.hedges.note_sent(clock, asker);
             }
-            links.extend(hedges);
+            links.extend(alternatives);
         }
         for peer in links {
             self.out.extend(flow.send(clock, router, peer, label));
@@ -347,6 +342,7 @@ impl Relay {
         for peer in losers {
             flow.attempts.remove(&peer);
             router.note_outrun(clock, peer, answered.source);
+            flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
             self.out.push((peer, Message::Cancel(label)));
         }
         if flow.attempts.is_empty() {

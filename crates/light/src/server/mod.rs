@@ -13,7 +13,7 @@ use kestrel_lattice::{Address, BlockStore, Enrolment, Hash, Lattice, NodeCertifi
 use kestrel_proof::FullProver;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use self::subscription::Subscription;
+use self::subscription::{LEAST_PROOF_BYTES, Subscription};
 use self::unclaimed::Unclaimed;
 use crate::query::MOST_REPORTS;
 use crate::{Destination, Message, Question};
@@ -24,6 +24,9 @@ const MOST_WEIGHT: usize = 128 << 10;
 const REVIEWED_WEIGHT: usize = 16 << 10;
 /// The bytes of evidence that are sent through one neighbour: at once, and then in a second.
 const REPORTED_BYTES: (u32, u32) = (4 << 20, 64 << 10);
+/// The same for the proofs of funds that are not small, and that the neighbour must relay. It is less than a link carries, so
+/// that they cannot hold up everybody's leaves and verdicts.
+const RELAYED_PROOF_BYTES: (u32, u32) = (256 << 10, 8 << 10);
 /// So many of a prover's steps cost a neighbour as much as a byte does.
 pub(crate) const STEPS_A_BYTE: u64 = 8;
 /// No further report is begun in a flush that has taken so many steps, which is some tens of milliseconds.
@@ -70,6 +73,7 @@ pub struct Server {
     subscriptions: BTreeMap<Key, Subscription>,
     by_neighbour: BTreeMap<Address, Share>,
     reported: Meter,
+    relayed_proofs: Meter,
     unclaimed: Option<Unclaimed>,
     /// The state of the node when all were last marked as stale, and when that was.
     reviewed: Option<(NodeState, Duration)>,
@@ -102,6 +106,7 @@ impl Default for Server {
             subscriptions: BTreeMap::new(),
             by_neighbour: BTreeMap::new(),
             reported: Meter::new(REPORTED_BYTES.0, Duration::from_secs(1) / REPORTED_BYTES.1),
+            relayed_proofs: Meter::new(RELAYED_PROOF_BYTES.0, Duration::from_secs(1) / RELAYED_PROOF_BYTES.1),
             unclaimed: None,
             reviewed: None,
         }
@@ -209,12 +214,17 @@ impl Server {
         let subscription = self.subscriptions.get_mut(&key).expect("only a query that is held has a turn");
         let unclaimed = self.unclaimed.get_or_insert_with(|| Unclaimed::new(node.lattice));
         unclaimed.follow(node.lattice);
-        let Some(report) = subscription.report(node, unclaimed) else { return 0 };
+        let Arrival { neighbour, links, .. } = subscription.arrival;
+        let left = if links > 1 { self.relayed_proofs.left(clock.now(), &neighbour) as usize } else { usize::MAX };
+        let Some(report) = subscription.report(node, unclaimed, left) else { return 0 };
+        let bytes = report.evidence.bytes();
+        if links > 1 {
+            self.relayed_proofs.spend(clock.now(), neighbour, bytes.saturating_sub(LEAST_PROOF_BYTES) as u64);
+        }
         subscription.next_report_at = clock.now() + Duration::from_secs(subscription.question.pause_seconds.into());
         if subscription.question.is_retry || report.signed.confirmation.counter == MOST_REPORTS {
             self.remove(key);
         }
-        let bytes = report.evidence.bytes();
         out.push((key.0, Message::Report(key.1, Box::new(report))));
         bytes
     }

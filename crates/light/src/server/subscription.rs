@@ -13,7 +13,7 @@ use crate::{Confirmation, Destination, Item, Question, Report, Standing, Want};
 /// A query counts as so many blocks more than it names.
 const QUERY_WEIGHT: usize = 8;
 /// The cap on a proof of funds is never less than this.
-const LEAST_PROOF_BYTES: usize = 4 << 10;
+pub(super) const LEAST_PROOF_BYTES: usize = 4 << 10;
 /// So many items of each list of the asker's leaf are shown.
 const SHOWN: usize = 32;
 /// A report takes no further proof once it has this many bytes, so that the next query need not wait long.
@@ -45,8 +45,15 @@ impl Subscription {
         self.last.is_some()
     }
 
-    /// The next report, unless it would say nothing new. The work is counted in the prover's steps.
-    pub fn report<S: BlockStore>(&mut self, node: &Answerer<S>, unclaimed: &mut Unclaimed) -> Option<Report> {
+    /// The next report, unless it would say nothing new. Its proofs of funds are small, or fit in `room`.
+    ///
+    /// The work is counted in the prover's steps.
+    pub fn report<S: BlockStore>(
+        &mut self,
+        node: &Answerer<S>,
+        unclaimed: &mut Unclaimed,
+        room: usize,
+    ) -> Option<Report> {
         let (lattice, asker) = (node.lattice, self.question.asker);
         let mut incoming = Vec::new();
         if let Some(account) = lattice.enrolled(&asker).filter(|_| !self.question.is_retry) {
@@ -79,7 +86,7 @@ impl Subscription {
                 return None;
             }
         }
-        let mut evidence = self.evidence(node, has_new_leaf);
+        let mut evidence = self.evidence(node, has_new_leaf, room);
         // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
         let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
         if node.certificate.is_none() && news.blocks.iter().any(is_witness) {
@@ -120,7 +127,7 @@ impl Subscription {
     }
 
     /// The asker's leaf, and in the first report what she wants proved.
-    fn evidence<S: BlockStore>(&mut self, node: &Answerer<S>, has_new_leaf: bool) -> Evidence {
+    fn evidence<S: BlockStore>(&mut self, node: &Answerer<S>, has_new_leaf: bool, room: usize) -> Evidence {
         let mut builder = Builder::new(&node.prover, Evidence::MOST_BYTES * 3 / 4);
         if let Some(root) = node.prover.root()
             && has_new_leaf
@@ -130,7 +137,8 @@ impl Subscription {
         let last_step = node.prover.steps() + SLICE_STEPS;
         for want in std::mem::take(&mut self.question.wants) {
             if builder.bytes() < ENOUGH_BYTES && node.prover.steps() < last_step {
-                want.add_to(&mut builder, &node.prover, self.proof_bytes(node, &want));
+                let most = self.proof_bytes(node, &want).min(room.saturating_sub(builder.bytes()));
+                want.add_to(&mut builder, &node.prover, most.max(LEAST_PROOF_BYTES).min(node.proof_bytes));
             }
         }
         builder.finish_message()
@@ -150,7 +158,7 @@ impl Subscription {
         } else {
             links * congestion
         };
-        (node.proof_bytes / divisor).max(LEAST_PROOF_BYTES).min(node.proof_bytes)
+        node.proof_bytes / divisor
     }
 }
 

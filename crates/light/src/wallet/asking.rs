@@ -15,7 +15,7 @@ use kestrel_wallet::View;
 
 use super::memory::RETURNED_BLOCKS;
 use super::queries::{Asked, Queries, Turn};
-use super::watch::{Watch, Watches, backoff};
+use super::watch::{Watch, Watches};
 use super::{LightWallet, Record};
 use crate::query::{MOST_BLOCKS, MOST_WANTS};
 use crate::relay::kilobytes;
@@ -576,7 +576,7 @@ impl LightWallet {
             if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {
                 return self.asking.watches.idle_pause();
             }
-            return backoff(Timer::QueryAgain, Timer::IdleQuery, watch.repeats);
+            return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats);
         }
         // The owner's next leaf is likely to prove finality, and the blocks that are on their way to end a wait.
         let theirs = watch.standing.and_then(|standing| standing.judgement);
@@ -584,7 +584,7 @@ impl LightWallet {
         let can_wait = is_decided_here && theirs.is_some_and(|it| it.is_final || it.verdict == Verdict::Waiting);
         match watch.repeats {
             0 if !can_wait => Duration::ZERO,
-            repeats => backoff(Timer::ProofRetry, Timer::IdleQuery, repeats.saturating_sub(1)),
+            repeats => Timer::ProofRetry.backoff(Timer::IdleQuery, repeats.saturating_sub(1)),
         }
     }
 

@@ -18,8 +18,6 @@ pub(super) struct Checks {
     answers: BTreeMap<BlockId, (Standing, Arc<SignedConfirmation>)>,
     /// The payments that wait for an answer.
     pending: BTreeMap<BlockId, Wait>,
-    /// When it last asked about them through every neighbour.
-    asked_around_at: Option<Duration>,
     /// Those whose wait is over.
     ended: BTreeSet<BlockId>,
     /// When a certified node last answered anything.
@@ -31,6 +29,8 @@ pub(super) struct Checks {
 
 struct Wait {
     since: Duration,
+    /// When it is next asked about through every neighbour.
+    ask_around_at: Duration,
     /// The best node that has reported on it, even if what it said does not count or does not end the wait.
     reported_by: Option<Destination>,
 }
@@ -41,8 +41,9 @@ impl Checks {
         if self.pending.contains_key(&send) || self.ended.contains(&send) || self.is_answered(&send) {
             return;
         }
-        self.pending.insert(send, Wait { since: clock.now(), reported_by: None });
-        clock.wake_after(Timer::AskAround);
+        let ask_around_at = clock.now() + Timer::AskAround.period();
+        self.pending.insert(send, Wait { since: clock.now(), ask_around_at, reported_by: None });
+        clock.wake_by(ask_around_at);
     }
 
     /// A certified node has answered some query.
@@ -122,16 +123,15 @@ impl Checks {
         !over.is_empty()
     }
 
-    /// The payments to ask about through every neighbour now. That is repeated, since a neighbour may find a new route.
+    /// The payments to ask about through every neighbour now. That is repeated, each time when their wait has doubled.
     pub fn take_slow(&mut self, clock: &Clock) -> Vec<BlockId> {
-        if self.pending.is_empty() || self.asked_around_at.is_some_and(|at| !clock.expired(Timer::AskAround, at)) {
-            return Vec::new();
-        }
-        let slow = self.pending.iter().filter(|(_, wait)| clock.expired(Timer::AskAround, wait.since));
-        let slow = Vec::from_iter(slow.map(|(send, _)| *send));
-        if !slow.is_empty() {
-            self.asked_around_at = Some(clock.now());
-            clock.wake_after(Timer::AskAround);
+        let mut slow = Vec::new();
+        for (send, wait) in &mut self.pending {
+            if clock.reached(wait.ask_around_at) {
+                wait.ask_around_at = clock.now() + (clock.now() - wait.since);
+                clock.wake_by(wait.ask_around_at);
+                slow.push(*send);
+            }
         }
         slow
     }

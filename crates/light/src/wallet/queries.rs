@@ -10,7 +10,6 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::watch::backoff;
 use crate::query::MOST_REPORTS;
 use crate::{Answer, Destination, Query, Relay, Router, Want};
 
@@ -69,7 +68,7 @@ impl Queries {
         let Some(route) = router.route() else { return Turn::Wait };
         let Some(sent) = &self.routed else { return Turn::Due };
         let Some((reports, destination)) = sent.answered else {
-            let is_lost = clock.reached(sent.at + backoff(Timer::LostQuery, Timer::IdleQuery, self.losses));
+            let is_lost = clock.reached(sent.at + Timer::LostQuery.backoff(Timer::IdleQuery, self.losses));
             return if is_lost { Turn::Due } else { Turn::Wait };
         };
         let is_stale = !relay.is_asking() || route.destination < destination;

@@ -13,7 +13,6 @@ use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use super::LightWallet;
 use super::cheats::proves_cheating;
-use super::watch::backoff;
 use crate::relay::kilobytes;
 use crate::{Destination, Exchange, Hello, Host, Item, Router, Want};
 
@@ -237,7 +236,7 @@ impl LightWallet {
     fn book_next_offer(&mut self, clock: &Clock, account: Address, offers: u32) {
         self.spreading.overdue.insert(account);
         let repeats = if self.is_answerable_for(&account) { offers } else { u32::MAX };
-        let pause = backoff(Timer::Unconfirmed, Timer::LongestUnconfirmed, repeats);
+        let pause = Timer::Unconfirmed.backoff(Timer::LongestUnconfirmed, repeats);
         self.spreading.book(account, clock.now() + pause, offers.saturating_add(1));
     }
 

@@ -97,8 +97,3 @@ impl Watches {
         }
     }
 }
-
-/// The pause before the next try, after so many that changed nothing.
-pub(super) fn backoff(first: Timer, longest: Timer, repeats: u32) -> Duration {
-    first.period().saturating_mul(2u32.saturating_pow(repeats)).min(longest.period())
-}
