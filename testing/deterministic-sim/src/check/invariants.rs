@@ -103,17 +103,19 @@ impl World {
     pub(super) fn check_duties(&mut self, host: usize) -> Checked {
         let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
         let kept: BTreeSet<&BlockId> = wallet.witnessed().flat_map(|id| self.oracle.chain(id)).map(|it| it.0).collect();
-        for duty in self.hosts[host].duties.iter().filter(|duty| duty.account != owner && !kept.contains(duty)) {
-            if !self.oracle.is_anchored(duty) && !self.oracle.is_dead(duty) {
-                ensure!(self.is_taken_over(host, duty), "the duty to keep {duty:?} has ended with no proof");
+        let ended = self.hosts[host].duties.iter().filter(|duty| duty.account != owner && !kept.contains(duty));
+        for duty in Vec::from_iter(ended.copied()) {
+            if !self.oracle.is_anchored(&duty) && !self.oracle.is_dead(&duty) {
+                ensure!(self.is_taken_over(host, &duty), "the duty to keep {duty:?} has ended with no proof");
                 self.coverage.note(Event::DutyConfirmed);
+                self.hosts[host].duties.remove(&duty);
             }
         }
         Ok(())
     }
 
     /// Whether a certified node has told a witness that it holds this block, and the witness may have run out of room.
-    pub(super) fn is_taken_over(&self, host: usize, id: &BlockId) -> bool {
+    fn is_taken_over(&self, host: usize, id: &BlockId) -> bool {
         let witness = self.hosts[host].address;
         let is_short_of_room = self.plan.config.light_witnessed_bytes < Config::DEFAULT.light_witnessed_bytes;
         is_short_of_room && id.account != witness && self.oracle.confirmations.is_held_for(witness, id)
@@ -121,11 +123,14 @@ impl World {
 
     /// Invariant 5, for what it stores.
     pub(super) fn check_limits(&mut self, host: usize) -> Checked {
-        let at_start = self.hosts[host].process().observed.light.usage_at_start.expect("it is a light wallet");
         let (usage, config) = (wallet(&self.hosts[host]).usage(), &self.plan.config);
+        let at_start = self.hosts[host].process().observed.light.usage_at_start.as_mut().expect("it is a light wallet");
         let fits = usage.proved <= config.light_proved_bytes.max(at_start.proved)
             && usage.witnessed <= config.light_witnessed_bytes.max(at_start.witnessed);
         ensure!(fits, "{usage:?} is over the limits");
+        // Room that it gives back may not be taken again.
+        at_start.proved = at_start.proved.min(usage.proved);
+        at_start.witnessed = at_start.witnessed.min(usage.witnessed);
         Ok(())
     }
 

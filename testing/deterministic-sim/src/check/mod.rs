@@ -38,8 +38,8 @@ pub struct Oracle {
     exposed: BTreeSet<BlockId>,
     /// Blocks of a flush that crashed. They never left, but a recovery may find them.
     unreleased: BTreeSet<BlockId>,
-    /// The idempotency key that each payment was signed for.
-    requests: BTreeMap<BlockId, Hash>,
+    /// The idempotency keys that each payment may have been signed for.
+    requests: BTreeMap<BlockId, BTreeSet<Hash>>,
     saved: BTreeSet<BlockId>,
     /// Each block's first outcome on any device of each kind, other than waiting.
     first_decided: BTreeMap<(BlockId, Kind), Outcome>,

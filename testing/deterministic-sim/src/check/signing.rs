@@ -79,10 +79,13 @@ impl World {
     }
 
     pub fn check_answer(&mut self, host: usize, order: &Order, id: BlockId) -> Checked {
-        self.coverage.note_if(self.oracle.requests.get(&id) == Some(&order.request), Event::Retry);
-        // On an old disk, another order can give the very same block. It is then neither order's more than the other's.
-        let is_shared = self.oracle.blocks.contains_key(&id) && self.oracle.requests.get(&id) != Some(&order.request);
-        self.oracle.requests.insert(id, if is_shared { id.hash } else { order.request });
+        let keys = self.oracle.requests.entry(id).or_default();
+        self.coverage.note_if(keys.contains(&order.request), Event::Retry);
+        // On an old disk, another order can give a block that has been let out already. It is then the payment of either.
+        if !self.oracle.blocks.contains_key(&id) {
+            keys.clear();
+        }
+        keys.insert(order.request);
         let process = self.hosts[host].process();
         process.observed.answers.push(id);
         let block = match process.device.light_wallet() {
@@ -183,7 +186,7 @@ impl World {
             ensure!(forgotten.contains(&rival.hash), "{name} signed {id:?}, though no fault took {rival:?} from it");
             ensure!(!is_fresh || !is_held, "{name} signed {id:?}, though it held {rival:?}");
             // Once there are two branches, a long chain elsewhere says nothing of this one.
-            let knew_better = is_fresh && !has_forked && told > Some(id.seq);
+            let knew_better = is_fresh && !has_forked && told.max(light.least_reported) > Some(id.seq);
             ensure!(!knew_better, "{name} signed {id:?}, though a peer had told it of {rival:?}");
             self.coverage.note(Event::Accident);
         }
@@ -191,16 +194,22 @@ impl World {
 
         if let Body::Send { .. } = block.body {
             self.coverage.note(Event::Payment);
-            let request = self.oracle.requests.get(&id);
-            ensure!(request.is_some(), "{name} holds {id:?}, which no client asked for");
+            let request = self.oracle.requests.get(&id).and_then(|keys| keys.first().copied());
+            let request =
+                request.ok_or_else(|| Violation(format!("{name} holds {id:?}, which no client asked for")))?;
             // A lost disk may take the key with it. Even then, one chain never has the same payment twice.
             let is_repeated = |twin: &BlockId| {
                 let mut chain = self.oracle.chain(&prev);
                 chain.any(|(id, old)| id == twin && payee_and_amount(old) == payee_and_amount(block))
             };
-            let mut twins = own().filter(|other| self.oracle.requests.get(other) == request);
-            let twin = twins.find(|twin| !forgotten.contains(&twin.hash) || is_repeated(twin));
-            ensure!(twin.is_none(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
+            let twins = own().filter(|other| self.oracle.requests.get(other).is_some_and(|it| it.contains(&request)));
+            let twins = twins.filter(|twin| !forgotten.contains(&twin.hash) || is_repeated(twin));
+            for twin in Vec::from_iter(twins.copied()) {
+                // It must be the payment of another order that gave it.
+                let keys = self.oracle.requests.entry(twin).or_default();
+                keys.remove(&request);
+                ensure!(!keys.is_empty(), "{name} signed both {twin:?} and {id:?} for one idempotency key");
+            }
         }
         if let Body::Receive { source } = block.body {
             let is_second = self.oracle.chain(&prev).any(|(_, earlier)| earlier.source_id() == Some(source));
