@@ -5,7 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::sync::mpsc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, hello, minute, send};
 use kestrel_adversary::cluster::{Cluster, Member, Process, eventually};
@@ -201,7 +201,7 @@ fn start_wallet(cluster: &Cluster) -> Process {
     cluster.start_with(WALLET, &[PACKER, READER], "--light")
 }
 
-/// Starts the packer with a payment that concerns none of the three devices, so that only a bundle can bring it.
+/// Starts the packer with a payment that concerns none of the three devices, so that no query brings it.
 fn start_packer(cluster: &Cluster) -> (Process, BlockId) {
     let (packer, payer) = (cluster.start(PACKER, &[]), Cheat::new(cluster, PAYER));
     let (payment, run) = payer.sign(&payer.head, vec![send(cluster.addresses[PAYER + 1], 1, minute())]);
@@ -214,6 +214,7 @@ fn holds(node: &Process, payment: BlockId) -> bool {
 }
 
 /// The attacker advertises a checkpoint that does not exist, and answers the request with a byte a second.
+/// A circuit can bring the payment here, so the test of the same name on virtual time drops all circuits.
 #[test]
 fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another_packer() {
     const BYTES: u32 = 10_000;
@@ -247,21 +248,9 @@ fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another
     });
 }
 
-/// The attacker sends the wallet 110,000 manifests that nobody has signed, and leaves.
-#[test]
-fn junk_manifests_do_not_use_up_what_a_wallet_gives_to_others() {
-    let cluster = cluster();
-    let (reader, wallet) = (cluster.start(READER, &[]), start_wallet(&cluster));
-    let unsigned = reinterpret(&(Description::default(), None::<Enrolment>, Signature::default()));
-    Attacker::dial(&cluster, &wallet).repeat(&wallet, &offer(unsigned), 110_000);
-
-    let (_packer, payment) = start_packer(&cluster);
-    eventually("the payment reaches the reader", || holds(&reader, payment));
-}
-
-/// The wallet meets the packer and the reader in turn, as a walker does. While it holds the bundle, the attacker sends
-/// it a message about that bundle so many times. Then the reader comes back.
-fn flood_a_walker(message: fn(BundleId) -> transfer::Message, times: usize) {
+/// The wallet meets the packer and the reader in turn, as a walker does, so no circuit can bring the payment. The attacker
+/// does `first` before the wallet is asked for any bundle, and `later` once the wallet has spoken of the packer's.
+fn attack_a_walker(first: impl Fn(&Attacker, &Process), later: impl Fn(&Attacker, &Process, BundleId)) {
     let cluster = cluster();
     let (packer, payment) = start_packer(&cluster);
     let wallet = start_wallet(&cluster);
@@ -270,6 +259,7 @@ fn flood_a_walker(message: fn(BundleId) -> transfer::Message, times: usize) {
         session::Message::Advert(advert, _) => Some(advert),
         _ => None,
     });
+    first(&attacker, &wallet);
     drop(packer);
 
     let reader = cluster.start(READER, &[]);
@@ -277,15 +267,30 @@ fn flood_a_walker(message: fn(BundleId) -> transfer::Message, times: usize) {
     drop(reader);
     eventually("only the attacker is left", || wallet.status()["peers"] == 1);
 
-    let _packer = cluster.start(PACKER, &[]);
+    let packer = cluster.start(PACKER, &[]);
     let id = attacker.wait_for("the wallet speaks of the bundle", |message| match message {
         session::Message::Transfer(transfer::Message::State(id, ..)) => Some(id),
         _ => None,
     });
-    attacker.repeat(&wallet, &about_bundle(message(id)), times);
+    later(&attacker, &wallet, id);
+    // A contact lasts 40 seconds, and this bundle needs far less.
+    std::thread::sleep(Duration::from_secs(10));
+    drop(packer);
 
     let reader = cluster.start(READER, &[]);
     eventually("the payment reaches the reader", || holds(&reader, payment));
+}
+
+/// The attacker sends the wallet 110,000 manifests that nobody has signed.
+#[test]
+fn junk_manifests_do_not_use_up_what_a_wallet_gives_to_others() {
+    let unsigned = offer(reinterpret(&(Description::default(), None::<Enrolment>, Signature::default())));
+    attack_a_walker(|attacker, wallet| attacker.repeat(wallet, &unsigned, 110_000), |_, _, _| {});
+}
+
+/// While the wallet holds the bundle, the attacker sends it a message about that bundle so many times.
+fn flood_a_walker(message: fn(BundleId) -> transfer::Message, times: usize) {
+    attack_a_walker(|_, _| {}, |attacker, wallet, id| attacker.repeat(wallet, &about_bundle(message(id)), times));
 }
 
 #[test]

@@ -58,6 +58,25 @@ fn three_packers_that_never_answer_delay_an_honest_one_by_four_minutes_at_most()
 }
 
 #[test]
+fn trickle_a_bundle_that_never_ends_does_not_keep_the_reader_from_asking_another_packer() {
+    const ATTACKER: usize = 2;
+    const WALLET: usize = 3;
+    const BYTES_A_SECOND: usize = 200;
+    let (honest, endless) = (SHARED.trade(0..200, 500), SHARED.trade(200..400, 12_000));
+    let (mut mesh, _) = mesh(&[&honest, &SHARED, &endless], 1);
+    mesh.join(READER, WALLET, SLOW);
+    mesh.join(ATTACKER, WALLET, BYTES_A_SECOND);
+    wait(&mut mesh, 30);
+    mesh.join(PACKER, WALLET, SLOW);
+    let before = mesh.phones[READER].lattice().len();
+    let due = mesh.phones[PACKER].lattice().len();
+    assert!(before < due);
+    let took = mesh.until(|mesh| mesh.phones[READER].lattice().len() >= due) - 30.0;
+    assert!(took < 70.0, "{took} s");
+    assert_eq!(mesh.phones[READER].lattice().len(), due, "the slow bundle has ended after all");
+}
+
+#[test]
 fn a_relay_that_claims_the_nearest_copy_and_gives_nothing_is_passed_over() {
     const ATTACKER: usize = 6;
     let mut mesh = two_nodes_and(5);
