@@ -9,8 +9,8 @@ use kestrel_node::Message;
 use kestrel_proof::{Builder, Evidence, Judgement, PartialLattice, Prover, Sources};
 use kestrel_sync::{Config, Peer};
 
+use super::Outcome;
 use super::light::wallet;
-use super::{Kind, Outcome};
 use crate::world::World;
 use crate::{Checked, Event, Violation};
 
@@ -91,8 +91,7 @@ impl World {
             }
             let (said, proved) = (Outcome::from(entry.judgement), Outcome::from(stranger.judge_payment(&payee, send)));
             let is_same = (said.verdict, said.moved) == (proved.verdict, proved.moved);
-            let may_differ = !is_same && self.oracle.has_reason_to_flip(send, Kind::Light);
-            ensure!(is_same || may_differ, "{send:?} is shown as {said}, and its proof gives {proved}");
+            ensure!(is_same, "{send:?} is shown as {said}, and its proof gives {proved}");
             self.coverage.note(Event::ProofChecked);
         }
         Ok(())
