@@ -8,7 +8,7 @@ use std::time::Duration;
 use kestrel_device::Message;
 use kestrel_lattice::{Checkpoint, Ref};
 use kestrel_sync::transfer::{self, BundleId};
-use kestrel_sync::{Peer, Timer, session};
+use kestrel_sync::{Peer, session};
 
 use crate::rig::{FAST, History, Mesh, PEOPLE, SLOW};
 use crate::{SHARED, VALLEYS};
@@ -94,9 +94,7 @@ fn valleys_merge_through_three_wallets(has_circuits: bool) {
     chain(&mut mesh, &[0, 2, 3, 4, 1], SLOW);
     mesh.join(3, 5, SLOW);
     let (least, took) = (direct.until(agree), mesh.until(agree));
-    // A reader first gives a circuit the time to open.
-    let grace = if has_circuits { 0.0 } else { Timer::CarriedGrace.period().as_secs_f64() };
-    assert!(took < least + grace + 8.0, "{took} s against {least} s");
+    assert!(took < least + 8.0, "{took} s against {least} s");
     assert!(mesh.bytes_to(0) < direct.bytes_to(0) * 12 / 10, "{} against {}", mesh.bytes_to(0), direct.bytes_to(0));
     assert!(mesh.bytes_to(5) < 20_000, "{} bytes", mesh.bytes_to(5));
 
