@@ -20,7 +20,7 @@ fn report(world: &World, wallets: &[&PartialLattice]) -> String {
 }
 
 fn check_verdicts(world: &World, wallet: &Wallet) {
-    let (held, disturbed, early) = (&wallet.held, world.disturbed(), world.early());
+    let (held, disturbed) = (&wallet.held, world.disturbed());
     let of_blocks = wallet.ids().into_iter().map(|id| (id, held.judge_block(&id)));
     let of_payments = world.sends().into_iter().map(|(payee, send)| (send, held.judge_payment(&payee, &send)));
     let of_first_claims = world.sends().into_iter().map(|(payee, send)| {
@@ -30,10 +30,9 @@ fn check_verdicts(world: &World, wallet: &Wallet) {
     for (id, judged) in of_blocks.chain(of_payments).chain(of_first_claims) {
         let truth = world.truth(&id);
         let is_right = if judged.is_final {
-            judged == truth || early.contains(&id) && outcome(judged) == (Verdict::BadSource, 0) && truth.moved == 0
+            judged == truth
         } else {
-            let is_early = early.contains(&id) && truth == Judgement::WAITING;
-            judged == Judgement::WAITING || is_early || disturbed.contains(&id) || outcome(judged) == outcome(truth)
+            judged == Judgement::WAITING || disturbed.contains(&id) || outcome(judged) == outcome(truth)
         };
         assert!(is_right, "{} is not {judged:?}{}", name(&id), report(world, &[held]));
     }
@@ -229,8 +228,7 @@ proptest! {
                 let reader = reader_of(&world, &world.prover(), &payee, &send);
                 let (read, truth) = (reader.judge_payment(&payee, &send), world.truth(&send));
                 let knows_less = read == Judgement::WAITING && !truth.is_final && world.under_lien().contains(&send);
-                let is_early = truth == Judgement::WAITING && !read.is_final && world.early().contains(&send);
-                assert!(read == truth || knows_less || is_early, "{} is not {read:?}{}", name(&send), report(&world, &[&reader]));
+                assert!(read == truth || knows_less, "{} is not {read:?}{}", name(&send), report(&world, &[&reader]));
             }
         }
     }

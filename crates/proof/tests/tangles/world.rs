@@ -294,15 +294,6 @@ impl World {
         })
     }
 
-    /// The receives that name a receive which is not final, and the blocks that have one in their past. A full node may
-    /// still wait for such a receive, though it can bring nothing. A leaf lists it as rejected at once.
-    pub fn early(&self) -> BTreeSet<BlockId> {
-        self.resting_on(|_, block| {
-            let source = block.source_id().and_then(|source| self.full.find(&source));
-            source.is_some_and(|at| self.full.block(at).source_id().is_some() && !self.full.status(at).is_final)
-        })
-    }
-
     /// The blocks that match, and those that have one of them in their past.
     fn resting_on(&self, matches: impl Fn(&BlockId, &Block) -> bool) -> BTreeSet<BlockId> {
         let mut found = BTreeSet::new();
