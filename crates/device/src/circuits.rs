@@ -110,7 +110,7 @@ impl<D: Disk> Device<D> {
         if self.role.is_caught_up() || cx.neighbours.get(&next_hop)?.recall.is_caught_up {
             return None;
         }
-        if !cx.clock.expired(Timer::CircuitHandshake, cx.router.next_hop_since()?) {
+        if !cx.clock.expired(Timer::CircuitHandshake, cx.router.reach(&cx.clock).next_hop_since?) {
             return None;
         }
         let me = cx.identity.address();

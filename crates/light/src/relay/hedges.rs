@@ -1,0 +1,45 @@
+//! How often a device may send an overdue query through its other neighbours.
+//!
+//! Under congestion every query is overdue at every relay, and to hedge them all would flood the mesh. So each hedge doubles
+//! the pause before the next, until one proves useful. Each neighbour's queries have their own pause, as have the device's
+//! own, so that one neighbour cannot keep another's from being hedged.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kestrel_sync::{Clock, Peer, Timer};
+
+/// By the neighbour that asks, or None for the device's own wallet.
+#[derive(Default)]
+pub(super) struct Hedges(BTreeMap<Option<Peer>, Pause>);
+
+struct Pause {
+    until: Duration,
+    /// The hedges that have gone before without being of use.
+    repeats: u32,
+}
+
+impl Hedges {
+    pub fn is_allowed(&self, clock: &Clock, asker: Option<Peer>) -> bool {
+        self.0.get(&asker).is_none_or(|pause| pause.until <= clock.now())
+    }
+
+    /// The times at which another hedge will be allowed.
+    pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
+        self.0.values().map(|pause| pause.until)
+    }
+
+    pub fn note_sent(&mut self, clock: &Clock, asker: Option<Peer>) {
+        self.0.retain(|_, pause| clock.now() < pause.until + Timer::LongestHedge.period());
+        let repeats = self.0.get(&asker).map_or(0, |pause| pause.repeats + 1);
+        let until = clock.now() + Timer::Hedge.backoff(Timer::LongestHedge, repeats);
+        self.0.insert(asker, Pause { until, repeats });
+    }
+
+    /// A hedge has been answered, and the link that had the query first has not answered.
+    pub fn note_useful(&mut self, clock: &Clock, asker: Option<Peer>) {
+        if let Some(pause) = self.0.get_mut(&asker) {
+            *pause = Pause { until: pause.until.min(clock.now() + Timer::Hedge.period()), repeats: 0 };
+        }
+    }
+}
