@@ -111,8 +111,12 @@ timers! {
     QueryHop = 700,
     /// It also gets twice as long as answers have lately taken on that link, up to this.
     LongestCongestion = 20_000,
-    /// A device sends an overdue query through its other neighbours at most this often.
+    /// A route on which answers take longer than this is congested.
+    PromptAnswer = 1_500,
+    /// A device sends one neighbour's overdue queries through its other neighbours at most this often.
     Hedge = 2_000,
+    /// Each time that this is of no use, the pause doubles, up to this.
+    LongestHedge = 60_000,
     /// When one of those answers, the link that had the query first has this much longer, or its cost is raised.
     HedgeGrace = 1_000,
     /// A wallet gives up on a query after this long, and on each further one after [`Timer::IdleQuery`].
@@ -131,6 +135,10 @@ timers! {
     RouteEcho = 3_000,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.
     RouteAnnounce = 30,
+    /// A route that keeps changing is announced this often.
+    RouteAnnounceRefill = 500,
+    /// A neighbour that has lost its route is taken to claim it for this much longer. Two hold-downs begin at least so far apart.
+    RouteMemory = 2_000,
     /// The far end of a circuit has this long to prove its key.
     CircuitHandshake = 30_000,
     /// A circuit is closed after this long with no message. Its ends reconcile more often than that.
@@ -316,6 +324,13 @@ timers! {
 pub struct Clock {
     now: Duration,
     wake_at: Cell<Option<Duration>>,
+}
+
+impl Timer {
+    /// The pause before the next try, after so many that were of no use. It doubles each time, up to `longest`.
+    pub fn backoff(self, longest: Timer, repeats: u32) -> Duration {
+        self.period().saturating_mul(2u32.saturating_pow(repeats)).min(longest.period())
+    }
 }
 
 impl Clock {

@@ -10,7 +10,6 @@ use std::time::Duration;
 use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::watch::backoff;
 use crate::query::MOST_REPORTS;
 use crate::{Answer, Destination, Query, Relay, Router, Want};
 
@@ -23,6 +22,8 @@ pub(super) struct Queries {
     destination: Option<Destination>,
     /// How many queries in a row have had no answer on the route.
     losses: u32,
+    /// How long the answers on the route have lately taken.
+    round_trip: Duration,
 }
 
 struct Sent {
@@ -67,7 +68,7 @@ impl Queries {
         let Some(route) = router.route() else { return Turn::Wait };
         let Some(sent) = &self.routed else { return Turn::Due };
         let Some((reports, destination)) = sent.answered else {
-            let is_lost = clock.reached(sent.at + backoff(Timer::LostQuery, Timer::IdleQuery, self.losses));
+            let is_lost = clock.reached(sent.at + Timer::LostQuery.backoff(Timer::IdleQuery, self.losses));
             return if is_lost { Turn::Due } else { Turn::Wait };
         };
         let is_stale = !relay.is_asking() || route.destination < destination;
@@ -81,6 +82,11 @@ impl Queries {
         } else {
             Turn::Free
         }
+    }
+
+    /// How long all that can wait should wait. It is zero unless answers are slow.
+    pub fn congestion(&self) -> Duration {
+        (2 * self.round_trip.saturating_sub(Timer::PromptAnswer.period())).min(Timer::LongestCongestion.period())
     }
 
     /// What the query on the route wants proved, until it is answered.
@@ -120,9 +126,12 @@ impl Queries {
     }
 
     /// Finds the query that a report answers. Returns what that did, which is nothing unless this is its first report.
-    pub fn hear(&mut self, peer: Peer, answer: &Answer) -> Option<Asked> {
+    pub fn hear(&mut self, clock: &Clock, peer: Peer, answer: &Answer) -> Option<Asked> {
         let confirmation = &answer.report.signed.confirmation;
         if let Some(sent) = self.routed.as_mut().filter(|sent| sent.digest == confirmation.query) {
+            if sent.answered.is_none() {
+                self.round_trip = (self.round_trip + (clock.now() - sent.at)) / 2;
+            }
             sent.answered = Some((confirmation.counter, answer.destination));
             return Some(std::mem::take(&mut sent.asked));
         }
