@@ -234,6 +234,7 @@ impl World {
 
     /// If the disk's fuse blows, the host crashes there, and nothing leaves it.
     pub fn flush(&mut self, host: usize) -> Checked {
+        self.note_held_before_flush(host);
         let now = self.hosts[host].clock(self.now);
         let process = self.hosts[host].process();
         process.is_flush_due = false;
