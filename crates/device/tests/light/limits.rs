@@ -182,3 +182,21 @@ fn a_witness_with_no_room_says_so_and_any_full_node_beyond_it_saves_the_payment(
     mesh.cut_power(uncertified);
     assert!(mesh.is_applied(uncertified, &send));
 }
+
+#[test]
+fn a_certified_payer_s_own_word_does_not_end_the_duty_of_her_only_witness() {
+    let mut mesh = Mesh::new("LGl");
+    mesh.configure(WALLET, Config { light_witnessed_bytes: 16 << 10, ..FORGETFUL });
+    mesh.join(GATEWAY, WALLET);
+    mesh.wait(1);
+    let mut saved = None;
+    for _ in 0..60 {
+        let send = mesh.pay(GATEWAY, PAYER, 1);
+        mesh.wait(5);
+        if mesh.is_saved(GATEWAY, &send) {
+            saved = Some(send);
+        }
+        assert_eq!(mesh[WALLET].light_wallet().unwrap().witnessed().next(), saved.as_ref());
+    }
+    assert!(saved.is_some() && mesh[GATEWAY].unsaved() > 0);
+}

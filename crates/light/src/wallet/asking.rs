@@ -458,7 +458,10 @@ impl LightWallet {
             self.payees.hear(*payee, *is_enrolled, is_certified);
         }
         for standing in &confirmation.blocks {
-            self.hear_standing(clock, standing, &asked, is_certified);
+            // A payer's word that she holds her own block is no second copy, so it must not end a witness's duty.
+            let is_payers_word =
+                standing.id.account == signed.key.address() && !standing.judgement.is_some_and(|it| it.is_final);
+            self.hear_standing(clock, standing, &asked, is_certified && !is_payers_word);
         }
         self.charge_for_waste(clock, &asked, bytes);
         // Any enrolled device can be a witness.

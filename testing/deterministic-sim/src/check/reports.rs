@@ -73,15 +73,13 @@ impl World {
 
         let asker = self.oracle.confirmations.askers.get(&confirmation.query).copied();
         let Some(asker) = asker.filter(|_| self.plan.is_trusted(host)) else { return Ok(()) };
-        for standing in &confirmation.blocks {
+        // A payer's word on her own payment is no check of it, and no second copy.
+        for standing in confirmation.blocks.iter().filter(|it| it.id.account != self.hosts[host].address) {
             if standing.judgement.is_some() {
                 let chain = Vec::from_iter(self.oracle.chain(&standing.id).map(|(id, _)| (asker, *id)));
                 self.oracle.confirmations.held.extend(chain);
             }
-            // A payer's word on her own payment is no check of it.
-            if standing.id.account != self.hosts[host].address {
-                self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
-            }
+            self.oracle.confirmations.standings.entry((asker, standing.id)).or_default().push(*standing);
         }
         self.oracle.confirmations.reports.entry(confirmation.query).or_default().push(report.clone());
         Ok(())
