@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
+use kestrel_light::Route;
 use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Splicer, Stream, Switch, Tunnel};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer, gossip};
@@ -28,6 +29,8 @@ pub(crate) struct Circuits {
     /// When it may open the next, and how many in a row have not led along the route.
     next_at: Duration,
     failures: u32,
+    /// A light wallet through which circuits have failed, and the one that it tries in its place.
+    detour: Option<(Peer, Peer)>,
 }
 
 struct End {
@@ -52,6 +55,7 @@ impl Circuits {
             opened: None,
             next_at: Duration::ZERO,
             failures: 0,
+            detour: None,
         }
     }
 
@@ -86,12 +90,10 @@ impl<D: Disk> Device<D> {
         for leg in Vec::from_iter(self.circuits.ends.keys().copied()) {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
-            // One slow handshake is more likely congestion than a lie.
-            if is_unanswered && self.circuits.opened == Some(leg) && self.circuits.failures > 1 {
-                self.cx.router.note_failure(clock, leg.peer);
-            }
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
-            if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
+            if is_unanswered {
+                self.give_up_circuit(leg);
+            } else if has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
                 self.close_circuit(leg);
             }
         }
@@ -113,13 +115,21 @@ impl<D: Disk> Device<D> {
         if !cx.clock.expired(Timer::CircuitHandshake, cx.router.reach(&cx.clock).next_hop_since?) {
             return None;
         }
-        let me = cx.identity.address();
-        let relays = cx.router.routed_neighbours().filter(|(peer, route)| cx.is_light(*peer) && !route.passes(&me));
-        relays.min_by_key(|(_, route)| (route.destination, route.cost)).map(|(peer, _)| peer)
+        self.relays().min_by_key(|(_, route)| (route.destination, route.cost)).map(|(peer, _)| peer)
+    }
+
+    /// The light neighbours whose routes do not lead back here.
+    fn relays(&self) -> impl Iterator<Item = (Peer, &Route)> {
+        let (cx, me) = (&self.cx, self.cx.identity.address());
+        cx.router.routed_neighbours().filter(move |(peer, route)| cx.is_light(*peer) && !route.passes(&me))
     }
 
     fn open_along_route(&mut self) {
-        let Some(next_hop) = self.first_relay() else { return };
+        let Some(first) = self.first_relay() else { return };
+        let next_hop = match self.circuits.detour {
+            Some((failed, detour)) if failed == first && self.relays().any(|(peer, _)| peer == detour) => detour,
+            _ => first,
+        };
         let (circuits, cx) = (&mut self.circuits, &self.cx);
         let Some(route) = cx.router.heard(next_hop) else { return };
         let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
@@ -153,6 +163,20 @@ impl<D: Disk> Device<D> {
         self.cx.clock.wake_after(Timer::CircuitHandshake);
     }
 
+    /// Closes a circuit that was refused, broken off or never answered. One that was opened along the route and has led to
+    /// nobody new tells against that route, though the first time it is more likely congestion or a change than a lie.
+    fn give_up_circuit(&mut self, leg: Leg) {
+        let far = self.circuits.ends.get(&leg).and_then(End::far_address);
+        let is_linked = self.cx.neighbours.values().any(|neighbour| Some(neighbour.address) == far);
+        if !is_linked && self.circuits.opened == Some(leg) && self.circuits.failures > 1 {
+            self.cx.router.note_failure(&self.cx.clock, leg.peer);
+            // A false route may stay the cheapest for long, so the other relays are tried in turn.
+            let next = self.relays().map(|(peer, _)| peer).min_by_key(|peer| (*peer <= leg.peer, *peer));
+            self.circuits.detour = self.first_relay().zip(next);
+        }
+        self.close_circuit(leg);
+    }
+
     fn close_circuit(&mut self, leg: Leg) {
         self.circuits.switch.close(&leg);
         if let Some(peer) = self.circuits.ends.remove(&leg).and_then(|end| end.peer) {
@@ -172,7 +196,7 @@ impl<D: Disk> Device<D> {
                         self.close_circuit(leg);
                     }
                 }
-                Event::Closed(leg) => self.close_circuit(leg),
+                Event::Closed(leg) => self.give_up_circuit(leg),
             }
         }
     }

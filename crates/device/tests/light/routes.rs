@@ -182,3 +182,22 @@ fn a_new_full_node_that_a_false_route_has_drawn_catches_up_through_a_light_walle
     mesh.chain(&[LEDGER, 1, 2, NEW]);
     mesh.within(60, |mesh| mesh[NEW].is_caught_up());
 }
+
+#[test]
+fn a_full_node_leaves_a_false_route_on_which_its_circuits_are_refused() {
+    const NEW: usize = 3;
+    const LIAR: usize = 4;
+    let mut mesh = Mesh::new("LGlFl");
+    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
+    mesh.meddle(move |from, to, message| match message {
+        Message::Light(Light::Hello(_)) if from == LIAR => vec![message, Light::Route(Some(lie.clone())).into()],
+        Message::Light(Light::Circuit(..)) => vec![message],
+        _ if from == LIAR || to == LIAR => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.lose_disk(NEW);
+    mesh.join(NEW, LIAR);
+    mesh.within(1, |mesh| mesh.route(NEW) == Some((Ledger, 1)));
+    mesh.chain(&[LEDGER, 1, 2, NEW]);
+    mesh.within(20, |mesh| mesh[NEW].is_caught_up());
+}
