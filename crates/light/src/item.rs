@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The bytes that a page of a chain may take, with an aggregate signature at its end.
 const PAGE_BYTES: usize = 160 << 10;
+/// The bytes that the leaves about one send may take.
+const LEAVES_BYTES: usize = 6 << 10;
 /// So many items of each list are shown of a leaf that a carrier takes back to its owner.
 const SHOWN: usize = 16;
 
@@ -72,7 +74,7 @@ fn add_payment<P: Prover>(
         _ => send.account,
     };
     // The cap is on proofs of funds. Leaves alone decide a settled send, and its payee has no other way to learn of that.
-    let most = if prover.is_settled(&payee, send) { most.max(PAGE_BYTES) } else { most };
+    let most = if prover.is_settled(&payee, send) { most.max(LEAVES_BYTES) } else { most };
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
     proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
 }

@@ -84,8 +84,8 @@ pub struct Confirmation {
     pub destination: Destination,
     /// The ledger's clock in the newest state root that it has checked, or 0.
     pub minute: u32,
-    /// The asker's account, if it is open there.
-    pub account: Option<AccountStanding>,
+    /// The asker's last winner, if her account is open there.
+    pub head: Option<BlockId>,
     /// The blocks that were asked about. A later report has only those of which it says something new.
     #[serde(deserialize_with = "at_most::<_, _, MOST_BLOCKS>")]
     pub blocks: Vec<Standing>,
@@ -97,15 +97,6 @@ pub struct Confirmation {
     pub payees: Vec<bool>,
     /// The hash of the report's evidence.
     pub evidence: Hash,
-}
-
-/// An account at a full node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AccountStanding {
-    /// Its last winner.
-    pub head: BlockId,
-    /// Its balance after that.
-    pub balance: u64,
 }
 
 /// A block at a full node.

@@ -2,7 +2,7 @@
 //! good neighbour in all else. Both announce the best route there is, to draw queries to themselves.
 
 use kestrel_lattice::{BlockId, NodeCertificate, Verdict};
-use kestrel_light::{AccountStanding, Confirmation, Destination, Query, Report, Route, Standing};
+use kestrel_light::{Confirmation, Destination, Query, Report, Route, Standing};
 use kestrel_node::Message;
 use kestrel_proof::Judgement;
 use kestrel_sync::Peer;
@@ -75,7 +75,7 @@ impl World {
                 self.coverage.note(Event::Stale);
             }
             (1, kestrel_light::Message::Report(_, report)) => {
-                let asker = |report: &Report| report.signed.confirmation.account.map(|account| account.head.account);
+                let asker = |report: &Report| report.signed.confirmation.head.map(|head| head.account);
                 let earlier = self.overheard.reports.iter().filter(|it| asker(it) == asker(report));
                 **report = (*self.random.pick(&Vec::from_iter(earlier))?).clone();
                 self.coverage.note(Event::Stale);
@@ -102,7 +102,7 @@ impl World {
         let confirmation = &mut report.signed.confirmation;
         match self.random.below(4) {
             0 => report.evidence = self.random.pick(&self.overheard.evidence).cloned().unwrap_or_default(),
-            1 => confirmation.account = None,
+            1 => confirmation.head = None,
             2 => report.signed.certificate = None,
             _ => confirmation.blocks.iter_mut().for_each(|standing| *standing = self.false_standing(standing.id)),
         }
@@ -121,7 +121,7 @@ impl World {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
-            account: Some(AccountStanding { head, balance: 0 }),
+            head: Some(head),
             blocks: question.blocks.iter().map(|id| self.false_standing(*id)).collect(),
             incoming: (0..self.random.sometimes(1..=2)).map(|_| self.invented_id()).collect(),
             payees: vec![false; question.payees.len()],

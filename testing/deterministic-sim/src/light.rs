@@ -195,7 +195,7 @@ pub fn describe(network: &Network, message: &Message) -> String {
         }
         Message::Light(kestrel_light::Message::Report(label, report)) => {
             let (it, by) = (&report.signed.confirmation, report.signed.key.address());
-            let head = it.account.map(|account| account.head);
+            let head = it.head;
             let said = format!("{:?}, head {head:?}, {:?}, incoming {:?}", it.destination, it.blocks, it.incoming);
             format!("Report {label} {:?} no. {} by {by:?}: {said}", it.query, it.counter)
         }

@@ -66,9 +66,7 @@ impl Subscription {
             counter: self.last.as_ref().map_or(1, |last| last.counter + 1),
             destination: node.destination,
             minute: node.prover.root().map_or(0, |root| root.minute),
-            account: head(lattice, &asker)
-                .zip(lattice.enrolled(&asker))
-                .map(|(head, account)| crate::AccountStanding { head, balance: lattice.balance(account) }),
+            head: head(lattice, &asker),
             blocks: self.standings(node),
             incoming,
             payees: self.question.payees.iter().map(|payee| lattice.enrolled(payee).is_some()).collect(),
@@ -81,8 +79,7 @@ impl Subscription {
         if let Some(last) = &self.last {
             news.blocks.retain(|standing| !last.blocks.contains(standing));
             news.incoming.retain(|send| !last.incoming.contains(send));
-            let has_same_head = last.account.map(|it| it.head) == all.account.map(|it| it.head);
-            if has_same_head && !has_new_leaf && news.blocks.is_empty() && news.incoming.is_empty() {
+            if last.head == all.head && !has_new_leaf && news.blocks.is_empty() && news.incoming.is_empty() {
                 return None;
             }
         }

@@ -21,7 +21,7 @@ pub(super) struct Checks {
     /// Those whose wait is over.
     ended: BTreeSet<BlockId>,
     /// When a certified node last answered anything.
-    heard_at: Duration,
+    heard_at: Option<Duration>,
     reach: Reach,
     /// Since when every route to a certified node has been silent, or there has been none.
     silent_since: Option<Duration>,
@@ -48,7 +48,12 @@ impl Checks {
 
     /// A certified node has answered some query.
     pub fn note_report(&mut self, clock: &Clock) {
-        self.heard_at = clock.now();
+        self.heard_at = Some(clock.now());
+    }
+
+    /// Whether one has lately, so that the route is at worst slow.
+    pub fn is_served(&self, clock: &Clock) -> bool {
+        self.heard_at.is_some_and(|at| clock.now() < at + Timer::LongestCheck.period())
     }
 
     /// Takes note of what the neighbours claim, and which of them have been silent.
@@ -86,11 +91,11 @@ impl Checks {
         Some(if theirs == Some(ours.verdict) && !standing.is_risky { Check::Passed } else { Check::Failed })
     }
 
-    /// Takes a certified node's word on the payments that `is_open`. Returns those of which it is news.
+    /// Takes a certified node's word on the payments that `is_open`. Says whether any of it is news.
     ///
     /// One node's warning is not undone by another's not knowing better, and no payer can check her own payment.
-    pub fn hear(&mut self, signed: &SignedConfirmation, is_open: impl Fn(&BlockId) -> bool) -> Vec<BlockId> {
-        let (shared, mut news) = (Arc::new(signed.clone()), Vec::new());
+    pub fn hear(&mut self, signed: &SignedConfirmation, is_open: impl Fn(&BlockId) -> bool) -> bool {
+        let (shared, mut is_news) = (Arc::new(signed.clone()), false);
         let signer = signed.key.address();
         for standing in signed.confirmation.blocks.iter().filter(|it| is_open(&it.id)) {
             if let Some(wait) = self.pending.get_mut(&standing.id) {
@@ -106,10 +111,10 @@ impl Checks {
             };
             if counts {
                 self.answers.insert(standing.id, (*standing, shared.clone()));
-                news.push(standing.id);
+                is_news = true;
             }
         }
-        news
+        is_news
     }
 
     /// Ends the waits that are over, and says whether there were any.
@@ -144,7 +149,8 @@ impl Checks {
             return false;
         }
         // While answers come, other payments are only ahead of this one, and a flood of those must not get it past its check.
-        let last_progress = if wait.reported_by.is_some() { wait.since } else { wait.since.max(self.heard_at) };
+        let last_progress =
+            if wait.reported_by.is_some() { wait.since } else { wait.since.max(self.heard_at.unwrap_or_default()) };
         if clock.expired(Timer::LongestCheck, last_progress) {
             return true;
         }

@@ -67,7 +67,7 @@ pub(super) struct Owned<'a> {
     /// Her own blocks whose way to a leaf must stay known.
     pub linked: BTreeSet<BlockId>,
     /// Whether a certified node has said that a block is final.
-    pub is_finished: &'a dyn Fn(&BlockId) -> bool,
+    pub is_called_final: &'a dyn Fn(&BlockId) -> bool,
 }
 
 /// How much of each kind of room is in use, in bytes.
@@ -217,7 +217,7 @@ impl Holdings {
             }
         }
         for tip in held.tips(me).filter(|tip| !held.is_anchored(tip)) {
-            if Some(tip) == held.head(&me) || !(owned.is_finished)(&tip) {
+            if Some(tip) == held.head(&me) || !(owned.is_called_final)(&tip) {
                 _ = builder.add_payment(&me, &tip, sources);
                 _ = builder.add_chain(&tip);
             }
@@ -240,7 +240,7 @@ impl Holdings {
                 _ = builder.whole(account_end.saturating_sub(builder.bytes()), add);
             };
             add(&|builder| builder.add_base(newest.id(), &[], CARRIED_ITEMS));
-            for tip in held.tips(account).filter(|tip| !(owned.is_finished)(tip)) {
+            for tip in held.tips(account).filter(|tip| !(owned.is_called_final)(tip)) {
                 // The way from a carried block to its leaf is what brings finality back to a village that is cut off.
                 add(&|builder| if held.is_anchored(&tip) { builder.add_links(&tip) } else { builder.add_chain(&tip) });
             }

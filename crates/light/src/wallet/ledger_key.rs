@@ -58,7 +58,8 @@ impl LightWallet {
             self.payments.reopen_after(carrier.number.saturating_sub(1), network.open_id(self.me));
         }
         self.holdings.held.follow(network);
-        self.asking.start_again();
+        self.queries.start_again();
+        (self.watches, self.own_head, self.reported_leaf) = Default::default();
         self.dead_tips.clear();
         (self.is_restored, self.equivocation) = (false, None);
     }

@@ -6,7 +6,9 @@
 //! | `payments`, `memory` | the owner's payments, and how much of her own chain she remembers |
 //! | `cheats`, `checks` | who has cheated, and what certified nodes have said of her payments |
 //! | `view`, `provenance` | all that, as her [`kestrel_wallet::Owner`] reads it |
-//! | `asking`, `queries`, `watch`, `payees` | what it asks full nodes, and when |
+//! | `watching`, `watches` | the blocks whose future it must know, and what it does next about each |
+//! | `asking`, `queries`, `payees` | what it asks full nodes, and when |
+//! | `reports`, `own_head` | what it makes of their answers, and how it is restored after a lost disk |
 //! | `spreading` | what it offers its neighbours, and takes from them |
 //! | `record`, `ledger_key` | its log, and what it knows of the ledger's key |
 
@@ -16,41 +18,50 @@ mod checks;
 mod holdings;
 mod ledger_key;
 mod memory;
+mod own_head;
 mod payees;
 mod payments;
 mod provenance;
 mod queries;
 mod record;
+mod reports;
 mod spreading;
 mod view;
-mod watch;
+mod watches;
+mod watching;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use asking::Received;
 pub use holdings::Usage;
 use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Keyring, Network, Run, SecretKey};
 use kestrel_proof::{Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Verified};
 use kestrel_sync::{Clock, Config, Meter};
-use kestrel_wallet::{Keeping, Listing, Placement, View};
+use kestrel_wallet::{Keeping, Listing, Placement};
 pub use payments::Entry;
 pub use record::Record;
+pub use reports::Received;
 pub use view::LightView;
 
-use self::asking::Asking;
 use self::cheats::Cheats;
 use self::checks::Checks;
 use self::holdings::{Holdings, Owned};
+use self::own_head::OwnHead;
 use self::payees::Payees;
 use self::payments::Payments;
+use self::queries::Queries;
+use self::reports::ReportedLeaf;
 use self::spreading::Spreading;
+use self::watches::Watches;
+use crate::Reach;
 use crate::relay::kilobytes;
 
 /// The kilobytes of evidence that are checked for one neighbour: at once, and then in a second.
 const HEARD_KB: (u32, u32) = (8 << 10, 16);
 /// The blocks of its own account that one neighbour may bring: at once, and then in a second.
 const OWN_BLOCKS: (u32, u32) = (32 << 10, 4);
+/// The kilobytes that may be fetched in vain for one payer's payments: at once, and then in a day.
+const WASTED_KB: (u32, u32) = (1 << 10, 1 << 10);
 
 /// One light wallet's store.
 pub struct LightWallet {
@@ -62,10 +73,16 @@ pub struct LightWallet {
     cheats: Cheats,
     checks: Checks,
     payees: Payees,
-    asking: Asking,
+    queries: Queries,
+    watches: Watches,
+    own_head: OwnHead,
+    reported_leaf: Option<ReportedLeaf>,
+    /// What the router last said.
+    reach: Reach,
     spreading: Spreading,
     heard: Meter,
     own_blocks: Meter,
+    wasted: Meter,
     /// The newest that it has seen.
     root: Option<StateRoot>,
     /// See [`Record::Restored`].
@@ -73,8 +90,6 @@ pub struct LightWallet {
     equivocation: Option<(u64, Vec<Checkpoint>)>,
     /// The last blocks in the owner's wallet log of branches that a leaf has shown to be dead.
     dead_tips: BTreeSet<BlockId>,
-    /// The highest block of the owner's that evidence has shown, and that could not be held without the blocks before it.
-    unrooted_own: Option<BlockId>,
     /// See [`LightWallet::take_claimable`].
     claimable: BTreeSet<BlockId>,
     /// See [`kestrel_wallet::View::revision`].
@@ -97,15 +112,19 @@ impl LightWallet {
             cheats: Cheats::default(),
             checks: Checks::default(),
             payees: Payees::default(),
-            asking: Asking::new(seed),
+            queries: Queries::new(seed),
+            watches: Watches::default(),
+            own_head: OwnHead::default(),
+            reported_leaf: None,
+            reach: Reach::default(),
             spreading: Spreading::new(),
             heard: Meter::new(HEARD_KB.0, Duration::from_secs(1) / HEARD_KB.1),
             own_blocks: Meter::new(OWN_BLOCKS.0, Duration::from_secs(1) / OWN_BLOCKS.1),
+            wasted: Meter::new(WASTED_KB.0, Duration::from_hours(24) / WASTED_KB.1),
             root: None,
             is_restored: false,
             equivocation: None,
             dead_tips: BTreeSet::new(),
-            unrooted_own: None,
             claimable: BTreeSet::new(),
             revision: 0,
             records: if log.is_empty() { vec![Record::of_network(network)] } else { Vec::new() },
@@ -123,11 +142,6 @@ impl LightWallet {
     /// For tests, which want its limits to be reached.
     pub fn set_config(&mut self, config: Config) {
         self.config = config;
-    }
-
-    /// The owner's key has never signed, so her empty disk is not a lost one.
-    pub fn declare_new_key(&mut self) {
-        self.restore();
     }
 
     /// The records to append to its log. Those of the owner's blocks must not get there before her wallet log is synced.
@@ -150,7 +164,7 @@ impl LightWallet {
             decided: Vec::new(),
             open: Vec::new(),
             linked: BTreeSet::from([self.payments.memory.read_to]),
-            is_finished: &|id| self.asking.is_finished(id),
+            is_called_final: &|id| self.watches.is_called_final(id),
         };
         for (send, entry) in self.payments.open_entries() {
             owned.open.push(*send);
@@ -204,11 +218,6 @@ impl LightWallet {
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
         }
     }
-
-    fn restore(&mut self) {
-        self.is_restored = true;
-        self.records.push(Record::Restored);
-    }
 }
 
 /// What it holds.
@@ -251,6 +260,11 @@ impl LightWallet {
     /// The newest state root that it has seen.
     pub fn root(&self) -> Option<StateRoot> {
         self.root
+    }
+
+    /// The ledger's clock, as far as the wallet knows.
+    fn minute(&self) -> u32 {
+        self.root.map_or(0, |root| root.minute)
     }
 
     /// The sends to the owner that may have become worth claiming since the last call.
@@ -321,13 +335,13 @@ impl LightWallet {
     /// Binds itself to keep a held block and its chain as a witness, if there is room.
     pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
         // The duty to keep a block that a certified node has called final would be over at once, so it needs no room.
-        if self.held().is_anchored(&id) || self.asking.is_finished(&id) || self.holdings.is_duty(&id) {
+        if self.held().is_anchored(&id) || self.watches.is_called_final(&id) || self.holdings.is_duty(&id) {
             return Keeping::Kept;
         }
         let mut price = self.holdings.price_of_duty(&id, &self.config);
         if price.is_none() {
             // A certified node has taken these on. Until now they were kept as a further copy.
-            self.release_duties(|wallet, duty| wallet.asking.is_confirmed(duty));
+            self.release_duties(|wallet, duty| wallet.watches.is_confirmed(duty));
             price = self.holdings.price_of_duty(&id, &self.config);
         }
         let Some(bytes) = price else { return Keeping::Full };
@@ -375,17 +389,6 @@ impl LightWallet {
         changes
     }
 
-    /// The owner signs nothing until she holds every later block of hers that she has been shown. So the wallet asks for
-    /// such a block, even if no node would name it because its branch has lost.
-    fn note_unrooted_own(&mut self, clock: &Clock, verified: &Verified) {
-        let shown = verified.runs().iter().map(|run| run.last()).chain(self.unrooted_own);
-        let highest = shown.filter(|id| id.account == self.me && !self.view().holds(id)).max();
-        if highest != self.unrooted_own {
-            self.unrooted_own = highest;
-            highest.into_iter().for_each(|id| self.watch(clock, id));
-        }
-    }
-
     /// Looks at every payment and account, after the evidence has been read back or rebuilt.
     fn look_at_all(&mut self, clock: &Clock, is_starting: bool) {
         self.payments.mark_all(&self.holdings.held);
@@ -408,7 +411,7 @@ impl LightWallet {
         for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
             if let Record::Entry(send, entry) = &record {
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
-                if is_provisional && send.account != self.me && self.asking.may_reach_certified_node() {
+                if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
                     self.checks.begin(clock, *send);
                 }
                 self.note_payment(send);

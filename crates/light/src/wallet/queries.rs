@@ -11,10 +11,12 @@ use kestrel_lattice::{Address, BlockId, Hash, Network};
 use kestrel_sync::{Clock, Peer, Timer};
 
 use crate::query::MOST_REPORTS;
-use crate::{Answer, Destination, Query, Relay, Router, Want};
+use crate::{Answer, Destination, Item, Query, Relay, Router, Want};
 
-#[derive(Default)]
 pub(super) struct Queries {
+    /// The challenges are drawn from these.
+    seed: [u8; 32],
+    challenges: u64,
     routed: Option<Sent>,
     /// The retries that have had no answer, by the neighbour that each went through.
     retries: BTreeMap<Peer, Sent>,
@@ -55,6 +57,25 @@ pub(super) enum Turn {
 }
 
 impl Queries {
+    /// `seed` is secret, and is used only once.
+    pub fn new(seed: [u8; 32]) -> Self {
+        let seed = blake3::derive_key("kestrel 2027 query challenge", &seed);
+        let (challenges, routed, retries, destination, losses, round_trip) = Default::default();
+        Self { seed, challenges, routed, retries, destination, losses, round_trip }
+    }
+
+    /// Forgets all that it has asked.
+    pub fn start_again(&mut self) {
+        *self = Self::new(self.seed);
+    }
+
+    /// Fresh and unguessable.
+    pub fn challenge(&mut self) -> [u8; 16] {
+        self.challenges += 1;
+        let hash = blake3::keyed_hash(&self.seed, &self.challenges.to_le_bytes());
+        std::array::from_fn(|i| hash.as_bytes()[i])
+    }
+
     /// Follows the router. Returns whether the route now ends at another kind of node.
     pub fn follow_route(&mut self, router: &Router) -> bool {
         self.retries.retain(|peer, _| router.is_linked(*peer));
@@ -89,9 +110,9 @@ impl Queries {
         (2 * self.round_trip.saturating_sub(Timer::PromptAnswer.period())).min(Timer::LongestCongestion.period())
     }
 
-    /// What the query on the route wants proved, until it is answered.
-    pub fn awaited(&self) -> impl Iterator<Item = &Want> {
-        self.routed.iter().flat_map(|sent| &sent.asked.wants)
+    /// Whether the query on the route wants a proof of funds, and has not been answered.
+    pub fn awaits_proof_of_funds(&self) -> bool {
+        self.routed.iter().flat_map(|sent| &sent.asked.wants).any(|want| matches!(want.item, Item::Payment(_)))
     }
 
     /// Sends a query on the route.

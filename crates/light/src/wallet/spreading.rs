@@ -189,7 +189,7 @@ impl LightWallet {
             }
             let most_waits = if self.is_answerable_for(&account) { MOST_WAITS } else { MOST_WAITS_OF_CARRIER };
             let waits = self.spreading.waits.remove(&account).unwrap_or(0) + 1;
-            if self.asking.is_served(clock) && offers == 0 && waits < most_waits {
+            if self.checks.is_served(clock) && offers == 0 && waits < most_waits {
                 // Its queries are being answered, if late. More carriers would only add to the load.
                 self.spreading.book(account, clock.now() + Timer::Unconfirmed.period(), 0);
                 self.spreading.waits.insert(account, waits);
@@ -255,7 +255,7 @@ impl LightWallet {
 
     fn unconfirmed_tips(&self, account: Address) -> Vec<Item> {
         let tips = self.unsettled_tips(account).into_iter();
-        tips.filter(|tip| !self.asking.is_confirmed(tip)).map(Item::Chain).collect()
+        tips.filter(|tip| !self.watches.is_confirmed(tip)).map(Item::Chain).collect()
     }
 
     fn leaf_offer(&self, account: &Address) -> Option<Item> {

@@ -83,9 +83,9 @@ impl View for LightView<'_> {
     }
 
     fn certified_answer(&self) -> CertifiedAnswer {
-        match self.wallet.asking.certified_head() {
+        match self.wallet.own_head.certified {
             Some(head) if self.holds(&head) => CertifiedAnswer::Agrees,
-            None if !self.wallet.asking.has_working_route() => CertifiedAnswer::None,
+            None if !self.wallet.reach.is_working => CertifiedAnswer::None,
             _ => CertifiedAnswer::Pending,
         }
     }
@@ -95,7 +95,7 @@ impl View for LightView<'_> {
         // A payee's leaf can show that her branch is dead, before she has seen the one that beat it.
         let head = held.head(&wallet.me).filter(|head| !held.has_lost(head))?;
         let has_later_block = held.tips(wallet.me).take_while(|tip| tip.seq > head.seq).any(|tip| !held.has_lost(&tip));
-        let is_behind = wallet.asking.certified_head().is_some_and(|theirs| !self.holds(&theirs));
+        let is_behind = wallet.own_head.certified.is_some_and(|theirs| !self.holds(&theirs));
         if has_later_block || is_behind || wallet.payments.memory.missing.is_some() { None } else { Some(head) }
     }
 
@@ -119,11 +119,11 @@ impl View for LightView<'_> {
     }
 
     fn is_balance_known(&self) -> bool {
-        self.wallet.is_restored && !self.wallet.asking.is_fetching_first_proofs()
+        self.wallet.is_restored && !self.wallet.own_head.is_fetching_first_proofs
     }
 
     fn is_proving_balance(&self) -> bool {
-        self.wallet.asking.awaits_proof_of_funds()
+        self.wallet.queries.awaits_proof_of_funds()
     }
 
     fn is_enrolled(&self, payee: &Address) -> Option<bool> {

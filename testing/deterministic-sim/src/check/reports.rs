@@ -39,7 +39,7 @@ impl Confirmations {
         if !self.reports.get(&confirmation.query).is_some_and(|reports| reports.contains(report)) {
             return Knowledge::None;
         }
-        Knowledge::Reported(confirmation.query, confirmation.account.map_or(1, |account| account.head.seq + 1))
+        Knowledge::Reported(confirmation.query, confirmation.head.map_or(1, |head| head.seq + 1))
     }
 }
 

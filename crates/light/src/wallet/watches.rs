@@ -4,18 +4,34 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::BlockId;
+use kestrel_proof::Judgement;
 use kestrel_sync::{Clock, Timer};
 
 use crate::Standing;
 use crate::query::MOST_BLOCKS;
 
-/// A query is filled up to so many blocks with those that are not due, so that the node goes on reporting on them.
+/// A query is filled up to so many blocks with those that are not due.
 const IDLE_BLOCKS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Watches {
     watches: BTreeMap<BlockId, Watch>,
     schedule: BTreeSet<(Duration, BlockId)>,
+    /// The held blocks that a certified node has called final.
+    pub called_final: BTreeSet<BlockId>,
+    /// The payments to the owner that the reports on the last query have listed.
+    pub incoming: BTreeSet<BlockId>,
+}
+
+/// The watched blocks for one query.
+#[derive(Default)]
+pub(super) struct Batch {
+    /// In order of urgency.
+    pub due: Vec<BlockId>,
+    /// Some that are not due, so that the node goes on reporting on them.
+    pub idle: Vec<BlockId>,
+    /// Those that were passed over, since they need no longer be watched.
+    pub over: Vec<BlockId>,
 }
 
 #[derive(Clone, Copy)]
@@ -33,7 +49,27 @@ pub(super) struct Watch {
     due_at: Duration,
 }
 
+impl Watch {
+    /// The verdict that a full node last gave it, if that held it.
+    pub fn theirs(&self) -> Option<Judgement> {
+        self.standing?.judgement
+    }
+}
+
 impl Watches {
+    pub fn ids(&self) -> impl Iterator<Item = BlockId> {
+        self.watches.keys().copied()
+    }
+
+    pub fn is_called_final(&self, id: &BlockId) -> bool {
+        self.called_final.contains(id)
+    }
+
+    /// Whether a certified node has said that it holds a watched block.
+    pub fn is_confirmed(&self, id: &BlockId) -> bool {
+        self.is_called_final(id) || self.get(id).is_some_and(|watch| watch.confirmed_at.is_some())
+    }
+
     pub fn get(&self, id: &BlockId) -> Option<&Watch> {
         self.watches.get(id)
     }
@@ -63,25 +99,24 @@ impl Watches {
         Timer::IdleQuery.period() * (1 + self.watches.len() / IDLE_BLOCKS) as u32
     }
 
-    /// The blocks for the next query in order of urgency, each with whether it is due. Those that no longer `matter` go.
-    pub fn first(&mut self, clock: &Clock, matters: impl Fn(&BlockId) -> bool) -> Vec<(BlockId, bool)> {
-        let (mut first, mut over) = (Vec::new(), Vec::new());
+    /// The blocks for the next query. `matters` says whether a block must still be watched.
+    pub fn next_batch(&self, clock: &Clock, matters: impl Fn(&BlockId) -> bool) -> Batch {
+        let mut batch = Batch::default();
         for (due_at, id) in &self.schedule {
-            if first.len() >= if clock.reached(*due_at) { MOST_BLOCKS } else { IDLE_BLOCKS } {
+            let is_due = clock.reached(*due_at);
+            let most = if is_due { MOST_BLOCKS } else { IDLE_BLOCKS };
+            if batch.due.len() + batch.idle.len() >= most {
                 break;
-            } else if matters(id) {
-                first.push((*id, clock.reached(*due_at)));
+            }
+            if !matters(id) {
+                batch.over.push(*id);
+            } else if is_due {
+                batch.due.push(*id);
             } else {
-                over.push(*id);
+                batch.idle.push(*id);
             }
         }
-        over.iter().for_each(|id| self.remove(id));
-        first
-    }
-
-    pub fn retain(&mut self, matters: impl Fn(&BlockId) -> bool) {
-        self.watches.retain(|id, _| matters(id));
-        self.schedule.retain(|(_, id)| self.watches.contains_key(id));
+        batch
     }
 
     /// Another kind of node has come in reach, so all are asked about afresh.
@@ -91,7 +126,7 @@ impl Watches {
         }
     }
 
-    fn remove(&mut self, id: &BlockId) {
+    pub fn remove(&mut self, id: &BlockId) {
         if let Some(watch) = self.watches.remove(id) {
             self.schedule.remove(&(watch.due_at, *id));
         }

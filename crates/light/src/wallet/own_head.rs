@@ -1,0 +1,101 @@
+//! What full nodes have said of the owner's own chain, and when a wallet that has lost its disk knows that chain again.
+
+use std::time::Duration;
+
+use kestrel_lattice::{BlockId, Keyring};
+use kestrel_proof::Verified;
+use kestrel_sync::{Clock, Timer};
+use kestrel_wallet::View;
+
+use super::{LightWallet, Record};
+use crate::{Confirmation, Destination};
+
+/// A certified node's state root is fresh if no root that the wallet knows is more than this many minutes newer.
+const FRESH_MINUTES: u32 = 10;
+
+/// All of it is forgotten at a restart.
+#[derive(Default)]
+pub(super) struct OwnHead {
+    /// The owner's last block at the node that answered last, unless her account is not open there.
+    pub reported: Option<BlockId>,
+    /// Her highest block at any certified node.
+    pub certified: Option<BlockId>,
+    /// Her highest block that evidence has shown, and that could not be held without the blocks before it.
+    unrooted: Option<BlockId>,
+    /// When a certified node first answered.
+    first_answer_at: Option<Duration>,
+    /// Whether one has answered that has a fresh state root, and is as good as any that a route claims.
+    has_fresh_answer: bool,
+    /// Whether the wallet has been restored in this run, and has yet to ask for the proof of some payment that she has claimed.
+    pub is_fetching_first_proofs: bool,
+}
+
+impl LightWallet {
+    /// The owner's key has never signed, so her empty disk is not a lost one.
+    pub fn declare_new_key(&mut self) {
+        self.restore();
+    }
+
+    /// Whether this is a block of the owner's that the wallet must get back.
+    pub(super) fn lacks_own(&self, id: &BlockId) -> bool {
+        if self.payments.memory.missing == Some(*id) {
+            return true;
+        }
+        let OwnHead { reported, certified, unrooted, .. } = self.own_head;
+        [reported, certified, unrooted].contains(&Some(*id)) && !self.view().holds(id)
+    }
+
+    /// The owner signs nothing until she holds every later block of hers that she has been shown. So the wallet asks for
+    /// such a block, even if no node would name it because its branch has lost.
+    pub(super) fn note_unrooted_own(&mut self, clock: &Clock, verified: &Verified) {
+        let shown = verified.runs().iter().map(|run| run.last()).chain(self.own_head.unrooted);
+        let highest = shown.filter(|id| id.account == self.me && !self.view().holds(id)).max();
+        if highest == self.own_head.unrooted {
+            return;
+        }
+        self.own_head.unrooted = highest;
+        if let Some(id) = highest {
+            self.watch(clock, id);
+        }
+    }
+
+    /// Takes what a report says of the owner's last block.
+    pub(super) fn hear_own_head(&mut self, clock: &Clock, confirmation: &Confirmation, destination: Destination) {
+        self.own_head.reported = confirmation.head.filter(|head| head.account == self.me);
+        if destination.is_trusted() {
+            let head = self.own_head.reported.unwrap_or(self.held().network().open_id(self.me));
+            let is_behind = self.own_head.certified.is_some_and(|old| old.seq > head.seq && !self.view().holds(&old));
+            if !is_behind {
+                self.own_head.certified = Some(head);
+            }
+            self.own_head.first_answer_at.get_or_insert(clock.now());
+            let has_fresh_root = confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
+            let is_best_in_reach = self.reach.claimed.is_none_or(|best| destination <= best);
+            self.own_head.has_fresh_answer |= has_fresh_root && is_best_in_reach;
+        }
+        if let Some(head) = self.own_head.reported {
+            self.watch_if_new(clock, head);
+        }
+    }
+
+    /// A wallet that has lost its disk knows its owner's chain once a certified node has nothing more of it.
+    pub(super) fn poll_restoring(&mut self, clock: &Clock) {
+        let Some((head, since)) = self.own_head.certified.zip(self.own_head.first_answer_at) else { return };
+        if !self.is_restored && self.view().holds(&head) && self.payments.memory.missing.is_none() {
+            // A better node may know more, so it gets some time to answer.
+            if self.own_head.has_fresh_answer || clock.expired(Timer::FreshRoot, since) {
+                self.restore();
+                self.own_head.is_fetching_first_proofs = true;
+            }
+        }
+        if self.own_head.is_fetching_first_proofs {
+            let has_untried = self.payments.unproved_claims().any(|send| self.has_untried_wants(clock, send));
+            self.own_head.is_fetching_first_proofs = has_untried && self.reach.is_working;
+        }
+    }
+
+    fn restore(&mut self) {
+        self.is_restored = true;
+        self.records.push(Record::Restored);
+    }
+}

@@ -1,0 +1,174 @@
+//! What a light wallet makes of a full node's report. Its evidence is taken from anybody. Its word passes a check, ends a
+//! duty or restores a wallet only if the node is certified, and is otherwise a hint of what to ask for next.
+
+use kestrel_lattice::{Address, BlockId, Verdict};
+use kestrel_proof::{Base, Evidence, Forged, Judgement, Verified};
+use kestrel_sync::{Clock, Peer, Timer};
+
+use super::queries::Asked;
+use super::{LightWallet, Record};
+use crate::relay::kilobytes;
+use crate::{Answer, Confirmation, Item, Report, SignedConfirmation, Standing};
+
+/// What a report has brought for the owner.
+#[derive(Default)]
+pub struct Received {
+    /// What it proved.
+    pub evidence: Verified,
+    /// Her blocks that the node holds durably, the highest first, each with that node's address.
+    pub confirmed: Vec<(BlockId, Address)>,
+}
+
+/// The owner's last leaf that came in a report.
+#[derive(Clone, Copy)]
+pub(super) struct ReportedLeaf {
+    /// That of its state root.
+    pub number: u64,
+    pub is_certified: bool,
+}
+
+impl LightWallet {
+    /// Takes a report that has come through the neighbour with this address.
+    pub fn hear_report(&mut self, clock: &Clock, (peer, from): (Peer, Address), answer: Answer) -> Received {
+        let Some(asked) = self.queries.hear(clock, peer, &answer) else { return Received::default() };
+        let Report { signed, evidence } = *answer.report;
+        let (confirmation, is_certified) = (&signed.confirmation, answer.destination.is_trusted());
+
+        let bytes = evidence.bytes();
+        let admitted =
+            if is_certified { self.admit_certified(clock, evidence) } else { self.admit(clock, from, evidence) };
+        // False evidence is the signer's doing, and the neighbour may be an honest relay, so nobody is blamed.
+        let evidence = admitted.unwrap_or_default();
+        self.note_reported_leaf(&evidence, is_certified);
+
+        self.hear_incoming(clock, confirmation);
+        self.hear_own_head(clock, confirmation, answer.destination);
+        for (payee, is_enrolled) in asked.payees.iter().zip(&confirmation.payees) {
+            self.payees.hear(*payee, *is_enrolled, is_certified);
+        }
+        for standing in &confirmation.blocks {
+            if is_certified {
+                self.note_confirmed(clock, standing);
+            }
+            self.hear_standing(clock, standing, &asked);
+        }
+        self.charge_for_waste(clock, &asked, bytes);
+        if is_certified {
+            self.hear_certified(clock, &signed);
+        }
+
+        // Any enrolled device can be a witness.
+        let is_enrolled = evidence.bases().iter().filter_map(Base::enrolment).any(|it| it.key == signed.key);
+        let confirmed = if is_certified || is_enrolled { self.own_blocks_held(&signed) } else { Vec::new() };
+        Received { evidence, confirmed }
+    }
+
+    /// The wallet asked for this, and no relay can have added to it, so nobody's budget pays for it.
+    fn admit_certified(&mut self, clock: &Clock, evidence: Evidence) -> Result<Verified, Forged> {
+        let verified = self.held().verify(evidence)?;
+        self.take(clock, &verified);
+        Ok(verified)
+    }
+
+    fn note_reported_leaf(&mut self, evidence: &Verified, is_certified: bool) {
+        for base in evidence.bases() {
+            if let Base::Leaf(_, proof) = base
+                && proof.account() == self.me
+            {
+                self.reported_leaf = Some(ReportedLeaf { number: proof.number, is_certified });
+            }
+        }
+    }
+
+    /// A node lists a payment that was not asked about only if the owner has not claimed it, or if it is rejected.
+    fn hear_incoming(&mut self, clock: &Clock, confirmation: &Confirmation) {
+        if confirmation.counter == 1 {
+            self.watches.incoming.clear();
+        }
+        for &send in &confirmation.incoming {
+            self.watches.incoming.insert(send);
+            self.watch_if_new(clock, send);
+            if self.payments.get(&send).is_some_and(|it| it.claim.is_some() && it.judgement.verdict == Verdict::Applied)
+            {
+                self.watches.add(send, clock.now() + Timer::ProofRetry.period(), false);
+            }
+        }
+    }
+
+    /// A certified node that holds a watched block has taken on the duty of delivering it.
+    fn note_confirmed(&mut self, clock: &Clock, standing: &Standing) {
+        let id = standing.id;
+        let Some((mut watch, theirs)) = self.watches.get(&id).copied().zip(standing.judgement) else { return };
+        if watch.confirmed_at.is_none() {
+            watch.confirmed_at = Some(clock.now());
+            self.watches.update(id, watch);
+            self.spreading.note_confirmed(clock, id.account);
+        }
+        if theirs.is_final && (self.held().is_tip(&id) || self.holdings.is_duty(&id)) {
+            self.watches.called_final.insert(id);
+        }
+    }
+
+    /// Records how a watched block stands, and decides when to ask about it again.
+    fn hear_standing(&mut self, clock: &Clock, standing: &Standing, asked: &Asked) {
+        let id = standing.id;
+        let Some(mut watch) = self.watches.get(&id).copied() else { return };
+        let has_changed =
+            watch.standing.is_none_or(|old| (old.judgement, old.head) != (standing.judgement, standing.head));
+        watch.standing = Some(*standing);
+
+        let was_due = asked.blocks.contains_key(&id);
+        if let Some(page_end) = asked.blocks.get(&id) {
+            // After the last page it starts again from what the node says that it has.
+            watch.page_end = page_end.filter(|end| *end != id);
+        }
+        if !has_changed && !was_due {
+            self.watches.update(id, watch);
+            return;
+        }
+        if has_changed {
+            watch.repeats = 0;
+        } else if watch.page_end.is_none() && !self.is_getting_own_chain(&id, asked) {
+            watch.repeats += 1;
+        }
+        let pause = self.pause(clock, &id, &watch);
+        self.watches.set(id, watch, clock.now() + pause);
+    }
+
+    /// Whether the report has brought another page of the owner's lost chain.
+    fn is_getting_own_chain(&self, id: &BlockId, asked: &Asked) -> bool {
+        let want = asked.wants.iter().find(|want| want.item == Item::Chain(*id));
+        want.is_some_and(|want| want.known != self.held().head(&self.me))
+    }
+
+    /// The payers whose payments are still waiting after their proofs were asked for share the cost of the report.
+    fn charge_for_waste(&mut self, clock: &Clock, asked: &Asked, bytes: usize) {
+        for want in &asked.wants {
+            if let Item::Payment(send) = want.item
+                && self.payments.get(&send).is_none_or(|entry| entry.judgement == Judgement::WAITING)
+            {
+                self.wasted.spend(clock.now(), send.account, kilobytes(bytes / asked.wants.len()));
+            }
+        }
+    }
+
+    /// Ends the duties and the checks that a certified node's word ends.
+    fn hear_certified(&mut self, clock: &Clock, signed: &SignedConfirmation) {
+        self.checks.note_report(clock);
+        self.release_duties(|wallet, duty| wallet.watches.is_called_final(duty));
+        let is_checked = |send: &BlockId| {
+            send.account != self.me && self.payments.get(send).is_some_and(|entry| !entry.judgement.is_final)
+        };
+        if self.checks.hear(signed, is_checked) {
+            self.records.push(Record::Confirmation(Box::new(signed.clone())));
+            self.revision += 1;
+        }
+    }
+
+    fn own_blocks_held(&self, signed: &SignedConfirmation) -> Vec<(BlockId, Address)> {
+        let held = signed.confirmation.blocks.iter().filter(|it| it.id.account == self.me && it.judgement.is_some());
+        let mut confirmed = Vec::from_iter(held.map(|standing| (standing.id, signed.key.address())));
+        confirmed.sort_by(|one, other| other.cmp(one));
+        confirmed
+    }
+}

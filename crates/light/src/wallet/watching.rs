@@ -1,0 +1,237 @@
+//! Which blocks a light wallet watches, and what it does next about each.
+//!
+//! It watches every block whose future it must know: the last block of each unsettled branch that it holds, its owner's
+//! open payments, the blocks that it has witnessed, and blocks of hers or to her that it has only heard of. A query asks
+//! how the watched blocks stand. Where the node lacks one, the next query brings it. Where the node's verdict differs from
+//! the wallet's, the next query asks for the proof. That goes on, more and more slowly, until a leaf settles the block.
+
+use std::time::Duration;
+
+use kestrel_lattice::{Address, BlockId, Keyring, Verdict};
+use kestrel_proof::Judgement;
+use kestrel_sync::{Clock, Timer};
+
+use super::memory::RETURNED_BLOCKS;
+use super::watches::Watch;
+use super::{Entry, LightWallet};
+use crate::{Item, Want};
+
+/// How soon a newly watched block is asked about.
+enum Urgency {
+    /// Somebody is waiting for it. It goes first, and is sent to the node unasked.
+    Awaited,
+    /// After those.
+    Next,
+    /// In a few seconds, by when something else may have settled the question.
+    Soon,
+    /// Only now and then.
+    Idle,
+}
+
+/// Which blocks are watched.
+impl LightWallet {
+    /// Watches a block if it matters.
+    pub(super) fn watch(&mut self, clock: &Clock, id: BlockId) {
+        if !self.matters(&id) {
+            return;
+        }
+        let (due_at, is_sent_unasked) = match self.urgency(&id) {
+            Urgency::Awaited => (Duration::ZERO, id.account == self.me || self.reach.claimed.is_some()),
+            Urgency::Next => (clock.now(), false),
+            Urgency::Soon => (clock.now() + Timer::OthersBlock.period() + self.queries.congestion(), false),
+            Urgency::Idle => (clock.now() + self.watches.idle_pause(), false),
+        };
+        self.watches.add(id, due_at, is_sent_unasked);
+    }
+
+    /// The same, but a block that is watched already stays due when it was.
+    pub(super) fn watch_if_new(&mut self, clock: &Clock, id: BlockId) {
+        if self.watches.get(&id).is_none() {
+            self.watch(clock, id);
+        }
+    }
+
+    pub(super) fn watch_tips(&mut self, clock: &Clock, account: Address) {
+        for tip in self.unsettled_tips(account) {
+            if self.watches.get(&tip).is_none() {
+                self.watch(clock, tip);
+                self.spreading.note_unconfirmed(clock, account);
+            }
+        }
+    }
+
+    /// The owner's leaf shows only part of its lists. If that leaves a payment open, the next query asks about it.
+    pub(super) fn ask_about_covered_payments(&mut self) {
+        for (send, entry) in self.payments.open_entries() {
+            let own_block = if send.account == self.me { Some(*send) } else { entry.claim };
+            if own_block.is_some_and(|id| self.holdings.held.covered_since(&id).is_some()) {
+                self.watches.add(*send, Duration::ZERO, false);
+            }
+        }
+    }
+
+    /// Drops what it knows of the blocks that compaction has dropped.
+    pub(super) fn forget_watches(&mut self) {
+        for id in Vec::from_iter(self.watches.ids().filter(|id| !self.matters(id))) {
+            self.watches.remove(&id);
+        }
+        self.watches.called_final.retain(|id| self.holdings.held.is_tip(id));
+    }
+
+    /// The last blocks of an account's branches that are not known to be final. An `open` can be one.
+    pub(super) fn unsettled_tips(&self, account: Address) -> Vec<BlockId> {
+        let tips = self.held().tips(account).chain([self.held().network().open_id(account)]);
+        tips.filter(|tip| self.is_unsettled_tip(tip)).collect()
+    }
+
+    pub(super) fn is_unsettled_tip(&self, id: &BlockId) -> bool {
+        self.held().is_tip(id) && !self.held().is_anchored(id) && !self.watches.is_called_final(id)
+    }
+
+    pub(super) fn matters(&self, id: &BlockId) -> bool {
+        if self.open_entry(id).is_some() || self.is_only_heard_of(id) || self.lacks_own(id) {
+            return true;
+        }
+        if self.is_unsettled_tip(id) || self.holdings.is_duty(id) {
+            return true;
+        }
+        // The leaf of a block that was brought from where the ledger is out of reach may have to be taken back there.
+        let needs_leaf = id.account == self.me || self.spreading.is_from_afar(&id.account);
+        needs_leaf && self.held().is_tip(id) && self.held().covered_since(id).is_none()
+    }
+
+    fn urgency(&self, id: &BlockId) -> Urgency {
+        match self.payments.get(id) {
+            Some(entry) if id.account == self.me => self.urgency_of_own_send(id, entry),
+            Some(entry) => self.urgency_of_incoming(id, entry),
+            None if id.account == self.me || self.is_only_heard_of(id) => Urgency::Awaited,
+            // Another account's block is probably being delivered by its own payer at this moment.
+            None => Urgency::Soon,
+        }
+    }
+
+    /// The proof of the owner's last send proves all before it, and her own leaf will settle them.
+    fn urgency_of_own_send(&self, send: &BlockId, entry: &Entry) -> Urgency {
+        if self.is_unsettled_tip(send) {
+            return Urgency::Awaited;
+        }
+        if entry.judgement != Judgement::WAITING {
+            return Urgency::Idle;
+        }
+        let is_last = self.payments.sent_from(send.seq + 1).next().is_none();
+        if is_last { Urgency::Awaited } else { Urgency::Soon }
+    }
+
+    fn urgency_of_incoming(&self, send: &BlockId, entry: &Entry) -> Urgency {
+        if entry.judgement.is_final || self.watches.is_confirmed(send) {
+            return Urgency::Idle;
+        }
+        let may_bring_new_money =
+            if entry.judgement == Judgement::WAITING { entry.claim.is_none() } else { entry.judgement.moved > 0 };
+        if may_bring_new_money { Urgency::Awaited } else { Urgency::Next }
+    }
+
+    fn open_entry(&self, send: &BlockId) -> Option<&Entry> {
+        self.payments.get(send).filter(|entry| entry.closed_at.is_none())
+    }
+
+    /// Whether a node has listed this as a payment to the owner, and the wallet has seen nothing of it yet.
+    fn is_only_heard_of(&self, send: &BlockId) -> bool {
+        self.watches.incoming.contains(send) && self.payments.get(send).is_none()
+    }
+}
+
+/// What it does next about a watched block.
+impl LightWallet {
+    /// Whether the node is thought to lack a block that the wallet can give it.
+    pub(super) fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
+        let is_lacking = watch.standing.map_or(watch.is_news, |standing| standing.judgement.is_none());
+        let is_held = self.held().holds(id) || self.held().is_tip(id);
+        is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
+    }
+
+    /// What the node could prove about it, and the wallet has use for.
+    pub(super) fn wants(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Vec<Want> {
+        let held = self.held();
+        let known = if held.holds(id) { Some(*id) } else { None };
+        if self.payments.memory.missing == Some(*id) {
+            return vec![Want { item: Item::Tail(*id, RETURNED_BLOCKS), known }];
+        }
+        if self.lacks_own(id) {
+            // The second shows at once that the block exists, however many pages lead up to it.
+            let chain = Want { item: Item::Chain(*id), known: held.head(&self.me) };
+            return vec![chain, Want { item: Item::Tail(*id, 1), known }];
+        }
+        if self.open_entry(id).is_some() || self.watches.incoming.contains(id) {
+            if !self.wants_proof(clock, id, watch) {
+                return Vec::new();
+            }
+            let earlier = held.head(&id.account).filter(|head| head.seq > 0 && head.seq < id.seq);
+            return vec![Want { item: Item::Payment(*id), known: known.or(earlier) }];
+        }
+        if self.wants_leaf(id, watch) { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() }
+    }
+
+    /// Whether it wants something about a watched block, and has yet to hear that the node cannot give it.
+    pub(super) fn has_untried_wants(&self, clock: &Clock, id: &BlockId) -> bool {
+        self.watches.get(id).is_some_and(|watch| watch.repeats == 0 && !self.wants(clock, id, watch).is_empty())
+    }
+
+    /// How long to wait before a block that has just been reported on is due again.
+    pub(super) fn pause(&self, clock: &Clock, id: &BlockId, watch: &Watch) -> Duration {
+        if self.is_being_delivered(watch) {
+            return Timer::LongestBatch.period();
+        }
+        if self.wants(clock, id, watch).is_empty() && !self.must_deliver(id, watch) {
+            // A report lists a claimed payment by itself if it is rejected, and the owner's sends follow from her tip.
+            let is_claimed_or_own = self.payments.get(id).is_some_and(|it| it.claim.is_some() || id.account == self.me);
+            if watch.confirmed_at.is_some() && is_claimed_or_own && !self.held().is_tip(id) {
+                return self.watches.idle_pause();
+            }
+            return Timer::QueryAgain.backoff(Timer::IdleQuery, watch.repeats) + self.queries.congestion();
+        }
+        // The owner's next leaf is likely to prove finality, and the blocks that are on their way to end a wait.
+        let is_decided_here = self.payments.get(id).is_none_or(|entry| entry.judgement != Judgement::WAITING);
+        let can_wait =
+            is_decided_here && watch.theirs().is_some_and(|it| it.is_final || it.verdict == Verdict::Waiting);
+        if watch.repeats == 0 && !can_wait {
+            return Duration::ZERO;
+        }
+        Timer::ProofRetry.backoff(Timer::IdleQuery, watch.repeats.saturating_sub(1)) + self.queries.congestion()
+    }
+
+    /// Whether a proof of one of the owner's payments could change what the wallet shows.
+    fn wants_proof(&self, clock: &Clock, send: &BlockId, watch: &Watch) -> bool {
+        let entry = self.open_entry(send);
+        let ours = entry.map_or(Judgement::WAITING, |entry| entry.judgement);
+        // A payer can sign any number of payments whose proofs do not fit. Bad news and finality are always fetched.
+        let is_metered = ours == Judgement::WAITING && !watch.theirs().is_some_and(|theirs| theirs.is_final);
+        if is_metered && self.wasted.left(clock.now(), &send.account) == 0 {
+            return false;
+        }
+        let Some(standing) = watch.standing else { return ours == Judgement::WAITING };
+        let is_held = self.held().holds(send);
+        match standing.judgement {
+            Some(theirs) => (theirs != ours && !ours.is_final) || (!is_held && entry.is_none()),
+            // The node lacks the send, but can show what has its sequence number.
+            None => !is_held && standing.head.is_some_and(|head| head.seq >= send.seq),
+        }
+    }
+
+    /// Whether the leaf of another account would settle its watched block, or the blocks before it.
+    fn wants_leaf(&self, id: &BlockId, watch: &Watch) -> bool {
+        let Some(theirs) = watch.theirs() else { return false };
+        // The ledger anchors an account up to a last block that goes on waiting, so that leaf is worth having too.
+        let is_stuck = watch.repeats > 0 && theirs.verdict == Verdict::Waiting;
+        id.account != self.me && (theirs.is_final || is_stuck)
+    }
+
+    /// Whether another certified node has confirmed a block that this one lacks, and has not had long to deliver it.
+    ///
+    /// When a partition heals, that node sends a whole village's blocks in a few bytes each. But if the wallet has come to
+    /// a new neighbour since, it may have walked out of the partition itself.
+    fn is_being_delivered(&self, watch: &Watch) -> bool {
+        let has_stayed = watch.confirmed_at.zip(self.reach.next_hop_since).is_some_and(|(at, since)| since <= at);
+        has_stayed && watch.repeats == 0 && watch.standing.is_some_and(|standing| standing.judgement.is_none())
+    }
+}
