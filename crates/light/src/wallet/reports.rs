@@ -47,7 +47,10 @@ impl LightWallet {
             self.payees.hear(*payee, *is_enrolled, is_certified);
         }
         for standing in &confirmation.blocks {
-            if is_certified {
+            // A payer's word that she holds her own block is no second copy, so it must not end a witness's duty.
+            let is_payers_word =
+                standing.id.account == signed.key.address() && !standing.judgement.is_some_and(|it| it.is_final);
+            if is_certified && !is_payers_word {
                 self.note_confirmed(clock, standing);
             }
             self.hear_standing(clock, standing, &asked);
