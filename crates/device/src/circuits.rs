@@ -106,10 +106,12 @@ impl<D: Disk> Device<D> {
     /// So if its route starts at a full node that cannot help it either, it tries the best route of a light neighbour.
     fn first_relay(&self) -> Option<Peer> {
         let (cx, next_hop) = (&self.cx, self.cx.router.next_hop()?);
-        if cx.is_light(next_hop) {
+        // The router chooses again only at the next flush, so this link may just have gone down.
+        let neighbour = cx.neighbours.get(&next_hop)?;
+        if neighbour.is_light {
             return Some(next_hop);
         }
-        if self.role.is_caught_up() || cx.neighbours.get(&next_hop)?.recall.is_caught_up {
+        if self.role.is_caught_up() || neighbour.recall.is_caught_up {
             return None;
         }
         if !cx.clock.expired(Timer::CircuitHandshake, cx.router.reach(&cx.clock).next_hop_since?) {
