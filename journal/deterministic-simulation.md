@@ -13,6 +13,7 @@ and the faults. A fault phase of 6 to 30 s is checked after every flush. Then al
 
     cargo run -p kestrel-deterministic-sim -- sweep --seeds 10000     # prints what happened, and the seeds that failed
     cargo run -p kestrel-deterministic-sim -- replay 123              # the whole story of one
+    cargo run -p kestrel-deterministic-sim -- sweep --only Relay      # only the seeds whose plan has that text
     testing/deterministic-sim/planted/run                              # shows that the checks can fail
 
 The tests run 1,000 seeds (`KESTREL_SEEDS` for another number), and fail if a kind of event never happens.
@@ -120,6 +121,13 @@ rewritten. These were found in the rewrite:
 | 46 | **A full node forked** in the same way as in 39, and so did a light wallet. | The full node took a new ledger key only from other full nodes. The wallet started its owner afresh for the key, and she forgot a block that had been proved to her. | 1 in 50,000 each |
 | 47 | A wallet next to both a gateway and a liar only ever asked the liar. | Its doubled wait before repeating a query outlasted the liar's penalty. | 1 in 50,000 |
 | 48 | In a third of the large meshes, some wallets were never restored. | Congestion looked like lying. Each penalty changed the routes, and each change repeated every query beyond it. | 5 in 1,000 |
+| 49 | **A full node forked.** | A link repeated her question about her chain and lost the first answer. The second named a later block and did not prove it. | seen once |
+| 50 | A payment changed its number across a power cut. | The newest entry was forgotten and its number used again. Or the entry was not synced, and a restart listed others first. | once each |
+| 51 | A wallet never signed again. | She was shown the end of a dead branch of her own. No node names such a block, so she never asked for it. | seen once |
+| 52 | A wallet was stranded by its own wallet log. | That lacked the blocks that had come back from peers. The check had excused it. | up to 18 in 10,000 |
+| 53 | **A saved payment was left on its payer alone.** | The payer was a certified node, and her own confirmation let her witness drop the block. | seen once |
+| 54 | A new full node never caught up. | A false route drew it to a full node that could not help, or to a relay that refused every circuit. Nothing tested that route. | once each |
+| 55 | An own payment went from `applied` back to `waiting`. | It was judged from before her leaf, where the claims are closed, so nothing kept its proof. | seen once |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -131,6 +139,9 @@ that only the checks of promises 6 and 7 can see them. The slowest is bug 24, at
 switch also changes the timing, and the seed that first seemed to catch bug 24 had met bug 25.
 
 The table above names those of the light wallets. Each has been caught within the first 600 seeds, though `report-altered` and `new-key-not-in-answer` have also got away for 1,200.
+
+At 24957a7 all but two were caught within 1,500 seeds. Those two need a rare plan, and a sweep that skips the others finds them:
+`evidence-not-read` at seed 3,052, which has two ledgers and two cheats, and `new-key-not-in-answer` at seed 14,495, which has a new ledger key.
 
 ## The count under the first rule
 100,000 seeds (0 to 99,999), after seals, slices and the feed had landed and before pruning had: 30,000 on "Give no
@@ -196,14 +207,18 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
 `node/tests/witness.rs` tests it directly.
 
 ## Still open
-- **Stranded wallets** (18 of 10,000 seeds). Two or more faults have destroyed every honest copy of a block in the wallet's own
-  chain, and it can still see proof of a later one. To sign would be to fork, so it never does.
-- **Slow large meshes** (about 1 seed in 1,000, all with 15 or more wallets). Some wallet is not done 300 s after the faults end, for one of two reasons.
-  Behind a link of 5 KB/s, late reports make blocks overdue, those spread to everybody, and every carrier then asks for every leaf.
-  Or a liar that lets one answer in four through keeps ending its own penalty, and the wallet's doubled timeouts make each loss cost minutes.
-- A wallet with an old disk waits until its next start if an eavesdropper shows it a later block of its own that no other device ever got.
-  The design accepts that. The check allows such a wait only after two losses, so about 1 seed in 25,000 fails.
-- The check excuses a stranded wallet only for a block that has left it. One that a crash kept in its wallet log strands it too (seen once).
+- **Stranded wallets.** Faults have destroyed every honest copy of a block in the wallet's own chain, and the forger shows it and
+  withholds it. To sign would be to fork, so the wallet never does. Its own wallet log can no longer strand it (bug 52).
+- A wallet with an old disk waits until its next start if an attacker replays a later block of its own that was never saved.
+  The design accepts that. The check restarts such a wallet, which must then pay.
+- **Slow large meshes** failed in about 1 seed in 2,000 before relays kept their queries. Since then one has failed in about 40,000:
+  circuits filled a link of 5 KB/s with 1.2 MB, and a full node did not catch up.
+- These were each seen once or twice in about 70,000 seeds, and are not explained yet:
+  - A light wallet holds a block that it cannot pass on.
+  - A light witness fetches a dead branch of its payer's again and again, and never signs the receipt.
+  - A saved payment on the losing side of a fork reaches no honest full node.
+  - A wiped ledger, killed while it restores after a new key, starts with a block that it could not pass on.
+  - A gateway with several links to one honest neighbour hangs up on it.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
