@@ -96,6 +96,7 @@ impl<D: Disk> Device<D> {
             }
         }
         self.open_along_route();
+        self.cx.is_opening_circuit = self.circuits.ends.values().any(|end| end.peer.is_none());
     }
 
     /// The light wallet through which it needs a circuit, if there is one.

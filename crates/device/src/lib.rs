@@ -90,6 +90,8 @@ struct Context<D> {
     /// The receipts and reports that may leave once the role's log is synced.
     promises: Vec<Action>,
     storage_full: bool,
+    /// Whether one of its circuits was in its handshake when this flush began.
+    is_opening_circuit: bool,
     /// A sync that failed. The next flush reports it, and lets nothing out.
     failure: Option<io::Error>,
     disk: D,
@@ -136,6 +138,7 @@ impl<D: Disk> Device<D> {
             actions: Vec::new(),
             promises: Vec::new(),
             storage_full: false,
+            is_opening_circuit: false,
             failure: None,
             disk,
         };

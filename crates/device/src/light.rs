@@ -88,6 +88,7 @@ impl<D: Disk> Carrier<D> {
             is_fed: false,
             is_settling: false,
             is_behind: false,
+            is_opening_circuit: false,
         };
         let (lattice, budgets, mut out) = (&mut self.lattice, &mut Budgets::default(), Vec::new());
         let (clock, config) = (&cx.clock, &cx.config);

@@ -299,8 +299,10 @@ timers! {
     LinkAdvertRefill = 300_000,
     /// A neighbour may bring one more that is forged, or that displaces another origin's, in this long.
     NeighbourAdvertRefill = 10_000,
-    /// Its links to other full nodes get this long to bring the blocks that an advertisement lists.
+    /// Its links to other full nodes, and a circuit that is opening, get this long to bring the blocks that an advertisement lists.
     CarriedGrace = 5_000,
+    /// If no circuit has begun to open this long after the advertisement, it does not wait for one.
+    CircuitStart = 500,
     /// It asks a node whose samples it holds only after their digests have stood still and apart for this long.
     CarriedStill = 60_000,
     /// While requests are open it asks one more node after this long, whatever they bring. With over two the wait grows,

@@ -89,6 +89,8 @@ pub struct Health {
     pub is_settling: bool,
     /// It has seen a state root of a checkpoint that does not count here yet.
     pub is_behind: bool,
+    /// One of its circuits is in its handshake.
+    pub is_opening_circuit: bool,
 }
 
 /// What the device is to do for its sessions.

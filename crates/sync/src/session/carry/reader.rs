@@ -169,8 +169,9 @@ impl<D: PieceStore> Sessions<D> {
                 continue;
             }
             let is_for_samples = lacks_some(body);
-            // Along an unbroken path a circuit is about to open.
-            let has_no_other_way = self.links.is_empty() && !path.is_unbroken;
+            // Along an unbroken path, the handshake of a circuit begins at about the time that the advertisement comes.
+            let may_get_circuit = || cx.health.is_opening_circuit || !clock.expired(Timer::CircuitStart, *heard_at);
+            let has_no_other_way = self.links.is_empty() && !(path.is_unbroken && may_get_circuit());
             // The samples can miss a few blocks. If both nodes stand still and apart, one of them must lack some.
             let is_due = match is_for_samples {
                 true => has_no_other_way || clock.expired(Timer::CarriedGrace, *heard_at),
