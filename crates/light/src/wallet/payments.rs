@@ -166,8 +166,9 @@ impl Payments {
 
     /// Brings the entries up to date with the evidence. Returns the records of what has changed.
     ///
-    /// An entry gets a verdict other than `waiting` only once the holdings keep all that this rests on. `is_starting` says
-    /// that they were bound to keep it in an earlier run.
+    /// A provisional entry says what the evidence says, or else `waiting`. It leaves `waiting`, or rises in amount, only once
+    /// the holdings keep all that this rests on. Bad news about a decided payment is recorded even if there is no room.
+    /// `is_starting` says that the holdings were bound to keep the proofs in an earlier run.
     pub fn review(&mut self, holdings: &mut Holdings, config: &Config, is_starting: bool) -> Vec<Record> {
         let remembered = (self.memory.read_to, self.memory.since);
         let mut changed = self.read_own_chain(&holdings.held);
@@ -176,9 +177,9 @@ impl Payments {
         let refused = holdings.keep_proofs(self.pledges(&holdings.held, &reviewed, is_starting), config);
         for (send, entry) in &mut reviewed {
             let old = self.get(send).map_or(Judgement::WAITING, |old| old.judgement);
-            // A verdict that lowers the amount is recorded even if there is no room for its proof.
-            if refused.contains(send) && entry.judgement.moved >= old.moved {
-                entry.judgement = old;
+            let promises_more = old == Judgement::WAITING || entry.judgement.moved > old.moved;
+            if refused.contains(send) && promises_more {
+                entry.judgement = Judgement::WAITING;
             }
         }
         for (send, entry) in reviewed {
