@@ -46,5 +46,6 @@ final, or until she claims it by hand, and does not count against her limit mean
 ## Wrong guesses
 - We expected the store to be the hard part. The third audit found nothing against the five invariants, and twelve attacks on queries and routes.
 - We thought that a signed answer made a false route harmless. A liar who cannot forge an answer can still choose who gives it, and when.
-- A light wallet and a full node can differ on one invalid case. A receive that names another receive is `bad-source` at once on a light wallet, while a full node
-  says `waiting` for as long as that other receive waits. Both end at `bad-source`, and no money moves.
+- We thought it harmless to reject a receive that names another receive at once, since it can bring no money. But the rule has it wait for as long as the other does,
+  so a light wallet called a later send `unfunded` where a full node said `waiting`. The leaves and the light judge now follow the rule. The tree first lists such a
+  receive as waiting, and resolves it once every new block is listed. So none ever starts to wait again, and a cheat's chain of them costs linear work in all.

@@ -214,6 +214,11 @@ impl<S: BlockStore> Prover for FullProver<'_, S> {
         Vec::from_iter(account.and_then(|account| self.lattice.winner(account, send.seq)).map(|at| self.lattice.id(at)))
     }
 
+    fn first_anchored_receive(&self, account: &Address, source: &BlockId) -> Option<BlockId> {
+        let (state, _) = self.tree?;
+        state.waiting_receive(self.lattice.account(account)?, *source).map(|at| self.lattice.id(at))
+    }
+
     fn first_dead(&self, id: &BlockId) -> Option<BlockId> {
         let first = self.first_lost(id)?;
         if self.is_final(first) { Some(self.lattice.id(first)) } else { None }

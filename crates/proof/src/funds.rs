@@ -60,6 +60,9 @@ impl<P: Prover> Builder<'_, P> {
             }
             needed.extend(grounds(self.prover, &payee, &next));
             self.add_leaves_about(&payee, &next)?;
+            if next != *send {
+                needed.extend(self.add_named_receive(&next, sources)?);
+            }
             match self.prover.start_before(&next) {
                 Some(start) if !self.prover.is_settled(&payee, &next) => {
                     if !self.proved.contains(&next) {
@@ -75,6 +78,23 @@ impl<P: Prover> Builder<'_, P> {
 
     fn add_leaves_about(&mut self, payee: &Address, send: &BlockId) -> Result<(), TooLarge> {
         self.prover.leaves_about(payee, send).into_iter().try_for_each(|leaf| self.add_base(leaf, &[*send], 0))
+    }
+
+    /// If a cheat has named a receive as a source, that decides the cheat's receive once it is decided itself. This adds
+    /// what shows it to be final or a second receive, and returns its own source, after its account.
+    fn add_named_receive(&mut self, id: &BlockId, sources: Sources) -> Result<Option<(Address, BlockId)>, TooLarge> {
+        let Some(source) = self.prover.block(id).and_then(|block| block.source_id()) else { return Ok(None) };
+        if matches!(sources, Sources::Among(kept) if !kept.contains(&source)) {
+            return Ok(None);
+        }
+        let leaves = self.prover.leaves_about(&id.account, id).into_iter();
+        for leaf in leaves.chain(self.prover.start_before(id).map(|start| start.id())) {
+            self.add_base(leaf, &[source], 0)?;
+        }
+        if let Some(first) = self.prover.first_anchored_receive(&id.account, &source) {
+            _ = self.add_links(&first);
+        }
+        Ok(Some((id.account, source)))
     }
 
     /// The leaves are enough for a payee who knows whether she has claimed the send. Any other reader needs the blocks

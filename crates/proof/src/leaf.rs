@@ -18,7 +18,7 @@ pub struct Leaf {
     pub minted: u64,
     /// The anchored sends that moved money for it, and that none of its anchored receives names.
     pub unclaimed: MerkleProof<Unclaimed>,
-    /// What its anchored receives name at places that are not anchored yet.
+    /// What its anchored receives still wait for: ids whose places are not anchored yet, and receives that wait in turn.
     pub waiting: MerkleProof<Waiting>,
     /// Its other anchored sends and receives that are not applied.
     pub rejected: MerkleProof<Rejected>,

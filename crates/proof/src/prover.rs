@@ -73,6 +73,9 @@ pub trait Prover {
     /// The anchored blocks whose way to a leaf says the same: the one with its sequence number, or the payee's receive.
     fn links_about(&self, payee: &Address, send: &BlockId) -> Vec<BlockId>;
 
+    /// An account's first anchored receive of an id. It need be given only while the leaves list that id as waiting.
+    fn first_anchored_receive(&self, account: &Address, source: &BlockId) -> Option<BlockId>;
+
     /// For a block that has lost for good, the first of its branch of which that is known.
     fn first_dead(&self, id: &BlockId) -> Option<BlockId>;
 

@@ -245,17 +245,22 @@ fn past(prover: &impl Prover, id: &BlockId) -> BTreeSet<BlockId> {
 
 /// Whether the later checkpoints have changed nothing that a proof of funds reads of this block.
 ///
-/// One that forces a send or picks another winner gives a verdict that the older root cannot prove. And a rejected
-/// receive is not known to have been final by that root, so a proof in which a cheat names it as a source has more blocks.
+/// One that forces a send or picks another winner gives a verdict that the older root cannot prove.
 fn is_judged_alike(prover: &impl Prover, earlier_prover: &impl Prover, id: &BlockId) -> bool {
     let (judged, due) = (prover.judge(&id.account, id), earlier_prover.judge(&id.account, id));
-    if (judged.verdict, judged.moved, prover.rival(id)) != (due.verdict, due.moved, earlier_prover.rival(id)) {
-        return false;
+    (judged.verdict, judged.moved, prover.rival(id)) == (due.verdict, due.moved, earlier_prover.rival(id))
+}
+
+/// Whether the rule, on the anchored blocks alone, has a first receive of this id wait.
+fn is_awaited(lattice: &Node, id: &BlockId) -> bool {
+    let account = lattice.account(&id.account).unwrap();
+    if id.seq >= lattice.anchored(account) {
+        return true;
     }
-    let Some(source) = prover.block(id).and_then(|block| block.source_id()) else { return true };
-    let is_receive = prover.block(&source).is_some_and(|block| block.source_id().is_some());
-    let (judged, due) = (prover.judge(&source.account, &source), earlier_prover.judge(&source.account, &source));
-    !(is_receive && due.verdict == Verdict::BadSource && due.is_final && !judged.is_final)
+    let anchored = lattice.find(id).filter(|at| lattice.is_anchored(*at));
+    let Some(source) = anchored.and_then(|at| lattice.block(at).source_id()) else { return false };
+    let is_first = lattice.winners(account).take(id.seq).iter().all(|at| lattice.block(at).source_id() != Some(source));
+    is_first && is_awaited(lattice, &source)
 }
 
 /// An account's leaf at a lattice's last checkpoint, straight from its definition, with nothing hidden.
@@ -280,8 +285,7 @@ fn naive_leaf(lattice: &Node, owner: Address) -> Option<Leaf> {
             }
             Body::Receive { source } => {
                 let is_first = named.insert(source);
-                let payer = lattice.account(&source.account).unwrap();
-                if source.seq >= lattice.anchored(payer) {
+                if is_awaited(lattice, &source) {
                     if is_first {
                         waiting.push(Waiting { source, shortfall_before: shortfall });
                     }

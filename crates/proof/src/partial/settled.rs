@@ -1,9 +1,9 @@
 //! What leaves say of a send: its payer's, by the anchored head and the rejected list, and its payee's, by all three lists.
 
-use kestrel_lattice::{Address, BlockId, Outcome, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, Outcome, Verdict};
 
 use super::{Judgement, PartialLattice};
-use crate::{AccountProof, BaseId, Leaf, Lookup, Rejected, Unclaimed};
+use crate::{AccountProof, BaseId, Leaf, Lookup, MerkleProof, Prover, Rejected, Unclaimed};
 
 /// What one leaf says of the block that is anchored at some sequence number.
 struct Anchored {
@@ -89,6 +89,17 @@ impl PartialLattice {
         self.anchored_at(receive, |leaf| has_stopped_waiting(leaf, source)).is_some_and(|it| it.rejected.is_none())
     }
 
+    /// The number of a leaf which covers this id's sequence number, and shows that the id is no receive that still waits.
+    pub(super) fn not_waiting_at(&self, id: &BlockId) -> Option<u64> {
+        let shows_it = |leaf: &Leaf| match self.held(id).map(|held| &held.body) {
+            Some(Body::Receive { source }) => has_stopped_waiting(leaf, source),
+            Some(_) => true,
+            None => leaf.waiting == MerkleProof::Empty,
+        };
+        let mut covering = self.leaves(&id.account).filter(|proof| proof.leaf.head.seq >= id.seq);
+        covering.find(|proof| shows_it(&proof.leaf)).map(|proof| proof.number)
+    }
+
     /// If a send's sequence number is anchored: a leaf of its payee's from then or later that does not list it, though it
     /// covers none of her blocks from `claimed_at` on. The send has then lost, moved nothing, or been claimed before.
     pub(super) fn unlisted_at(&self, payee: &Address, send: &BlockId, claimed_at: u32) -> Option<u64> {
@@ -122,13 +133,16 @@ impl PartialLattice {
         if listed.is_none() {
             let of_payer = [self.covered_since(send), self.anchored_at(send, |_| true).map(|it| it.number)];
             leaves.extend(of_payer.into_iter().flatten().map(|number| (send.account, number)));
+            if self.terms(payee, send).is_none() {
+                leaves.extend(self.not_waiting_at(send).map(|number| (send.account, number)));
+            }
         }
         leaves
     }
 
     /// The payee's anchored receive of a send, once that receive is final, and what a leaf says of it.
     fn anchored_claim(&self, payee: &Address, send: &BlockId) -> Option<(BlockId, Anchored)> {
-        let claim = self.claims(*payee, *send).find(|claim| self.is_anchored(claim))?;
+        let claim = self.first_anchored_receive(payee, send)?;
         Some((claim, self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))?))
     }
 

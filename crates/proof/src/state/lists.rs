@@ -2,6 +2,10 @@
 //!
 //! Which list a block is in depends on the tree's own heights. What an item says is final by the time that it is
 //! listed, so a list keeps only the block's number, and the item is read from the lattice again for each proof.
+//!
+//! A receive that names another receive waits for as long as that one does. It is first listed as waiting, and is
+//! resolved once every new block has been listed. So a receive never starts to wait again, and a cheat's chain of such
+//! receives costs a constant amount of work for each, however many checkpoints it spans.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +23,12 @@ pub(super) struct Lists {
     rejected: List,
     /// The receives that wait, each after the place that it waits for.
     waiting_for: BTreeSet<(Address, u32, Ref)>,
-    /// For each item in `waiting`, the sequence number of its receive. Only the first receive of an id brings money.
-    first_receives: BTreeMap<(Acct, BlockId), u32>,
+    /// The receives that name a waiting receive, each after that one.
+    waiting_on: BTreeSet<(Ref, Ref)>,
+    /// The receives that name an anchored receive, and that [`Lists::resolve_next`] has yet to look at.
+    unresolved: Vec<Ref>,
+    /// For each item in `waiting`, its receive and that one's sequence number. Only the first receive of an id waits.
+    first_receives: BTreeMap<(Acct, BlockId), (u32, Ref)>,
 }
 
 /// One kind of list, for each account that has anything in it.
@@ -64,24 +72,57 @@ impl Lists {
     }
 
     fn update_receive(&mut self, lattice: &Lattice<impl BlockStore>, heights: &Heights, at: Ref) {
-        let fields = lattice.fields(at);
-        let (account, is_applied) = (fields.account, lattice.status(at).verdict == Verdict::Applied);
-        let source = source_id(lattice, at);
-        self.unclaimed.remove(account, &Leaf::key_of_send(&source));
-        if lattice.account(&source.account).is_none_or(|payer| heights.get(payer) <= source.seq) {
-            self.waiting_for.insert((source.account, source.seq, at));
-            let first = self.first_receives.entry((account, source)).or_insert(fields.seq);
-            if fields.seq <= *first {
-                *first = fields.seq;
-                self.waiting.insert(account, &waiting(lattice, at), at);
-            }
-            return;
+        let (fields, named) = (lattice.fields(at), source_id(lattice, at));
+        self.unclaimed.remove(fields.account, &Leaf::key_of_send(&named));
+        let is_anchored_receive =
+            |it: Ref| heights.includes(lattice, it) && matches!(lattice.fields(it).body, LocalBody::Receive { .. });
+        if lattice.account(&named.account).is_none_or(|payer| heights.get(payer) <= named.seq) {
+            self.waiting_for.insert((named.account, named.seq, at));
+        } else if source(lattice, at).is_some_and(is_anchored_receive) {
+            self.unresolved.push(at);
+        } else {
+            return self.stop_waiting(lattice, at, named);
         }
-        self.first_receives.remove(&(account, source));
-        self.waiting.remove(account, &Leaf::key_of_send(&source));
-        if !is_applied {
+        let first = self.first_receives.entry((fields.account, named)).or_insert((fields.seq, at));
+        if fields.seq <= first.0 {
+            *first = (fields.seq, at);
+            self.waiting.insert(fields.account, &waiting(lattice, at), at);
+        }
+    }
+
+    /// Lists a receive whose source, `named`, is final.
+    fn stop_waiting(&mut self, lattice: &Lattice<impl BlockStore>, at: Ref, named: BlockId) {
+        let account = lattice.fields(at).account;
+        if let Some((_, first)) = self.first_receives.remove(&(account, named)) {
+            self.waiting.remove(account, &Leaf::key_of_send(&named));
+            let dependents = self.waiting_on.extract_if((first, Ref(0))..=(first, Ref(u32::MAX)), |_| true);
+            self.unresolved.extend(dependents.map(|(_, receive)| receive));
+        }
+        if lattice.status(at).verdict != Verdict::Applied {
             self.rejected.insert(account, &rejected(lattice, at), at);
         }
+    }
+
+    /// Whether [`Lists::resolve_next`] has nothing left to do.
+    pub fn is_resolved(&self) -> bool {
+        self.unresolved.is_empty()
+    }
+
+    /// Decides whether one receive that names a receive still waits. Every block must have been listed by now.
+    pub fn resolve_next(&mut self, lattice: &Lattice<impl BlockStore>, changed: &mut BTreeSet<Acct>) {
+        let Some(at) = self.unresolved.pop() else { return };
+        let named = source(lattice, at).expect("it names an anchored receive");
+        if self.waiting_receive(lattice.fields(named).account, source_id(lattice, named)) == Some(named) {
+            self.waiting_on.insert((named, at));
+        } else {
+            self.stop_waiting(lattice, at, lattice.id(named));
+            changed.insert(lattice.fields(at).account);
+        }
+    }
+
+    /// An account's first receive of an id, if that is waiting.
+    pub fn waiting_receive(&self, account: Acct, source: BlockId) -> Option<Ref> {
+        self.first_receives.get(&(account, source)).map(|(_, at)| *at)
     }
 
     /// The receives that wait for one of the first `height` places of this payer. The caller must update each.

@@ -87,7 +87,8 @@ impl State {
 
     /// Whether it has arrived there.
     pub fn is_ready(&self) -> bool {
-        !self.is_scanning() && self.unread.is_empty() && self.unlisted.is_empty() && self.changed.is_empty()
+        let is_listed = self.unread.is_empty() && self.unlisted.is_empty() && self.lists.is_resolved();
+        !self.is_scanning() && is_listed && self.changed.is_empty()
     }
 
     /// Whether it still has checkpoints to read. After [`State::at`], those may be the whole history.
@@ -139,6 +140,10 @@ impl State {
         }
         if let Some(at) = self.unlisted.pop() {
             self.list(lattice, at);
+            return BLOCK_WORK;
+        }
+        if !self.lists.is_resolved() {
+            self.lists.resolve_next(lattice, &mut self.changed);
             return BLOCK_WORK;
         }
         if let Some(account) = self.changed.pop_first() {
@@ -208,6 +213,11 @@ impl State {
     /// Whether its payee's leaf lists this send as unclaimed.
     pub(crate) fn is_unclaimed(&self, lattice: &Lattice<impl BlockStore>, send: Ref) -> bool {
         self.heights.includes(lattice, send) && lists::is_unclaimed(lattice, &self.heights, send)
+    }
+
+    /// The receive for which an account's leaf lists this id as waiting.
+    pub(crate) fn waiting_receive(&self, account: Acct, source: BlockId) -> Option<Ref> {
+        self.lists.waiting_receive(account, source)
     }
 
     /// An account's leaf, if its `open` is anchored. The lists say whether they have each of `sends`, and the

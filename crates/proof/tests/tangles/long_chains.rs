@@ -2,7 +2,7 @@
 
 use kestrel_lattice::fixture::{mint, send};
 use kestrel_lattice::{Block, BlockId, Body, Hash, Keyring, Run, Verdict};
-use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, Sources, StateRoot, TooLarge, prove};
+use kestrel_proof::{Base, Builder, Evidence, PartialLattice, Prover, Sources, State, StateRoot, TooLarge, prove};
 
 use crate::mesh::Wallet;
 use crate::properties::hand_over;
@@ -149,6 +149,39 @@ fn an_open_is_kept_though_its_key_is_also_under_an_aggregate() {
         assert!(wallet.held.holds(&id));
         assert_eq!(matches!(wallet.held.base((address(1), 0), &[], 0), Some((Base::Open(_), _))), is_wanted);
     }
+}
+
+#[test]
+fn a_chain_of_receives_of_receives_waits_for_its_first_and_is_resolved_in_linear_work() {
+    const RECEIVES: usize = 100;
+    let (mut world, agency_head, _) = start();
+    let payment = Block::after(&agency_head, send(address(1), 5));
+    let mut heads = [1, 2].map(|account| network().open_id(address(account)));
+    let mut state = State::new(&world.full);
+    let mut slices_to_follow = |world: &World| (1..).find(|_| state.update(&world.full, 1).is_some()).unwrap();
+
+    // Two cheats name each other's receives, and the ledger anchors each in a checkpoint of its own.
+    let mut source = network().id(&payment);
+    for index in 0..RECEIVES {
+        source = world.add(Block::after(&heads[index % 2], Body::Receive { source }), true);
+        heads[index % 2] = source;
+        world.anchor(vec![source]);
+        assert!(slices_to_follow(&world) < 10);
+    }
+    let overdraft = world.add(Block::after(&source, send(address(3), 1)), true);
+    let read = |world: &World| {
+        let mut reader = Wallet::new();
+        reader.show(&prove(&world.prover(), &overdraft, ANY_SIZE).unwrap());
+        reader.held.judge_payment(&address(3), &overdraft).verdict
+    };
+    assert_eq!((world.truth(&overdraft).verdict, read(&world)), (Verdict::Waiting, Verdict::Waiting));
+
+    let payment = world.add(payment, true);
+    assert_eq!((world.truth(&overdraft).verdict, read(&world)), (Verdict::Unfunded, Verdict::Unfunded));
+    world.anchor(vec![payment]);
+    assert!(slices_to_follow(&world) < RECEIVES);
+    assert!(world.prover().newest(&overdraft.account).unwrap().waiting.is_empty());
+    assert_eq!(read(&world), Verdict::Unfunded);
 }
 
 #[test]
