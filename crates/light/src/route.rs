@@ -84,8 +84,7 @@ pub struct Router {
     links: BTreeMap<Peer, Link>,
     penalties: Penalties,
     selected: Option<Selected>,
-    /// When it last began to hold routes down, and how good the route was that it had lost.
-    hold_down: Option<(Duration, Metric)>,
+    hold_down: Option<HoldDown>,
     /// Since when it has had a route.
     routed_since: Duration,
     /// How many announcements each link has lately had.
@@ -96,6 +95,17 @@ pub struct Router {
     revision: u64,
 }
 
+/// For a while after a route is lost, a worse one may lead through devices that have not heard of the loss yet. To take such
+/// routes one after another would keep a large mesh busy for minutes. So a worse route must first stand for some time.
+/// One that has stood is not held down again by further losses, or a flapping route could hide all others.
+#[derive(Clone, Copy)]
+struct HoldDown {
+    /// The metric of the first route that was lost.
+    lost: Metric,
+    since: Duration,
+    until: Duration,
+}
+
 /// The lower, the better.
 type Metric = (Destination, u16);
 
@@ -104,6 +114,8 @@ struct Link {
     /// When it was first seen to be up.
     up_at: Option<Duration>,
     heard: Option<Route>,
+    /// Since when that has had its present path.
+    claimed_since: Duration,
     told: Option<Route>,
     /// Since when its route has listed this device, and been better than any that this device could have passed on.
     contradicts_since: Option<Duration>,
@@ -189,6 +201,7 @@ impl Router {
             address,
             up_at: None,
             heard: None,
+            claimed_since: Duration::ZERO,
             told: None,
             contradicts_since: None,
             path_is_false_until: None,
@@ -215,6 +228,9 @@ impl Router {
                 && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
             {
                 link.lost = Some((old, clock.now()));
+            }
+            if link.heard.as_ref().map(|it| &it.path) != route.as_ref().map(|it| &it.path) {
+                link.claimed_since = clock.now();
             }
             link.heard = route.map(|route| Route { cost: route.cost.max(route.links() as u16), ..route });
             self.review_at = Some(Duration::ZERO);
@@ -376,7 +392,7 @@ impl Router {
         let mut out = Vec::new();
         let is_told = self.announce(clock.now(), &mut out);
 
-        let hold_down = self.hold_down.map(|(since, _)| since + Timer::RouteHoldDown.period());
+        let hold_down = Vec::from_iter(self.candidates().filter_map(|it| self.held_until(&it)));
         let retry = if is_told { None } else { Some(clock.now() + Timer::RouteAnnounceRefill.period()) };
         let contradictions =
             self.links.values().filter_map(|link| Some(link.contradicts_since? + Timer::RouteEcho.period()));
@@ -401,34 +417,39 @@ impl Router {
         }
     }
 
-    /// A route that is worse than the one just lost may lead through a device that has not heard of the loss yet. So the
-    /// loss is announced first, and only then is such a route taken. A route that has only grown dearer is not lost, and
-    /// one that was being avoided is no loss. Hold-downs are spaced out, or a flapping route would hide all others for good.
+    /// Takes the best route, unless that may be left over from one that was just lost.
     fn select(&mut self, now: Duration) {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
         let mut candidates = Vec::from_iter(self.candidates());
         candidates.sort_by_key(|it| (it.is_avoided, it.route.metric(), it.next_hop != current));
 
-        if self.hold_down.is_some_and(|(since, _)| now >= since + Timer::RouteMemory.period()) {
-            self.hold_down = None;
-        }
+        self.hold_down.take_if(|hold_down| now >= hold_down.until);
+        // A route that has only grown dearer is not lost, and one that was being avoided is no loss.
         if let Some(old) = old.as_ref().filter(|old| !old.is_avoided) {
             let stands =
                 candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination);
             let has_equal = candidates.first().is_some_and(|best| best.route.metric() <= old.route.metric());
-            if !stands && !has_equal && self.hold_down.is_none() {
-                self.hold_down = Some((now, old.route.metric()));
+            if !stands && !has_equal {
+                let first = HoldDown { lost: old.route.metric(), since: now, until: now };
+                self.hold_down.get_or_insert(first).until = now + Timer::RouteMemory.period();
             }
         }
-        let hold_down = self.hold_down.filter(|(since, _)| now < *since + Timer::RouteHoldDown.period());
-        let is_feasible =
-            |it: &Selected| it.next_hop.is_none() || hold_down.is_none_or(|(_, lost)| it.route.metric() <= lost);
         let has_choice = candidates.first().is_some_and(|best| !best.is_avoided);
-        self.selected = candidates.into_iter().find(|it| is_feasible(it) && !(has_choice && it.is_avoided));
+        candidates.retain(|it| !(has_choice && it.is_avoided));
+        self.selected = candidates.into_iter().find(|it| self.held_until(it).is_none_or(|until| now >= until));
         if old.is_none() && self.selected.is_some() {
             self.routed_since = now;
         }
+    }
+
+    /// Until when a route may not be taken or announced, if it is held down.
+    fn held_until(&self, candidate: &Selected) -> Option<Duration> {
+        let (hold_down, link) = (self.hold_down?, self.links.get(&candidate.next_hop?)?);
+        if candidate.route.metric() <= hold_down.lost {
+            return None;
+        }
+        Some(hold_down.until.min(hold_down.since.max(link.claimed_since) + Timer::RouteHoldDown.period()))
     }
 
     /// The route through each neighbour that has one and no loop, and the one that ends here.
@@ -476,14 +497,20 @@ impl Router {
         let is_ripe = self.selected.is_some() && now >= self.routed_since + Timer::RouteAnnounce.period();
         let mut is_told = true;
         for peer in Vec::from_iter(self.links.keys().copied()) {
-            let route = self.route_for(peer).map(|it| it.route);
+            let route = self.route_for(peer).filter(|it| self.held_until(it).is_none_or(|until| now >= until));
+            let route = route.map(|it| it.route);
             let link = self.links.get_mut(&peer).expect("it was just listed");
             // A route that the neighbour knows already is not withdrawn while it stands, or the two could flap for ever.
             let route = if is_ripe || link.told == route { route } else { None };
             if link.told == route {
                 continue;
             }
-            if self.announcements.take(now, peer) {
+            // Bad news must outrun the routes that it makes stale.
+            let is_bad_news = link
+                .told
+                .as_ref()
+                .is_some_and(|told| route.as_ref().is_none_or(|it| it.destination > told.destination));
+            if is_bad_news || self.announcements.take(now, peer) {
                 link.told = route.clone();
                 out.push((peer, Message::Route(route)));
             } else {

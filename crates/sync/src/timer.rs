@@ -129,15 +129,15 @@ timers! {
     LongestRoutePenalty = 600_000,
     /// The cost of a link is halved again after this long without a penalty.
     RouteCostFades = 300_000,
-    /// A device that has lost its route takes no longer one for this long, since that may be an echo of the lost one.
+    /// A device that has lost its route takes a worse one only once that has stood for this long.
     RouteHoldDown = 500,
     /// An echo of a route that was withdrawn has died away after this long.
-    RouteEcho = 3_000,
+    RouteEcho = 8_000,
     /// A new route is announced after this long, so that its withdrawal would catch up with it.
     RouteAnnounce = 30,
     /// A route that keeps changing is announced this often.
     RouteAnnounceRefill = 500,
-    /// A neighbour that has lost its route is taken to claim it for this much longer. Two hold-downs begin at least so far apart.
+    /// A neighbour that has lost its route is taken to claim it for this much longer. Worse routes are held down for as long.
     RouteMemory = 2_000,
     /// The far end of a circuit has this long to prove its key.
     CircuitHandshake = 30_000,
@@ -299,8 +299,10 @@ timers! {
     LinkAdvertRefill = 300_000,
     /// A neighbour may bring one more that is forged, or that displaces another origin's, in this long.
     NeighbourAdvertRefill = 10_000,
-    /// Its links to other full nodes get this long to bring the blocks that an advertisement lists.
+    /// Its links to other full nodes, and a circuit that is opening, get this long to bring the blocks that an advertisement lists.
     CarriedGrace = 5_000,
+    /// If no circuit has begun to open this long after the advertisement, it does not wait for one.
+    CircuitStart = 500,
     /// It asks a node whose samples it holds only after their digests have stood still and apart for this long.
     CarriedStill = 60_000,
     /// While requests are open it asks one more node after this long, whatever they bring. With over two the wait grows,
