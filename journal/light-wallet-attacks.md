@@ -53,3 +53,20 @@ None was against the five invariants. All were against the new queries and route
 | `launder` | An honest wallet delivered 168,000 blocks of one key, past that key's budget. | A wallet gives a neighbour's own blocks a budget too. |
 | `frame` | An asker made a relay blame an honest gateway. | A relay holds a query while the last under that label is awaited. |
 | `herald` | A bare state root makes a cut-off village's proofs outdated. | Nothing. It is the price of weighing a proof's age, and is in the threat model. |
+
+## The fourth audit
+It followed the third one's fixes, and made eleven more attacks work (`fourth_audit.rs`). Four were variations that got past a patch. Most used a timer:
+a liar who cannot forge an answer can still run out a clock. So the [relay was replaced](routes-and-queries.md), and not patched again.
+
+| Attack | What happened | What removes it |
+|---|---|---|
+| `treadmill` | Questions about a dead branch of 100,000 blocks took 0.15 s each and cost their asker nothing. They froze a gateway, and the ledger. | A prover counts the blocks that it reads. The neighbour pays for them, and reports are made in slices. |
+| `flap` | A route that was lost every 10 ms held all others down, so the stall beyond began no check, and a restored wallet forked. | Each route is held down only once, and a lost route counts as claimed for 2 s more. |
+| `sieve` | Two keys dropped only one stall's queries, and her check ended unchecked. | Relays hedge overdue queries. A check waits for a route that has lately worked. |
+| `decoy`, `early` | A certified node that was behind passed spent money, with the gateway next door. | The same wait, and a lesser node's early answer no longer keeps a check from beginning. |
+| `detour` | The same node restored a wallet, which forked. | Restoring gives the best route that is claimed a minute. |
+| `husk` | A liar used up his own budget at the gateway, so that her reports were signed and empty. | No report is signed without its evidence. |
+| `skip` | A second report, which has only changes, stood for the first. | Reports count only in order. |
+| `frame`, again | An asker hung up, and the relay blamed the gateway for the missing answer. | Deadlines belong to queries that are still awaited. |
+| `poison`, again | A second, silent route kept the true one looking like a loop. | A wallet whose routes have all failed hedges through such routes too. |
+| `encore`, again | An old payment that came with its old claim was listed as new. | A claimed payment gets its entry only from her own chain. |
