@@ -20,27 +20,27 @@ use crate::{
 };
 
 /// An honest light wallet between the gateway and the stall.
-const NEAR: usize = 4;
+pub const NEAR: usize = 4;
 /// A certified node that is cut off from the ledger.
-const VILLAGE: usize = 5;
+pub const VILLAGE: usize = 5;
 
-fn route_to(destination: Destination) -> Light {
+pub fn route_to(destination: Destination) -> Light {
     Light::Route(Some(Route { destination, path: vec![[0; 4]], cost: 0 }))
 }
 
-fn take_report(wire: &mut Wire) -> Option<(u32, Box<Report>)> {
+pub fn take_report(wire: &mut Wire) -> Option<(u32, Box<Report>)> {
     wire.take(|it| match it {
         Message::Light(Light::Report(label, report)) => Some((*label, report.clone())),
         _ => None,
     })
 }
 
-fn pass_on(wire: &Wire, (label, query): (u32, Box<Query>)) {
+pub fn pass_on(wire: &Wire, (label, query): (u32, Box<Query>)) {
     wire.send(Light::Query { label, hops_left: u8::MAX, query });
 }
 
 /// A query of an attacker's own.
-fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
+pub fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
     let (member, asker) = (cluster.member(account), cluster.addresses[account]);
     let (challenge, blocks, payees) = (rand::random(), Vec::new(), Vec::new());
     let question = Question { challenge, asker, is_retry: false, pause_seconds: 0, leaf: None, blocks, wants, payees };
@@ -48,7 +48,7 @@ fn query(cluster: &Cluster, account: usize, wants: Vec<Want>) -> Box<Query> {
 }
 
 /// Starts a certified node that holds all that is final so far, and has no links.
-fn cut_off_village(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -> Process {
+pub fn cut_off_village(cluster: &Cluster, [ledger, gateway]: &[Process; 2]) -> Process {
     let village = cluster.start(VILLAGE, &[GATEWAY]);
     settle(&[&village]);
     agree(&[ledger, gateway, &village]);

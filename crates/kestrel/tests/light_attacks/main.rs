@@ -14,6 +14,7 @@
 mod delivery;
 mod eclipse;
 mod exhaustion;
+mod fifth_audit;
 mod first_audit;
 mod fourth_audit;
 mod replay;
@@ -126,7 +127,7 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
-            account: None,
+            head: None,
             blocks: query.question.blocks.iter().map(standing).collect(),
             incoming: Vec::new(),
             payees: vec![true; query.question.payees.len()],
