@@ -62,6 +62,9 @@ struct Link {
     root: Option<(u64, Duration)>,
 }
 
+/// The items that some link has lately been asked for, each with the time of the first such request.
+type Awaited = BTreeMap<Item, Duration>;
+
 #[derive(Clone, Copy, Default)]
 struct Fetch {
     is_needed: bool,
@@ -173,10 +176,13 @@ impl Exchange {
 
     /// The messages that are due. `root` is the newest state root that the device has.
     pub fn poll(&mut self, clock: &Clock, host: &impl Host, root: Option<StateRoot>) -> Vec<(Peer, Message)> {
-        // A slow answer is still taken, but the item is asked of others meanwhile.
-        let is_awaited = |at: &Duration| !clock.expired(Timer::ItemRequest, *at);
-        let asked = self.links.values().flat_map(|link| &link.asked);
-        let mut awaited: BTreeSet<Item> = asked.filter(|(_, (_, at))| is_awaited(at)).map(|(item, _)| *item).collect();
+        let mut awaited = Awaited::new();
+        for (item, (_, at)) in self.links.values().flat_map(|link| &link.asked) {
+            // A slow answer is still taken, but the item is asked of others meanwhile.
+            if !clock.expired(Timer::ItemRequest, *at) {
+                awaited.entry(*item).and_modify(|first| *first = (*first).min(*at)).or_insert(*at);
+            }
+        }
         let mut out = Vec::new();
         for (&peer, link) in &mut self.links {
             let mut messages = Vec::from_iter(link.tell_root(clock, root));
@@ -220,8 +226,7 @@ impl Link {
         offers.chunks(MOST_OFFERED).map(|items| Message::Offer(items.to_vec())).collect()
     }
 
-    /// `awaited` are the items that some link has been asked for lately.
-    fn ask(&mut self, clock: &Clock, host: &impl Host, awaited: &mut BTreeSet<Item>) -> Vec<Message> {
+    fn ask(&mut self, clock: &Clock, host: &impl Host, awaited: &mut Awaited) -> Vec<Message> {
         if self.asked.len() >= WINDOW && !self.available.is_empty() {
             self.asked.retain(|_, (_, at)| !clock.expired(Timer::ItemRequest, *at));
         }
@@ -230,13 +235,17 @@ impl Link {
             if self.asked.len() >= WINDOW {
                 break;
             }
-            // Somebody waits for these, so a neighbour that offers one and stalls must not hold it up.
-            let is_urgent = fetch.is_needed || matches!(item, Item::Cheat(_) | Item::Payment(_));
+            // A neighbour that offers an item and stalls must not hold up one that somebody waits for.
+            let is_turn = match (item, awaited.get(item)) {
+                (_, None) | (Item::Payment(_), _) => true,
+                (Item::Cheat(_), Some(first)) => clock.expired(Timer::CheatRequest, *first),
+                (_, Some(_)) => fetch.is_needed,
+            };
             if !host.wants(&self.address, item, fetch.is_needed) {
                 done.push(*item);
-            } else if is_urgent || !awaited.contains(item) {
+            } else if is_turn {
                 done.push(*item);
-                awaited.insert(*item);
+                awaited.entry(*item).or_insert(clock.now());
                 self.asked.insert(*item, (*fetch, clock.now()));
                 clock.wake_after(Timer::ItemRequest);
                 messages.push(Message::Want(Want { item: *item, known: fetch.after.or_else(|| host.known(item)) }));

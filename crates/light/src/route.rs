@@ -126,6 +126,8 @@ struct Link {
     /// When a query was last answered through it and by what, and how long that has lately taken.
     answered: Option<(Duration, Destination)>,
     round_trip: Duration,
+    /// When the latest of the answered queries was sent.
+    answered_up_to: Duration,
 }
 
 #[derive(Clone)]
@@ -208,6 +210,7 @@ impl Router {
             lost: None,
             answered: None,
             round_trip: Duration::ZERO,
+            answered_up_to: Duration::ZERO,
         };
         self.links.insert(peer, link);
         self.review_at = Some(Duration::ZERO);
@@ -323,14 +326,11 @@ impl Router {
         self.selected.as_ref().is_some_and(|it| it.is_avoided)
     }
 
-    /// How long the answer to a query may take on this link. Somebody waits for a retry, so it gets no time for congestion.
+    /// How long the answer to a query may take on this link.
     pub(crate) fn patience(&self, peer: Peer, query: &Query) -> Duration {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
         let idle = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
-        if query.question.is_retry {
-            return idle;
-        }
         idle + (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period())
     }
 
@@ -338,8 +338,17 @@ impl Router {
     pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration, by: Destination) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.answered = Some((clock.now(), by));
+        link.answered_up_to = link.answered_up_to.max(sent_at);
         link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
         self.penalties.note_success(&link.address);
+    }
+
+    /// Whether a query that was sent on this link at `sent_at` seems to be in a queue: answers keep coming, and all to earlier ones.
+    pub(crate) fn is_queued(&self, clock: &Clock, peer: Peer, sent_at: Duration) -> bool {
+        let Some(link) = self.links.get(&peer) else { return false };
+        let longest_gap = Timer::QueryTimeout.period() + link.round_trip;
+        let is_moving = link.answered.is_some_and(|(at, _)| at > sent_at && clock.now() < at + longest_gap);
+        is_moving && link.answered_up_to <= sent_at + link.round_trip / 2
     }
 
     /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.

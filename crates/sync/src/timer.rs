@@ -81,6 +81,8 @@ timers! {
     Unconfirmed = 15_000,
     /// up to this.
     LongestUnconfirmed = 3_600_000,
+    /// A cheat's proof can be large, so the other neighbours that offer it are asked only after this long.
+    CheatRequest = 2_000,
     /// A neighbour has this long to supply an item that it was asked for.
     ItemRequest = 15_000,
     /// The advice on a payment, and its claim, wait this long for a certified node that is in reach.

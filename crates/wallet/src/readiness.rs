@@ -115,8 +115,7 @@ impl Comparison {
             return;
         }
         let certified = view.certified_answer();
-        let (mut is_confirmed, mut is_unanimous) =
-            (certified == CertifiedAnswer::Agrees, certified != CertifiedAnswer::Pending);
+        let (mut is_confirmed, mut is_unanimous) = (certified == CertifiedAnswer::Agrees, true);
         for (address, answer) in self.answers.values() {
             let Some(answer) = answer.filter(|answer| answer.head.is_none_or(|head| view.holds(&head))) else {
                 is_unanimous = false;
@@ -133,7 +132,7 @@ impl Comparison {
         }
         let Stage::Listening(since) = self.stage else { return };
         let wait = if self.has_lost_disk { Timer::RecallLinksAfterLoss } else { Timer::RecallLinks };
-        let has_heard_all = self.awaited.as_ref().is_some_and(BTreeSet::is_empty);
+        let has_heard_all = self.awaited.as_ref().is_some_and(BTreeSet::is_empty) && certified != CertifiedAnswer::Pending;
         let has_waited = has_heard_all || clock.expired(wait, self.started_at);
         // A neighbour that is silent, or claims a block and does not prove it, can hold her up for only so long.
         let patient_from = since.max(self.started_at + wait.period());

@@ -8,6 +8,10 @@ use kestrel_sync::{Clock, Peer, Timer};
 
 use crate::{Destination, Message, Query, Router};
 
+/// A hedge is sent with half of the hops that its query has left, and only if that has so many. So a hedge can be hedged once
+/// more, which gets it out of a neighbourhood that one liar has drawn, but cannot flood the mesh.
+const HOPS_TO_HEDGE: u8 = 64;
+
 /// Who waits for a query's reports.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Asker {
@@ -111,16 +115,17 @@ impl Flow {
 
     /// The message that sends it on a link, unless it is there already, or would run out of hops on that neighbour's route.
     pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Option<(Peer, Message)> {
+        let is_hedge = !self.askers.iter().any(|asker| asker.next_hop(router) == Some(peer));
         let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return None };
-        let route = router.heard(peer)?;
-        if self.attempts.contains_key(&peer) || route.path.len() > held.hops_left.into() {
+        let (route, hops_left) = (router.heard(peer)?, if is_hedge { held.hops_left / 2 } else { held.hops_left });
+        if self.attempts.contains_key(&peer) || route.path.len() > hops_left.into() {
             return None;
         }
         let answer_due_at = clock.now() + router.patience(peer, &held.query);
         due_at.get_or_insert(answer_due_at);
         let attempt = Attempt { sent_at: clock.now(), claimed: route.destination, due_at: Some(answer_due_at) };
         self.attempts.insert(peer, attempt);
-        Some((peer, Message::Query { label, hops_left: held.hops_left - 1, query: held.query.clone() }))
+        Some((peer, Message::Query { label, hops_left: hops_left - 1, query: held.query.clone() }))
     }
 
     /// The times at which it may need attention.
@@ -154,11 +159,14 @@ impl Flow {
         next_hops.filter_map(|peer| router.heard(peer)).map(|route| route.destination).min()
     }
 
-    /// The links that it has not been on, and that claim to lead to as good an answer as can be had.
+    /// The links that it has not been on, and that claim to lead to as good an answer as can be had. There are none while
+    /// it seems only to be waiting its turn.
     ///
     /// A path that lists this device is most likely a loop. But it may be a lie, so the wallet here tries those too.
-    pub fn alternatives(&self, router: &Router) -> Vec<Peer> {
-        if !self.may_be_hedged() {
+    pub fn alternatives(&self, clock: &Clock, router: &Router) -> Vec<Peer> {
+        let has_hops = self.unanswered().is_some_and(|unanswered| unanswered.held.hops_left >= HOPS_TO_HEDGE);
+        let is_queued = self.attempts.iter().any(|(peer, attempt)| router.is_queued(clock, *peer, attempt.sent_at));
+        if !self.may_be_hedged() || !has_hops || is_queued {
             return Vec::new();
         }
         let Some(best) = self.best_destination(router) else { return Vec::new() };

@@ -247,7 +247,11 @@ impl Relay {
         }
         self.reviewed = router.revision();
         let deadlines = self.open.iter().flat_map(|label| self.flows[label].deadlines());
-        self.review_at = deadlines.chain(self.hedges.deadlines()).filter(|at| *at > clock.now()).min();
+        // An overdue query that seems to be waiting its turn may stop seeming so.
+        let has_overdue =
+            self.open.iter().filter_map(|label| self.flows[label].unanswered()).any(|it| it.is_overdue(clock));
+        let next_look = if has_overdue { Some(clock.now() + Timer::Hedge.period()) } else { None };
+        self.review_at = deadlines.chain(self.hedges.deadlines()).chain(next_look).filter(|at| *at > clock.now()).min();
         if let Some(at) = self.review_at {
             clock.wake_by(at);
         }
@@ -317,7 +321,7 @@ impl Relay {
         }
         let mut askers = flow.askers.iter().map(|asker| asker.neighbour());
         if is_overdue && let Some(asker) = askers.find(|asker| self.hedges.is_allowed(clock, *asker)) {
-            let alternatives = flow.alternatives(router);
+            let alternatives = flow.alternatives(clock, router);
             if !alternatives.is_empty() {
                 self.hedges.note_sent(clock, asker);
             }

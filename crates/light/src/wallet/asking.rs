@@ -15,6 +15,8 @@ use crate::{Query, Question, Relay, Router};
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
+/// A query that goes through every neighbour takes no chain that is longer than this.
+const RETRY_CHAIN_BYTES: usize = 4 << 10;
 /// So many blocks go before one that is sent unasked.
 const GUESSED_BLOCKS: u32 = 3;
 /// The owner's leaf is fetched again once it is this many minutes old, so that her payees see a recent proof.
@@ -63,7 +65,7 @@ impl LightWallet {
         let batch = self.watches.next_batch(clock, |id| self.matters(id));
         batch.over.iter().for_each(|id| self.watches.remove(id));
         if turn == Turn::Due || !batch.due.is_empty() || self.payees.unanswered().next().is_some() {
-            let (asked, evidence) = self.gather(clock, &batch.due);
+            let (asked, evidence) = self.gather(clock, &batch.due, usize::MAX);
             let query = self.sign_query(batch, &asked, evidence, false);
             self.queries.send(clock, self.holdings.held.network(), relay, query, asked);
         }
@@ -75,7 +77,7 @@ impl LightWallet {
         if neighbours.is_empty() {
             return;
         }
-        let (mut asked, evidence) = self.gather(clock, &slow);
+        let (mut asked, evidence) = self.gather(clock, &slow, RETRY_CHAIN_BYTES);
         asked.wants.clear();
         let query = self.sign_query(Batch { due: slow, ..Batch::default() }, &asked, evidence, true);
         self.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, query, asked);
@@ -95,8 +97,9 @@ impl LightWallet {
         Query::sign(self.held().network(), &self.key, question, evidence)
     }
 
-    /// The wants and the blocks to deliver for as many of the due watches as one query has room for.
-    fn gather(&self, clock: &Clock, due: &[BlockId]) -> (Asked, Evidence) {
+    /// The wants and the blocks to deliver for as many of the due watches as one query has room for. A page of a chain
+    /// that takes over `chain_bytes` is left out.
+    fn gather(&self, clock: &Clock, due: &[BlockId], chain_bytes: usize) -> (Asked, Evidence) {
         let watched = Vec::from_iter(due.iter().filter_map(|id| Some((*id, *self.watches.get(id)?))));
         let mut builder: Builder<PartialLattice> = Builder::new(self.held(), Evidence::MOST_BYTES * 3 / 4);
         builder.skip(self.held_by_node(&watched));
@@ -111,7 +114,7 @@ impl LightWallet {
             }
             let mut page_end = None;
             if must_deliver {
-                page_end = builder.whole(usize::MAX, |builder| builder.add_chain_page(&id)).ok();
+                page_end = builder.whole(chain_bytes, |builder| builder.add_chain_page(&id)).ok();
             }
             asked.blocks.insert(id, page_end);
             asked.wants.extend(wants);

@@ -36,12 +36,12 @@ struct Wait {
 }
 
 impl Checks {
-    /// A payment counts while a certified node may be in reach. It waits only once.
-    pub fn begin(&mut self, clock: &Clock, send: BlockId) {
+    /// A payment counts while a certified node may be in reach. It waits only once. `congestion` puts off asking around.
+    pub fn begin(&mut self, clock: &Clock, send: BlockId, congestion: Duration) {
         if self.pending.contains_key(&send) || self.ended.contains(&send) || self.is_answered(&send) {
             return;
         }
-        let ask_around_at = clock.now() + Timer::AskAround.period();
+        let ask_around_at = clock.now() + Timer::AskAround.period() + congestion;
         self.pending.insert(send, Wait { since: clock.now(), ask_around_at, reported_by: None });
         clock.wake_by(ask_around_at);
     }

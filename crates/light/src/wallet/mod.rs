@@ -412,7 +412,7 @@ impl LightWallet {
             if let Record::Entry(send, entry) = &record {
                 let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
                 if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
-                    self.checks.begin(clock, *send);
+                    self.checks.begin(clock, *send, self.queries.congestion());
                 }
                 self.note_payment(send);
                 self.watch(clock, *send);
