@@ -1,6 +1,6 @@
 //! One key must not use up a wallet's links, its radio or its room.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, agree, eventually};
@@ -19,14 +19,16 @@ fn heard(wallet: &Process) -> u64 {
     wallet.status()["heard_bytes"].as_object().unwrap().values().map(|bytes| bytes.as_u64().unwrap()).sum()
 }
 
-/// Each wallet pays three times in a row, and sees each payment become final.
+/// Each wallet pays three times in a row, and sees each payment become final within 20 s.
 #[track_caller]
 fn assert_served(cluster: &Cluster, wallets: &[Process], first_key: u32) {
     for key in first_key..first_key + 3 {
+        let started = Instant::now();
         let paid = Vec::from_iter(wallets.iter().map(|wallet| wallet.pay(key, cluster.addresses[GATEWAY]).1));
         for (wallet, paid) in wallets.iter().zip(paid) {
             await_applied_for_good(wallet, paid["id"].as_str().unwrap());
         }
+        assert!(started.elapsed() < Duration::from_secs(20), "finality took {:?}", started.elapsed());
     }
 }
 
