@@ -18,6 +18,8 @@ use crate::{Checked, Event};
 const EAVESDROPPER: u64 = 200;
 /// A flood asks for this many items at a time, so many times. That is more than one key's budget.
 const FLOOD: (usize, u32) = (16, 600);
+/// A cheat then asks this often for his own blocks, which is more than one link's budget.
+const RECALLS: usize = 4000;
 
 type MemoryFile = <MemoryDisk as kestrel_store::Disk>::File;
 
@@ -108,7 +110,7 @@ impl World {
         Ok(())
     }
 
-    /// A stranger asks a wallet for more than any one key may be supplied with.
+    /// A stranger asks a wallet for more than any one key may be supplied with, and a cheat for his own blocks.
     pub fn flood(&mut self) -> Checked {
         let (victim, peer) = (self.random.below(self.plan.wallets), Peer(self.serial()));
         let key = self.fixture.key(EAVESDROPPER + 1).public();
@@ -130,6 +132,10 @@ impl World {
                 });
             }
             world.part(victim, peer, Duration::from_millis(1) * FLOOD.1);
+            if let Some(cheat) = world.cheats.first() {
+                let recalls = vec![kestrel_wallet::Message::Recall(0).into(); RECALLS];
+                world.drop_in(victim, cheat.identity.key.public(), &recalls);
+            }
             Ok(())
         });
         Ok(())

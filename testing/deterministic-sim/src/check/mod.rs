@@ -110,6 +110,8 @@ pub struct Observed {
     pub has_resumed: bool,
     /// The kilobytes that it has supplied to each key, and when it began to.
     supplied: BTreeMap<Address, (u64, Duration)>,
+    /// The bytes of the answers with evidence that it has given on each link, to a neighbour who asks for its own blocks.
+    recalled: BTreeMap<Peer, usize>,
     /// A light wallet has this in place of `held`.
     light: light::Shown,
 }
