@@ -458,6 +458,7 @@ impl<D: Disk> Role<D> for Full<D> {
 
     fn take_query(&mut self, cx: &mut Context<D>, arrival: Arrival, query: Box<Query>) -> Option<Box<Query>> {
         if !self.answers(cx, arrival.peer, &query) {
+            self.note_passing_query(cx, arrival.peer, &query);
             return Some(query);
         }
         self.accept_query(cx, arrival, *query);

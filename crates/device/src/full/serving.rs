@@ -165,8 +165,22 @@ impl<D: Disk> Full<D> {
 
 /// Taking blocks.
 impl<D: Disk> Full<D> {
-    /// Anybody may ask, but blocks are taken only from an enrolled asker, whose budget pays for them.
     pub(super) fn accept_query(&mut self, cx: &mut Context<D>, arrival: Arrival, query: Query) {
+        let digest = query.digest(self.lattice.network());
+        self.take_blocks_of(cx, arrival.peer, &query, digest);
+        self.serving.server.add(&cx.clock, arrival, query.question, digest);
+    }
+
+    /// An uncertified node may say that it holds blocks and never pass them on, and the asker then stops sending them.
+    /// So a node that passes a query on keeps its blocks, unless the route ends at a certified node.
+    pub(super) fn note_passing_query(&mut self, cx: &Context<D>, peer: Peer, query: &Query) {
+        if cx.router.route().is_none_or(|route| !route.destination.is_trusted()) {
+            self.take_blocks_of(cx, peer, query, query.digest(self.lattice.network()));
+        }
+    }
+
+    /// Anybody may ask, but blocks are taken only from an enrolled asker, whose budget pays for them.
+    fn take_blocks_of(&mut self, cx: &Context<D>, peer: Peer, query: &Query, digest: Hash) {
         let (lattice, asker) = (&self.lattice, query.question.asker);
         let network = lattice.network();
         let brought = query.evidence.bases.iter().find_map(|base| match base {
@@ -178,14 +192,12 @@ impl<D: Disk> Full<D> {
             None => brought.filter(|enrolment| network.enrols(enrolment)).map(|enrolment| enrolment.key),
         };
         let is_signed = !query.evidence.is_empty() && key.is_some_and(|key| query.is_from(network, &key));
-        let digest = query.digest(network);
         if is_signed && self.serving.is_new(digest) {
             // False evidence is the asker's doing, and the neighbour may be an honest relay.
-            if self.take_evidence(cx, arrival.peer, Source::Asker(asker), query.evidence).is_err() {
+            if self.take_evidence(cx, peer, Source::Asker(asker), query.evidence.clone()).is_err() {
                 self.serving.checked.spend(cx.clock.now(), Source::Asker(asker), CHECKED_KB.0.into());
             }
         }
-        self.serving.server.add(&cx.clock, arrival, query.question, digest);
     }
 
     /// Inserts the signed blocks that follow held ones. The source pays for the checking, and for its own blocks.

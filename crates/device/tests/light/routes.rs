@@ -201,3 +201,15 @@ fn a_full_node_leaves_a_false_route_on_which_its_circuits_are_refused() {
     mesh.chain(&[LEDGER, 1, 2, NEW]);
     mesh.within(20, |mesh| mesh[NEW].is_caught_up());
 }
+
+#[test]
+fn a_full_node_keeps_the_blocks_of_a_query_that_it_passes_on_to_an_uncertified_node() {
+    let (mut mesh, gateway, uncertified, payer) = (Mesh::new("LGFll"), 1, 2, 4);
+    mesh[gateway].admit(|lattice| lattice.store_mut().set_caught_up(false));
+    // The uncertified node answers queries, and shares its blocks with nobody.
+    mesh.meddle(|_, _, message| if matches!(message, Message::Light(_)) { vec![message] } else { Vec::new() });
+    mesh.chain(&[uncertified, gateway, 3, payer]);
+    mesh.within(5, |mesh| mesh.route(payer) == Some((Full, 3)));
+    let send = mesh.pay(payer, 3, 7);
+    mesh.within(2, |mesh| mesh.is_applied(uncertified, &send) && mesh.is_applied(gateway, &send));
+}
