@@ -6,11 +6,14 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
+use kestrel_lattice::town::Town;
 use kestrel_lattice::{
-    Block, BlockId, BlockStore, Body, Checkpoint, Domain, Forcing, Hash, Lattice, MemoryStore, SecretKey, Signed,
+    Block, BlockId, BlockStore, Body, Checkpoint, Domain, Forcing, Hash, Lattice, MemoryStore, Run, SecretKey, Signed,
     StoredProof, Verdict,
 };
-use kestrel_proof::{Base, Evidence, Forged, FullProver, Judgement, PartialLattice, Prover, State, StateRoot, prove};
+use kestrel_proof::{
+    Base, Builder, Evidence, Forged, FullProver, Judgement, PartialLattice, Prover, State, StateRoot, prove,
+};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::prelude::*;
 
@@ -200,6 +203,42 @@ proptest! {
 #[test]
 fn a_settled_source_is_proved_across_a_gap_between_two_leaves() {
     run(9133499247780763234, 0.0);
+}
+
+/// The branch with the lower hash spends money from the other, on which the payee's leaf has settled a send. Each
+/// branch has a receive of one send.
+#[test]
+fn receives_of_one_send_on_two_branches_do_not_wait_for_each_other() {
+    let (mut town, cheat, payee) = (Town::new(&[100, 0]), 1, 2);
+    let (fork, source) = (town.heads[cheat], town.send(0, cheat, 5));
+    let settled = town.send(cheat, payee, 1);
+    town.anchor();
+    town.send(cheat, payee, 1);
+    let claim = town.sign(cheat, Body::Receive { source });
+    let lent = loop {
+        town.heads[cheat] = claim;
+        let lent = town.send(cheat, cheat, town.lattice.len().into());
+        if town.fixture.network.id(&Block::after(&fork, Body::Receive { source: lent })) < settled {
+            break lent;
+        }
+    };
+    town.heads[cheat] = fork;
+    let rival = town.sign(cheat, Body::Receive { source: lent });
+    town.sign(cheat, Body::Receive { source });
+    let tip = town.send(cheat, payee, 1);
+
+    let (Fixture { network, ledger, .. }, lattice) = (&town.fixture, &town.lattice);
+    let (mut state, number) = (State::new(lattice), lattice.last_checkpoint().0);
+    let root = StateRoot::sign(network, ledger, number, root_of(&mut state, lattice), 0);
+    let prover = FullProver::new(lattice, Some((&state, root)));
+    let mut builder = Builder::new(&prover, ANY_SIZE);
+    builder.add_base((fork.account, 0), &[], 0).unwrap();
+    builder.add_base((town.heads[payee].account, number), &[settled], 0).unwrap();
+    let runs = [lent, tip].map(|last| Run::ending_at(lattice, town.at(&last), 1)).to_vec();
+    let mut wallet = wallet();
+    show(&mut wallet, &Evidence { runs, ..builder.finish() });
+    assert!(!wallet.has_lost(&rival));
+    assert_eq!(Builder::new(&wallet, ANY_SIZE).add_chain(&tip), Ok(()));
 }
 
 #[test]

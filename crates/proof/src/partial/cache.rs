@@ -13,6 +13,8 @@ use super::{Changes, PartialLattice};
 pub(super) enum Goal {
     Block(BlockId),
     Leaf(Address, u64),
+    /// Only whether a block has lost, and on which branch it is. That never needs the sources of any receive.
+    Branch(BlockId),
 }
 
 /// The value, or a goal to reach first.
@@ -41,6 +43,7 @@ impl PartialLattice {
             let step = match goal {
                 Goal::Block(id) => self.block_step(&id),
                 Goal::Leaf(account, number) => self.leaf_step(&self.accounts[&account].leaves[&number]),
+                Goal::Branch(id) => self.branch_step(&id),
             };
             match step {
                 Ok(after) => {
@@ -63,6 +66,9 @@ impl PartialLattice {
         for id in &changes.blocks {
             stale.push(Goal::Block(*id));
             self.push_dependents(Goal::Block(*id), &mut stale);
+        }
+        if !changes.revised.is_empty() {
+            self.cache.get_mut().split_off(&Goal::Branch(BlockId::FIRST));
         }
         for account in &changes.revised {
             self.push_all_about(*account, &mut stale);
@@ -91,6 +97,7 @@ impl PartialLattice {
                 stale.extend(self.children(id).map(Goal::Block));
                 self.push_claimants(id, |source| *source == id, stale);
             }
+            Goal::Branch(_) => {}
         }
     }
 
