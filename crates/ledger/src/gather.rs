@@ -44,7 +44,8 @@ pub fn gather<S: BlockStore>(
         let prev = lattice.prev(at, &record);
         queue.extend(prev);
         if !lattice.is_winner(at) && prev.is_some_and(|prev| lattice.is_winner(prev)) {
-            queue.extend(lattice.winner(record.account, record.seq));
+            let rival = lattice.winner(record.account, record.seq);
+            queue.extend(rival.filter(|rival| !is_proved_only_by_checkpoint(lattice, *rival)));
         }
     }
 
@@ -62,6 +63,12 @@ pub fn gather<S: BlockStore>(
         evidence_from: 1,
     };
     (content, past)
+}
+
+/// An entry that is written afterwards may find that a later checkpoint has anchored the rival, which has given up its
+/// signature since. A ledger could not pass that on from this entry, and it reads the later checkpoint before it signs.
+fn is_proved_only_by_checkpoint<S: BlockStore>(lattice: &Lattice<S>, at: Ref) -> bool {
+    lattice.is_anchored(at) && signed_descendant(lattice, at).is_none()
 }
 
 /// What leads from each head of `past` to a signature, so that a device restored from the database can pass it on.

@@ -327,3 +327,34 @@ fn an_entry_waits_for_the_slice_that_proves_its_loser() {
     let [loser, claim] = [loser, claim].map(|id| restored.lattice.find(&id).expect("the database has it"));
     assert!(restored.lattice.status(claim).is_final && restored.lattice.is_provable(loser));
 }
+
+/// An entry that is written afterwards, as for a new ledger key, may find that the rival has given up its signature.
+#[test]
+fn an_entry_has_no_block_that_only_a_later_checkpoint_proves() {
+    let Economy { fixture, blocks, .. } = Economy::new(0);
+    let (network, mut old) = (&fixture.network, Process::new(&fixture));
+    let [cheat, payee] = [1, 2].map(|who| blocks[who].0);
+    for (id, open, _) in &blocks[1..=2] {
+        old.lattice.insert(id, open, None);
+    }
+    let rival = Block::after(&cheat, send(payee.account, 1));
+    old.lattice.insert(&network.id(&rival), &rival, None);
+    let loser = add(&mut old, &fixture, 1, cheat, send(payee.account, 2));
+    let claim = add(&mut old, &fixture, 2, payee, Body::Receive { source: loser });
+    for heads in [vec![cheat, claim], vec![network.id(&rival)]] {
+        let (number, prev) = old.lattice.last_checkpoint();
+        old.lattice.insert_checkpoint(&Checkpoint::sign(network, &fixture.ledger, number + 1, prev, heads));
+        old.lattice.update();
+    }
+    let (mut whole, mut backup) = (in_memory(network), in_memory(network));
+    record_checkpoints(&old.lattice, &fixture.ledger, &mut whole).unwrap();
+    backup.append(&whole.entry(1).unwrap()).unwrap();
+
+    let mut restored = Process::new(&fixture);
+    while restored.lattice.last_checkpoint().0 == 0 {
+        restored.step(&mut backup).unwrap();
+    }
+    let lattice = &restored.lattice;
+    assert!(lattice.find(&loser).is_some());
+    assert!(lattice.refs(0..lattice.len()).all(|at| lattice.is_provable(at)));
+}
