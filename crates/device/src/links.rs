@@ -10,10 +10,14 @@ use kestrel_wallet::Witnessing;
 
 use crate::{Action, Context, Device, recall};
 
+/// Two devices may dial each other, each at two addresses.
+const LINKS_A_CONTACT: u32 = 4;
 /// A key may link up this many times at once, and then once in each [`Timer::LinkUpRefill`].
-const LINK_UPS: u32 = 32;
-/// Two devices may dial each other, each at two addresses, and dead links linger for some seconds.
-const LINKS_A_KEY: usize = 12;
+const LINK_UPS: u32 = 32 * LINKS_A_CONTACT;
+/// Dead links linger for some seconds.
+const LINKS_A_KEY: usize = 3 * LINKS_A_CONTACT as usize;
+/// A key that has offended must wait for so many refills before it links up again.
+const BAN_REFILLS: u64 = 32;
 
 /// The device at the other end of one link.
 pub(crate) struct Neighbour {
@@ -91,7 +95,8 @@ impl<D: Disk> Device<D> {
 
     /// Ends all the links of a key that has offended, and takes no more for half a minute or longer.
     pub(crate) fn ban(&mut self, key: &PublicKey) {
-        self.link_ups.spend(self.cx.clock.now(), key.address(), (2 * LINK_UPS).into());
+        let (now, address) = (self.cx.clock.now(), key.address());
+        self.link_ups.spend(now, address, self.link_ups.left(now, &address) + BAN_REFILLS);
         self.links_of(key).into_iter().for_each(|peer| self.hang_up(peer));
     }
 

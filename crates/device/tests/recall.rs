@@ -130,3 +130,19 @@ fn a_question_that_comes_twice_is_answered_with_proof_both_times() {
         assert!(witness.flush(Duration::ZERO).unwrap().iter().any(is_proof));
     }
 }
+
+#[test]
+fn a_neighbour_with_four_links_may_come_and_go_thirty_times_but_not_without_end() {
+    let fixture = Fixture::new(1);
+    let mut device = start(&fixture, 1, &MemoryDisk::default(), 2);
+    let mut is_refused = |contact: u64| {
+        let links = [1, 2, 3, 4].map(|link| Peer(4 * contact + link));
+        for peer in links {
+            device.link_up(peer, fixture.key(3).public());
+        }
+        let actions = device.flush(Duration::ZERO).unwrap();
+        links.into_iter().for_each(|peer| device.link_down(peer));
+        actions.iter().any(|action| matches!(action, Action::Close(_)))
+    };
+    assert_eq!((1..100).find(|contact| is_refused(*contact)), Some(33));
+}
