@@ -68,6 +68,8 @@ impl<D: Disk> Device<D> {
             self.cx.relay.link_up(peer, address);
             self.circuits.switch.link_up(peer, address);
             self.begin_recall(peer);
+        } else if let Some(account) = &mut self.account {
+            account.owner.circuit_up(peer, address);
         }
     }
 

@@ -105,7 +105,13 @@ impl Message {
 
     /// Whether it may cross a circuit. The rest is for neighbours only.
     pub(crate) fn is_between_full_nodes(&self) -> bool {
-        matches!(self, Self::Gossip(_) | Self::Session(_) | Self::Light(kestrel_light::Message::Root(_)))
+        matches!(
+            self,
+            Self::Gossip(_)
+                | Self::Session(_)
+                | Self::Light(kestrel_light::Message::Root(_))
+                | Self::Owner(kestrel_wallet::Message::Keep(_) | kestrel_wallet::Message::Receipt(_))
+        )
     }
 
     /// Whether, while checkpoints flow, it may lie unread for a tenth of a second.

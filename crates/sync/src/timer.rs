@@ -49,6 +49,8 @@ timers! {
     WitnessBatch = 100,
     /// A neighbour that lacks much of our chain is asked to be a witness only if no other has answered in this long.
     LastResortWitness = 400,
+    /// The same for a full node at the far end of a circuit.
+    DistantWitness = 5_000,
     /// A witness that still lacks a block asks its payer for it this often, once it has the room and the budget.
     WitnessRefetch = 2_000,
     /// A witness waits this long for a session with the payer to bring the sends that her money comes from.

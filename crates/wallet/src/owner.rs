@@ -156,7 +156,12 @@ impl Owner {
         self.witnesses.link_up(peer, address);
     }
 
-    /// A link has gone down.
+    /// A circuit to a full node has come up. That is no neighbour, but it can be a witness.
+    pub fn circuit_up(&mut self, peer: Peer, address: Address) {
+        self.witnesses.link_up(peer, address);
+    }
+
+    /// A link or a circuit has gone down.
     pub fn link_down(&mut self, peer: Peer) {
         self.comparison.link_down(peer);
         self.witnesses.link_down(peer);

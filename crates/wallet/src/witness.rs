@@ -78,7 +78,11 @@ impl Witnesses {
     }
 
     pub fn addresses(&self) -> impl Iterator<Item = Address> {
-        self.0.values().map(|witness| witness.address)
+        self.neighbours().map(|witness| witness.address)
+    }
+
+    fn neighbours(&self) -> impl Iterator<Item = &Witness> {
+        self.0.iter().filter(|(peer, _)| !peer.is_circuit()).map(|(_, witness)| witness)
     }
 
     pub fn note_light(&mut self, peer: Peer) {
@@ -100,7 +104,7 @@ impl Witnesses {
     pub fn why_unsaved(&self) -> Unsaved {
         if self.0.is_empty() {
             Unsaved::Alone
-        } else if self.0.values().all(|witness| witness.has_no_room) {
+        } else if self.neighbours().all(|witness| witness.has_no_room) {
             Unsaved::NoRoom
         } else {
             Unsaved::Asking
@@ -113,7 +117,8 @@ impl Witnesses {
 
     /// Asks for the newest payment only, since its receipt covers those before it. `next_hop` is her way to a full node.
     ///
-    /// The first to be asked are the full nodes that lack little, the next hop, and a payee that is a light wallet.
+    /// The first to be asked are the full nodes that lack little, the next hop, and a payee that is a light wallet. The
+    /// last are the full nodes at the far ends of circuits, since relays pay for that.
     pub fn seek(
         &mut self,
         clock: &Clock,
@@ -122,7 +127,7 @@ impl Witnesses {
         next_hop: Option<Peer>,
     ) -> Vec<KeepRequest> {
         let is_first_choice = |peer: Peer, it: &Witness| match it.is_light {
-            _ if it.has_no_room => false,
+            _ if it.has_no_room || peer.is_circuit() => false,
             true => Some(peer) == next_hop || unsaved.get(&newest) == Some(&it.address),
             false => it.is_current,
         };
@@ -136,9 +141,10 @@ impl Witnesses {
             if witness.asked.is_some_and(|(asked, _)| asked == newest) {
                 continue;
             }
-            if has_choice && !is_first_choice(peer, witness) {
+            if peer.is_circuit() || has_choice && !is_first_choice(peer, witness) {
                 let since = *witness.spared_since.get_or_insert(clock.now());
-                if !clock.expired(Timer::LastResortWitness, since) {
+                let wait = if peer.is_circuit() { Timer::DistantWitness } else { Timer::LastResortWitness };
+                if !clock.expired(wait, since) {
                     continue;
                 }
             }

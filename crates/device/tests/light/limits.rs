@@ -184,6 +184,18 @@ fn a_witness_with_no_room_says_so_and_any_full_node_beyond_it_saves_the_payment(
 }
 
 #[test]
+fn a_full_node_whose_only_neighbour_has_no_room_gets_a_receipt_over_a_circuit() {
+    let mut mesh = Mesh::new("LGlF");
+    mesh.is_settling = false;
+    mesh.configure(WALLET, Config { light_witnessed_bytes: 0, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, WALLET, PAYER]);
+    let send = mesh.pay(PAYER, GATEWAY, 1);
+    mesh.within(10, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.cut_power(GATEWAY);
+    assert!(mesh.is_applied(GATEWAY, &send));
+}
+
+#[test]
 fn a_certified_payer_s_own_word_does_not_end_the_duty_of_her_only_witness() {
     let mut mesh = Mesh::new("LGl");
     mesh.configure(WALLET, Config { light_witnessed_bytes: 16 << 10, ..FORGETFUL });
