@@ -24,7 +24,7 @@ pub enum Message {
     Query {
         /// Names it on this link. It replaces any earlier query with the same label.
         label: u32,
-        /// How many more links it may cross.
+        /// It starts at 255, falls by one at each link, and is halved by a hedge. A node judges by it how far the asker is.
         hops_left: u8,
         /// The query.
         query: Box<Query>,

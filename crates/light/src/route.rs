@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::penalties::Penalties;
 use crate::{Message, Query};
 
-/// The most devices on a route.
+/// The most devices that a route lists. Of a longer one, those next to its far end are left out.
 const LONGEST: usize = u8::MAX as usize;
 /// A link gets so many announcements at once, and then one in each [`Timer::RouteAnnounceRefill`].
 const ANNOUNCEMENTS: u32 = 8;
@@ -225,8 +225,7 @@ impl Router {
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, clock: &Clock, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            // A long path must not be cheap, or it would leave no room for the devices beyond this one.
-            let route = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
+            let route = route.filter(|route| !route.path.is_empty());
             if let Some(old) = link.claimed(clock)
                 && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
             {
@@ -305,11 +304,6 @@ impl Router {
         self.links.contains_key(&peer)
     }
 
-    /// Whether a query has ever been answered through this link.
-    pub(crate) fn has_answered(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.answered.is_some())
-    }
-
     /// Changes whenever any route may have.
     pub(crate) fn revision(&self) -> u64 {
         self.revision
@@ -348,7 +342,8 @@ impl Router {
         let Some(link) = self.links.get(&peer) else { return false };
         let longest_gap = Timer::QueryTimeout.period() + link.round_trip;
         let is_moving = link.answered.is_some_and(|(at, _)| at > sent_at && clock.now() < at + longest_gap);
-        is_moving && link.answered_up_to <= sent_at + link.round_trip / 2
+        let is_in_order = link.answered_up_to <= sent_at + link.round_trip / 2;
+        is_moving && is_in_order && clock.now() < sent_at + Timer::LongestQueue.period()
     }
 
     /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.
@@ -492,9 +487,13 @@ impl Router {
     }
 
     fn via(&self, peer: Peer, heard: &Route) -> Selected {
+        let mut path = [heard.path.as_slice(), &[self.me]].concat();
+        if path.len() > LONGEST {
+            path.remove(1);
+        }
         let route = Route {
             destination: heard.destination,
-            path: [heard.path.as_slice(), &[self.me]].concat(),
+            path,
             cost: heard.cost.saturating_add(self.penalties.cost(&self.links[&peer].address)),
         };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);

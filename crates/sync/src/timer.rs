@@ -93,6 +93,8 @@ timers! {
     LongestCheck = 60_000,
     /// A wallet that has lost its disk waits this long for a certified node that is not far behind the newest root.
     FreshRoot = 60_000,
+    /// It waits this long for the better node that some route claims.
+    BetterNode = 600_000,
     /// A wallet asks for the proof of what a confirmation says after this long, and then after twice as long each time.
     ProofRetry = 1_000,
     /// A wallet asks about a block that nobody here is waiting for after this long.
@@ -115,14 +117,14 @@ timers! {
     QueryHop = 700,
     /// It also gets twice as long as answers have lately taken on that link, up to this.
     LongestCongestion = 20_000,
+    /// A query that is older than this is hedged even if it seems to be waiting its turn.
+    LongestQueue = 30_000,
     /// A route on which answers take longer than this is congested.
     PromptAnswer = 1_500,
     /// A device sends one neighbour's overdue queries through its other neighbours at most this often.
     Hedge = 2_000,
     /// Each time that this is of no use, the pause doubles, up to this.
     LongestHedge = 60_000,
-    /// When one of those answers, the link that had the query first has this much longer, or its cost is raised.
-    HedgeGrace = 1_000,
     /// A wallet gives up on a query after this long, and on each further one after [`Timer::IdleQuery`].
     LostQuery = 60_000,
     /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.

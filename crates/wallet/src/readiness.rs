@@ -132,7 +132,8 @@ impl Comparison {
         }
         let Stage::Listening(since) = self.stage else { return };
         let wait = if self.has_lost_disk { Timer::RecallLinksAfterLoss } else { Timer::RecallLinks };
-        let has_heard_all = self.awaited.as_ref().is_some_and(BTreeSet::is_empty) && certified != CertifiedAnswer::Pending;
+        let has_heard_all =
+            self.awaited.as_ref().is_some_and(BTreeSet::is_empty) && certified != CertifiedAnswer::Pending;
         let has_waited = has_heard_all || clock.expired(wait, self.started_at);
         // A neighbour that is silent, or claims a block and does not prove it, can hold her up for only so long.
         let patient_from = since.max(self.started_at + wait.period());

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kestrel_lattice::Hash;
-use kestrel_sync::{Clock, Peer, Timer};
+use kestrel_sync::{Clock, Peer};
 
 use crate::{Destination, Message, Query, Router};
 
 /// A hedge is sent with half of the hops that its query has left, and only if that has so many. So a hedge can be hedged once
 /// more, which gets it out of a neighbourhood that one liar has drawn, but cannot flood the mesh.
 const HOPS_TO_HEDGE: u8 = 64;
+/// One link has outrun another if it brings the answer to the same query so many times as fast.
+const OUTRUN: u32 = 4;
 
 /// Who waits for a query's reports.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,7 +58,9 @@ pub(super) struct Held {
 pub(super) struct Answered {
     /// The link that answered first. Only its later reports are taken, since they say what has changed since its first.
     pub source: Peer,
-    pub at: Duration,
+    /// When the query was sent on that link, and how long its answer took.
+    pub sent_at: Duration,
+    pub took: Duration,
     pub reports: u32,
 }
 
@@ -87,9 +91,28 @@ impl Asker {
     }
 }
 
+impl Held {
+    /// Whether its report may be large.
+    pub fn wants_proofs(&self) -> bool {
+        !self.query.question.wants.is_empty()
+    }
+}
+
 impl Unanswered {
     pub fn is_overdue(&self, clock: &Clock) -> bool {
         self.due_at.is_some_and(|at| at <= clock.now())
+    }
+}
+
+impl Answered {
+    /// Until when another link is waited for: one that had the query earlier until it has been outrun, and any other for as
+    /// long as it can still outrun this one.
+    pub fn race_ends_at(&self, other: &Attempt) -> Duration {
+        if other.sent_at < self.sent_at {
+            other.sent_at + self.took * OUTRUN
+        } else {
+            other.sent_at + self.took / OUTRUN
+        }
     }
 }
 
@@ -113,28 +136,36 @@ impl Flow {
         if self.is_retry { claimed.max(Destination::Certified) } else { claimed }
     }
 
-    /// The message that sends it on a link, unless it is there already, or would run out of hops on that neighbour's route.
+    /// The message that sends it on a link, unless it is there already.
     pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Option<(Peer, Message)> {
         let is_hedge = !self.askers.iter().any(|asker| asker.next_hop(router) == Some(peer));
         let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return None };
         let (route, hops_left) = (router.heard(peer)?, if is_hedge { held.hops_left / 2 } else { held.hops_left });
-        if self.attempts.contains_key(&peer) || route.path.len() > hops_left.into() {
+        if self.attempts.contains_key(&peer) {
             return None;
         }
         let answer_due_at = clock.now() + router.patience(peer, &held.query);
         due_at.get_or_insert(answer_due_at);
         let attempt = Attempt { sent_at: clock.now(), claimed: route.destination, due_at: Some(answer_due_at) };
         self.attempts.insert(peer, attempt);
-        Some((peer, Message::Query { label, hops_left: hops_left - 1, query: held.query.clone() }))
+        Some((peer, Message::Query { label, hops_left: hops_left.saturating_sub(1), query: held.query.clone() }))
     }
 
     /// The times at which it may need attention.
     pub fn deadlines(&self) -> impl Iterator<Item = Duration> {
-        let own = match &self.state {
-            State::Unanswered(unanswered) => unanswered.due_at,
-            State::Answered(answered) => Some(answered.at + Timer::HedgeGrace.period()),
-        };
-        self.attempts.values().filter_map(|attempt| attempt.due_at).chain(own)
+        let of_attempts = self.attempts.values().filter_map(|attempt| match &self.state {
+            State::Unanswered(_) => attempt.due_at,
+            State::Answered(answered) => Some(answered.race_ends_at(attempt)),
+        });
+        of_attempts.chain(self.unanswered().and_then(|unanswered| unanswered.due_at))
+    }
+
+    /// Whether two links are still being compared on it. That goes on without askers, or one could cancel to shield a liar.
+    pub fn is_racing(&self) -> bool {
+        match &self.state {
+            State::Unanswered(_) => self.attempts.len() > 1 && self.attempts.values().any(|it| it.due_at.is_some()),
+            State::Answered(_) => !self.attempts.is_empty(),
+        }
     }
 
     pub fn unanswered(&self) -> Option<&Unanswered> {
@@ -172,7 +203,9 @@ impl Flow {
         let Some(best) = self.best_destination(router) else { return Vec::new() };
         let mut alternatives = Vec::new();
         for (peer, route) in router.routed_neighbours() {
-            let is_new = !self.attempts.contains_key(&peer) && !self.is_asked_by(peer);
+            // A neighbour that asks for it too may only be echoing it, and may have another way.
+            let is_new =
+                !self.attempts.contains_key(&peer) && self.askers.iter().any(|it| it.neighbour() != Some(peer));
             let may_lead_on = !router.is_loop(peer) || self.askers.contains(&Asker::Wallet) && router.has_all_failed();
             if is_new && may_lead_on && route.destination <= self.least_answer(best) {
                 alternatives.push(peer);

@@ -36,7 +36,7 @@ impl Hedges {
         self.0.insert(asker, Pause { until, repeats });
     }
 
-    /// A hedge has been answered, and the link that had the query first has not answered.
+    /// A hedge has outrun the link that had the query first.
     pub fn note_useful(&mut self, clock: &Clock, asker: Option<Peer>) {
         if let Some(pause) = self.0.get_mut(&asker) {
             *pause = Pause { until: pause.until.min(clock.now() + Timer::Hedge.period()), repeats: 0 };

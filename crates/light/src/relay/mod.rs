@@ -20,8 +20,10 @@ use self::flow::{Answered, Asker, Flow, Held, State, Unanswered};
 use self::hedges::Hedges;
 use crate::{Destination, Message, Query, Report, Router};
 
-/// So many of one neighbour's queries may be under way at once. The overdue ones do not count.
+/// So many of one neighbour's queries may be under way at once, and so many of those may want proofs. That bounds how long
+/// its queries can keep any other neighbour's waiting, here and at every device further on.
 const WINDOW: usize = 128;
+const WINDOW_FOR_PROOFS: usize = 16;
 /// A link may have so many queries that can still get reports, and so many bytes of those that have had none.
 const MOST_FLOWS: usize = 2048;
 const MOST_HELD_BYTES: usize = 1 << 20;
@@ -57,7 +59,7 @@ pub struct Arrived {
     pub peer: Peer,
     /// Its label there.
     pub label: u32,
-    /// How many more links it could have crossed.
+    /// See [`Message::Query`].
     pub hops_left: u8,
     /// The query.
     pub query: Box<Query>,
@@ -130,7 +132,7 @@ impl Relay {
 
     /// Takes a neighbour's query of so many bytes, to pass on in its turn. The label must be free.
     pub fn hear_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>, bytes: usize) {
-        let unanswered: usize = self.unanswered_from(peer).map(|it| it.held.bytes).sum();
+        let unanswered: usize = self.unanswered_from(peer).map(|(_, it)| it.held.bytes).sum();
         let Some(link) = self.links.get_mut(&peer) else { return };
         let queued: usize = link.queue.iter().map(|(_, held)| held.bytes).sum();
         if link.queue.len() < MOST_FLOWS && unanswered + queued + bytes <= MOST_HELD_BYTES {
@@ -179,7 +181,7 @@ impl Relay {
                 } else if destination <= attempt.claimed {
                     router.note_answer(clock, peer, attempt.sent_at, destination);
                 }
-                if !self.take_first_report(clock, router, (peer, label), destination, &report) {
+                if !self.take_first_report(clock, router, (peer, label), destination) {
                     return None;
                 }
                 destination
@@ -202,15 +204,19 @@ impl Relay {
     fn take_first_report(
         &mut self,
         clock: &Clock,
-        router: &Router,
+        router: &mut Router,
         (peer, label): (Peer, u32),
         destination: Destination,
-        report: &Report,
     ) -> bool {
         self.review_at = Some(Duration::ZERO);
         let flow = self.flows.get_mut(&label).expect("a report has come on it");
-        if flow.unanswered().is_none() {
-            flow.attempts.remove(&peer);
+        if let State::Answered(answered) = flow.state {
+            let attempt = flow.attempts.remove(&peer).expect("it was sent on this link");
+            let is_as_good = destination <= flow.least_answer(attempt.claimed);
+            if is_as_good && attempt.sent_at > answered.sent_at && clock.now() <= answered.race_ends_at(&attempt) {
+                router.note_outrun(clock, answered.source, peer);
+                flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
+            }
             self.out.push((peer, Message::Cancel(label)));
             return false;
         }
@@ -218,12 +224,8 @@ impl Relay {
             flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
             return false;
         }
-        let winner = flow.attempts.remove(&peer).expect("it was sent on this link");
-        for (other, _) in flow.attempts.extract_if(.., |_, attempt| attempt.sent_at >= winner.sent_at) {
-            self.out.push((other, Message::Cancel(label)));
-        }
-        let reports = report.signed.confirmation.counter;
-        flow.state = State::Answered(Answered { source: peer, at: clock.now(), reports });
+        let sent_at = flow.attempts.remove(&peer).expect("it was sent on this link").sent_at;
+        flow.state = State::Answered(Answered { source: peer, sent_at, took: clock.now() - sent_at, reports: 1 });
         true
     }
 }
@@ -244,6 +246,7 @@ impl Relay {
                 State::Unanswered(_) => arrived.extend(self.forward(clock, router, label)),
                 State::Answered(answered) => self.end_race(clock, router, label, answered),
             }
+            self.drop_if_unwanted(label);
         }
         self.reviewed = router.revision();
         let deadlines = self.open.iter().flat_map(|label| self.flows[label].deadlines());
@@ -264,13 +267,20 @@ impl Relay {
     }
 
     fn admit_queued(&mut self, clock: &Clock, network: &Network, peer: Peer) {
-        let under_way = self.unanswered_from(peer).filter(|it| !it.is_overdue(clock)).count();
+        let (mut under_way, mut for_proofs) = (0, 0);
+        for (_, unanswered) in self.unanswered_from(peer).filter(|(since, _)| !clock.expired(Timer::LostQuery, *since))
+        {
+            under_way += 1;
+            for_proofs += usize::from(unanswered.held.wants_proofs());
+        }
         for _ in under_way..WINDOW {
             let link = self.links.get_mut(&peer).expect("only a link has a queue");
             if self.relayed.left(clock.now(), &link.address) == 0 {
                 return clock.wake_after(Timer::FollowUp);
             }
-            let Some((label, held)) = link.queue.pop_front() else { return };
+            let next = link.queue.iter().position(|(_, held)| for_proofs < WINDOW_FOR_PROOFS || !held.wants_proofs());
+            let Some((label, held)) = next.and_then(|index| link.queue.remove(index)) else { return };
+            for_proofs += usize::from(held.wants_proofs());
             self.relayed.spend(clock.now(), link.address, kilobytes(held.bytes));
             self.make_room(clock, peer);
             self.begin(clock, network, Asker::Neighbour(peer, label), held);
@@ -336,17 +346,15 @@ impl Relay {
         arrived
     }
 
-    /// The links that had a head start, and have still not answered, have lost to the one that did. One that has ever brought
-    /// an answer gets a moment more, since it may be bringing the same report.
+    /// Stops waiting for the other links on which an answered query was sent. Those that had it earlier have been outrun.
     fn end_race(&mut self, clock: &Clock, router: &mut Router, label: u32, answered: Answered) {
         let flow = self.flows.get_mut(&label).expect("an open flow is held");
-        let is_grace_over = clock.now() >= answered.at + Timer::HedgeGrace.period();
-        let losers =
-            Vec::from_iter(flow.attempts.keys().copied().filter(|it| is_grace_over || !router.has_answered(*it)));
-        for peer in losers {
-            flow.attempts.remove(&peer);
-            router.note_outrun(clock, peer, answered.source);
-            flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
+        for (peer, attempt) in flow.attempts.extract_if(.., |_, attempt| answered.race_ends_at(attempt) <= clock.now())
+        {
+            if attempt.sent_at < answered.sent_at {
+                router.note_outrun(clock, peer, answered.source);
+                flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
+            }
             self.out.push((peer, Message::Cancel(label)));
         }
         if flow.attempts.is_empty() {
@@ -361,9 +369,10 @@ impl Relay {
         self.labels.range(Asker::Neighbour(peer, 0)..=Asker::Neighbour(peer, u32::MAX)).map(|(asker, _)| *asker)
     }
 
-    fn unanswered_from(&self, peer: Peer) -> impl Iterator<Item = &Unanswered> {
+    /// A neighbour's queries that have had no answer, each after the time when it was admitted.
+    fn unanswered_from(&self, peer: Peer) -> impl Iterator<Item = (Duration, &Unanswered)> {
         let flows = self.open.iter().map(|label| &self.flows[label]);
-        flows.filter(move |flow| flow.is_asked_by(peer)).filter_map(Flow::unanswered)
+        flows.filter(move |flow| flow.is_asked_by(peer)).filter_map(|flow| Some((flow.since, flow.unanswered()?)))
     }
 
     /// Forgets a link's queries that are too old, and its oldest if it has too many.
@@ -378,12 +387,19 @@ impl Relay {
         }
     }
 
-    /// Takes an asker out of its flow. A flow ends with its last asker.
+    /// Takes an asker out of its flow.
     fn cancel(&mut self, asker: Asker) {
         let Some(label) = self.labels.remove(&asker) else { return };
         let flow = self.flows.get_mut(&label).expect("an asker has a flow");
         flow.askers.remove(&asker);
-        if flow.askers.is_empty() {
+        self.drop_if_unwanted(label);
+    }
+
+    fn drop_if_unwanted(&mut self, label: u32) {
+        if let Some(flow) = self.flows.get(&label)
+            && flow.askers.is_empty()
+            && !flow.is_racing()
+        {
             self.out.extend(flow.links().map(|peer| (peer, Message::Cancel(label))));
             self.flows.remove(&label);
             self.open.remove(&label);

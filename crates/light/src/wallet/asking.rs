@@ -15,17 +15,21 @@ use crate::{Query, Question, Relay, Router};
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
-/// A query that goes through every neighbour takes no chain that is longer than this.
-const RETRY_CHAIN_BYTES: usize = 4 << 10;
+/// A query that goes through every neighbour brings so many bytes of blocks.
+const RETRY_BYTES: usize = 4 << 10;
 /// So many blocks go before one that is sent unasked.
 const GUESSED_BLOCKS: u32 = 3;
+/// A payment waits for word of its payee only on a route this short, which is that of a gateway's neighbour.
+const MOST_LINKS_FOR_PAYEE: usize = 2;
 /// The owner's leaf is fetched again once it is this many minutes old, so that her payees see a recent proof.
 const LEAF_MINUTES: u32 = 60;
 
 impl LightWallet {
-    /// Begins to ask whether an address is enrolled, if a certified node is in reach and the wallet does not know.
+    /// Begins to ask whether an address is enrolled, if the wallet does not know and a certified node can say so at once.
     pub fn look_up_payee(&mut self, clock: &Clock, router: &Router, payee: Address) {
-        if router.is_working() && self.held().key_of(&payee).is_none() {
+        let is_near = router.route().is_some_and(|route| route.links() <= MOST_LINKS_FOR_PAYEE);
+        let is_prompt = router.is_working() && is_near && self.queries.congestion().is_zero();
+        if is_prompt && self.held().key_of(&payee).is_none() {
             self.payees.look_up(clock, payee);
         }
     }
@@ -65,7 +69,7 @@ impl LightWallet {
         let batch = self.watches.next_batch(clock, |id| self.matters(id));
         batch.over.iter().for_each(|id| self.watches.remove(id));
         if turn == Turn::Due || !batch.due.is_empty() || self.payees.unanswered().next().is_some() {
-            let (asked, evidence) = self.gather(clock, &batch.due, usize::MAX);
+            let (asked, evidence) = self.gather(clock, &batch.due);
             let query = self.sign_query(batch, &asked, evidence, false);
             self.queries.send(clock, self.holdings.held.network(), relay, query, asked);
         }
@@ -77,10 +81,15 @@ impl LightWallet {
         if neighbours.is_empty() {
             return;
         }
-        let (mut asked, evidence) = self.gather(clock, &slow, RETRY_CHAIN_BYTES);
-        asked.wants.clear();
-        let query = self.sign_query(Batch { due: slow, ..Batch::default() }, &asked, evidence, true);
-        self.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, query, asked);
+        // Any node may answer, so it does not go by what one of them has said that it holds.
+        let mut builder = Builder::new(self.held(), RETRY_BYTES);
+        _ = builder.add_base((self.me, 0), &[], 0);
+        for send in &slow {
+            _ = builder.whole(usize::MAX, |builder| builder.add_chain(send));
+        }
+        let evidence = builder.finish_message().for_full_node();
+        let query = self.sign_query(Batch { due: slow, ..Batch::default() }, &Asked::default(), evidence, true);
+        self.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, &query);
     }
 
     fn sign_query(&mut self, batch: Batch, asked: &Asked, evidence: Evidence, is_retry: bool) -> Query {
@@ -97,9 +106,8 @@ impl LightWallet {
         Query::sign(self.held().network(), &self.key, question, evidence)
     }
 
-    /// The wants and the blocks to deliver for as many of the due watches as one query has room for. A page of a chain
-    /// that takes over `chain_bytes` is left out.
-    fn gather(&self, clock: &Clock, due: &[BlockId], chain_bytes: usize) -> (Asked, Evidence) {
+    /// The wants and the blocks to deliver for as many of the due watches as one query has room for.
+    fn gather(&self, clock: &Clock, due: &[BlockId]) -> (Asked, Evidence) {
         let watched = Vec::from_iter(due.iter().filter_map(|id| Some((*id, *self.watches.get(id)?))));
         let mut builder: Builder<PartialLattice> = Builder::new(self.held(), Evidence::MOST_BYTES * 3 / 4);
         builder.skip(self.held_by_node(&watched));
@@ -114,7 +122,7 @@ impl LightWallet {
             }
             let mut page_end = None;
             if must_deliver {
-                page_end = builder.whole(chain_bytes, |builder| builder.add_chain_page(&id)).ok();
+                page_end = builder.whole(usize::MAX, |builder| builder.add_chain_page(&id)).ok();
             }
             asked.blocks.insert(id, page_end);
             asked.wants.extend(wants);

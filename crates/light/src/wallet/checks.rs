@@ -1,5 +1,6 @@
 //! What certified nodes have said of the provisional payments to the owner. Silence never passes a check.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,7 +94,7 @@ impl Checks {
 
     /// Takes a certified node's word on the payments that `is_open`. Says whether any of it is news.
     ///
-    /// One node's warning is not undone by another's not knowing better, and no payer can check her own payment.
+    /// One node's warning is not undone by another's not knowing better. Otherwise the better node's word counts. No payer can check her own payment.
     pub fn hear(&mut self, signed: &SignedConfirmation, is_open: impl Fn(&BlockId) -> bool) -> bool {
         let (shared, mut is_news) = (Arc::new(signed.clone()), false);
         let signer = signed.key.address();
@@ -107,7 +108,13 @@ impl Checks {
                 None => true,
                 Some((old, by)) if old == standing => signed.confirmation.destination < by.confirmation.destination,
                 Some((_, by)) if by.key == signed.key => true,
-                Some((old, _)) => !warns(old) && (standing.judgement.is_some() || standing.is_risky),
+                Some((old, _)) if warns(old) => false,
+                Some(_) if warns(standing) => true,
+                Some((_, by)) => match signed.confirmation.destination.cmp(&by.confirmation.destination) {
+                    Ordering::Less => true,
+                    Ordering::Equal => standing.judgement.is_some(),
+                    Ordering::Greater => false,
+                },
             };
             if counts {
                 self.answers.insert(standing.id, (*standing, shared.clone()));

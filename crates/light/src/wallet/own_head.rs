@@ -24,7 +24,8 @@ pub(super) struct OwnHead {
     unrooted: Option<BlockId>,
     /// When a certified node first answered.
     first_answer_at: Option<Duration>,
-    /// Whether one has answered that has a fresh state root, and is as good as any that a route claims.
+    /// The best that has answered, and whether one has that had a fresh state root.
+    best_answer: Option<Destination>,
     has_fresh_answer: bool,
     /// Whether the wallet has been restored in this run, and has yet to ask for the proof of some payment that she has claimed.
     pub is_fetching_first_proofs: bool,
@@ -69,9 +70,8 @@ impl LightWallet {
                 self.own_head.certified = Some(head);
             }
             self.own_head.first_answer_at.get_or_insert(clock.now());
-            let has_fresh_root = confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
-            let is_best_in_reach = self.reach.claimed.is_none_or(|best| destination <= best);
-            self.own_head.has_fresh_answer |= has_fresh_root && is_best_in_reach;
+            self.own_head.best_answer = Some(self.own_head.best_answer.map_or(destination, |it| it.min(destination)));
+            self.own_head.has_fresh_answer |= confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
         }
         if let Some(head) = self.own_head.reported {
             self.watch_if_new(clock, head);
@@ -82,8 +82,10 @@ impl LightWallet {
     pub(super) fn poll_restoring(&mut self, clock: &Clock) {
         let Some((head, since)) = self.own_head.certified.zip(self.own_head.first_answer_at) else { return };
         if !self.is_restored && self.view().holds(&head) && self.payments.memory.missing.is_none() {
-            // A better node may know more, so it gets some time to answer.
-            if self.own_head.has_fresh_answer || clock.expired(Timer::FreshRoot, since) {
+            // A fresher or a better node may know more. A wait can be made good later, and a fork cannot.
+            let is_fresh = self.own_head.has_fresh_answer || clock.expired(Timer::FreshRoot, since);
+            let is_best = self.reach.claimed.is_none_or(|claimed| self.own_head.best_answer <= Some(claimed));
+            if is_fresh && (is_best || clock.expired(Timer::BetterNode, since)) {
                 self.restore();
                 self.own_head.is_fetching_first_proofs = true;
             }

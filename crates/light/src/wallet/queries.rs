@@ -19,7 +19,7 @@ pub(super) struct Queries {
     challenges: u64,
     routed: Option<Sent>,
     /// The retries that have had no answer, by the neighbour that each went through.
-    retries: BTreeMap<Peer, Sent>,
+    retries: BTreeMap<Peer, Retry>,
     /// What the route ended at when there last was one.
     destination: Option<Destination>,
     /// How many queries in a row have had no answer on the route.
@@ -36,8 +36,20 @@ struct Sent {
     asked: Asked,
 }
 
+struct Retry {
+    digest: Hash,
+    at: Duration,
+}
+
+/// What a report answers.
+pub(super) enum Heard {
+    /// The query on the route. This is what that did, or nothing unless it is the first report.
+    Routed(Asked),
+    Retry,
+}
+
 /// What a query did, which bears on what its first report means.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Asked {
     /// The blocks that were due, each with the end of the page of its chain that went with the query.
     pub blocks: BTreeMap<BlockId, Option<BlockId>>,
@@ -130,35 +142,28 @@ impl Queries {
     }
 
     /// Sends a retry through each of these neighbours.
-    pub fn retry(
-        &mut self,
-        clock: &Clock,
-        network: &Network,
-        relay: &mut Relay,
-        peers: &[Peer],
-        query: Query,
-        asked: Asked,
-    ) {
+    pub fn retry(&mut self, clock: &Clock, network: &Network, relay: &mut Relay, peers: &[Peer], query: &Query) {
         let digest = query.digest(network);
         for &peer in peers {
-            self.retries.insert(peer, Sent { digest, at: clock.now(), answered: None, asked: asked.clone() });
+            self.retries.insert(peer, Retry { digest, at: clock.now() });
             relay.ask_through(clock, network, peer, query.clone());
         }
     }
 
-    /// Finds the query that a report answers. Returns what that did, which is nothing unless this is its first report.
-    pub fn hear(&mut self, clock: &Clock, peer: Peer, answer: &Answer) -> Option<Asked> {
+    /// Finds the query that a report answers.
+    pub fn hear(&mut self, clock: &Clock, peer: Peer, answer: &Answer) -> Option<Heard> {
         let confirmation = &answer.report.signed.confirmation;
         if let Some(sent) = self.routed.as_mut().filter(|sent| sent.digest == confirmation.query) {
             if sent.answered.is_none() {
                 self.round_trip = (self.round_trip + (clock.now() - sent.at)) / 2;
             }
             sent.answered = Some((confirmation.counter, answer.destination));
-            return Some(std::mem::take(&mut sent.asked));
+            return Some(Heard::Routed(std::mem::take(&mut sent.asked)));
         }
         if self.retries.get(&peer)?.digest != confirmation.query {
             return None;
         }
-        self.retries.remove(&peer).map(|sent| sent.asked)
+        self.retries.remove(&peer);
+        Some(Heard::Retry)
     }
 }

@@ -5,7 +5,7 @@ use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::{Base, Evidence, Forged, Judgement, Verified};
 use kestrel_sync::{Clock, Peer, Timer};
 
-use super::queries::Asked;
+use super::queries::{Asked, Heard};
 use super::{LightWallet, Record};
 use crate::relay::kilobytes;
 use crate::{Answer, Confirmation, Item, Report, SignedConfirmation, Standing};
@@ -30,7 +30,7 @@ pub(super) struct ReportedLeaf {
 impl LightWallet {
     /// Takes a report that has come through the neighbour with this address.
     pub fn hear_report(&mut self, clock: &Clock, (peer, from): (Peer, Address), answer: Answer) -> Received {
-        let Some(asked) = self.queries.hear(clock, peer, &answer) else { return Received::default() };
+        let Some(heard) = self.queries.hear(clock, peer, &answer) else { return Received::default() };
         let Report { signed, evidence } = *answer.report;
         let (confirmation, is_certified) = (&signed.confirmation, answer.destination.is_trusted());
 
@@ -41,23 +41,20 @@ impl LightWallet {
         let evidence = admitted.unwrap_or_default();
         self.note_reported_leaf(&evidence, is_certified);
 
-        self.hear_incoming(clock, confirmation);
         self.hear_own_head(clock, confirmation, answer.destination);
-        for (payee, is_enrolled) in asked.payees.iter().zip(&confirmation.payees) {
-            self.payees.hear(*payee, *is_enrolled, is_certified);
-        }
-        for standing in &confirmation.blocks {
-            // A payer's word that she holds her own block is no second copy, so it must not end a witness's duty.
-            let is_payers_word =
-                standing.id.account == signed.key.address() && !standing.judgement.is_some_and(|it| it.is_final);
-            if is_certified && !is_payers_word {
-                self.note_confirmed(clock, standing);
-            }
-            self.hear_standing(clock, standing, &asked);
-        }
-        self.charge_for_waste(clock, &asked, bytes);
         if is_certified {
             self.hear_certified(clock, &signed);
+        }
+        // What is delivered and asked for on the route must not depend on what some other node has said.
+        if let Heard::Routed(asked) = heard {
+            self.hear_incoming(clock, confirmation);
+            for (payee, is_enrolled) in asked.payees.iter().zip(&confirmation.payees) {
+                self.payees.hear(*payee, *is_enrolled, is_certified);
+            }
+            for standing in &confirmation.blocks {
+                self.hear_standing(clock, standing, &asked);
+            }
+            self.charge_for_waste(clock, &asked, bytes);
         }
 
         // Any enrolled device can be a witness.
@@ -157,6 +154,13 @@ impl LightWallet {
 
     /// Ends the duties and the checks that a certified node's word ends.
     fn hear_certified(&mut self, clock: &Clock, signed: &SignedConfirmation) {
+        for standing in &signed.confirmation.blocks {
+            // A payer's word that she holds her own block is no second copy, so it must not end a witness's duty.
+            let is_final = standing.judgement.is_some_and(|it| it.is_final);
+            if is_final || standing.id.account != signed.key.address() {
+                self.note_confirmed(clock, standing);
+            }
+        }
         self.checks.note_report(clock);
         self.release_duties(|wallet, duty| wallet.watches.is_called_final(duty));
         let is_checked = |send: &BlockId| {
