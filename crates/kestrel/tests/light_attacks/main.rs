@@ -126,7 +126,7 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
-            account: None,
+            head: None,
             blocks: query.question.blocks.iter().map(standing).collect(),
             incoming: Vec::new(),
             payees: vec![true; query.question.payees.len()],
