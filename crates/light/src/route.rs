@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::penalties::Penalties;
 use crate::{Message, Query};
 
-/// The most devices on a route.
+/// The most devices that a route lists. Of a longer one, those next to its far end are left out.
 const LONGEST: usize = u8::MAX as usize;
 /// A link gets so many announcements at once, and then one in each [`Timer::RouteAnnounceRefill`].
 const ANNOUNCEMENTS: u32 = 8;
@@ -126,6 +126,8 @@ struct Link {
     /// When a query was last answered through it and by what, and how long that has lately taken.
     answered: Option<(Duration, Destination)>,
     round_trip: Duration,
+    /// When the latest of the answered queries was sent.
+    answered_up_to: Duration,
 }
 
 #[derive(Clone)]
@@ -208,6 +210,7 @@ impl Router {
             lost: None,
             answered: None,
             round_trip: Duration::ZERO,
+            answered_up_to: Duration::ZERO,
         };
         self.links.insert(peer, link);
         self.review_at = Some(Duration::ZERO);
@@ -222,8 +225,7 @@ impl Router {
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, clock: &Clock, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            // A long path must not be cheap, or it would leave no room for the devices beyond this one.
-            let route = route.filter(|route| (1..LONGEST).contains(&route.path.len()));
+            let route = route.filter(|route| !route.path.is_empty());
             if let Some(old) = link.claimed(clock)
                 && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
             {
@@ -302,11 +304,6 @@ impl Router {
         self.links.contains_key(&peer)
     }
 
-    /// Whether a query has ever been answered through this link.
-    pub(crate) fn has_answered(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.answered.is_some())
-    }
-
     /// Changes whenever any route may have.
     pub(crate) fn revision(&self) -> u64 {
         self.revision
@@ -323,14 +320,11 @@ impl Router {
         self.selected.as_ref().is_some_and(|it| it.is_avoided)
     }
 
-    /// How long the answer to a query may take on this link. Somebody waits for a retry, so it gets no time for congestion.
+    /// How long the answer to a query may take on this link.
     pub(crate) fn patience(&self, peer: Peer, query: &Query) -> Duration {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
         let idle = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
-        if query.question.is_retry {
-            return idle;
-        }
         idle + (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period())
     }
 
@@ -338,8 +332,18 @@ impl Router {
     pub(crate) fn note_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration, by: Destination) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.answered = Some((clock.now(), by));
+        link.answered_up_to = link.answered_up_to.max(sent_at);
         link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
         self.penalties.note_success(&link.address);
+    }
+
+    /// Whether a query that was sent on this link at `sent_at` seems to be in a queue: answers keep coming, and all to earlier ones.
+    pub(crate) fn is_queued(&self, clock: &Clock, peer: Peer, sent_at: Duration) -> bool {
+        let Some(link) = self.links.get(&peer) else { return false };
+        let longest_gap = Timer::QueryTimeout.period() + link.round_trip;
+        let is_moving = link.answered.is_some_and(|(at, _)| at > sent_at && clock.now() < at + longest_gap);
+        let is_in_order = link.answered_up_to <= sent_at + link.round_trip / 2;
+        is_moving && is_in_order && clock.now() < sent_at + Timer::LongestQueue.period()
     }
 
     /// The answer to such a query is overdue. The neighbour has failed if it has answered nothing since.
@@ -483,9 +487,13 @@ impl Router {
     }
 
     fn via(&self, peer: Peer, heard: &Route) -> Selected {
+        let mut path = [heard.path.as_slice(), &[self.me]].concat();
+        if path.len() > LONGEST {
+            path.remove(1);
+        }
         let route = Route {
             destination: heard.destination,
-            path: [heard.path.as_slice(), &[self.me]].concat(),
+            path,
             cost: heard.cost.saturating_add(self.penalties.cost(&self.links[&peer].address)),
         };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
