@@ -390,3 +390,21 @@ fn an_answer_is_pushed_out_at_neither_end_by_other_bundles_of_its_packer() {
     let fates = |phone: &Phone| [0, 1].map(|index| phone.transfers.fate(link, bundles[index].id()));
     assert_eq!([fates(giver), fates(getter)], [[Fate::Admitted(1), Fate::Dropped], [Fate::Pending, Fate::Dropped]]);
 }
+
+#[test]
+fn only_a_large_bundle_is_announced_on_a_circuit() {
+    let (mut mesh, clock) = (Mesh::new(2), Clock::default());
+    let link = mesh.join(0, 1, (10_000.0, 0.1));
+    let large = mesh.pack(0, link, 1000, 0);
+    let (small, address) = (mesh.tiny(10, 1), mesh.fixture.address(12));
+    let Phone { transfers, lattice, .. } = &mut mesh.phones[0];
+    transfers.add(&clock, &small, 1);
+    transfers.link_up(&clock, Peer::FIRST_CIRCUIT, address);
+    let messages = transfers.poll(&clock, lattice);
+    let is_announced = |id: BundleId| {
+        messages
+            .iter()
+            .any(|(peer, message)| peer.is_circuit() && matches!(message, Message::State(it, ..) if *it == id))
+    };
+    assert!(is_announced(large) && !is_announced(small.id()));
+}

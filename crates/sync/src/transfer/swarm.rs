@@ -14,6 +14,9 @@ use crate::{Clock, Peer, Role, Timer};
 const FARTHEST: u8 = 6;
 /// Through more relays than this, on slow links, a piece takes so long that the window never opens.
 const NEAR: u8 = 1;
+/// A smaller bundle is not announced on circuits. Each far end would ask for its manifest, all of them through the same
+/// few relays, and a session of its own brings it those blocks for less.
+const LEAST_ANNOUNCED_ON_CIRCUITS: u32 = 32 << 10;
 
 pub(super) struct Swarm {
     pub file: PieceFile,
@@ -343,14 +346,15 @@ impl Swarm {
             Interest::Serve => is_sought || is_at_hand && !clock.expired(Timer::BundleTopical, self.moved_at),
             Interest::Wait | Interest::Ignore => false,
         };
-        let listens = |member: &Member| {
+        let is_large = self.file.manifest.size >= LEAST_ANNOUNCED_ON_CIRCUITS;
+        let listens = |peer: &Peer, member: &Member| {
             member.told.is_some()
                 || member.state.is_some()
                 || member.is_answered
-                || self.role.advertises() && is_topical()
+                || self.role.advertises() && (is_large || !peer.is_circuit()) && is_topical()
         };
         let states = self.members.iter().map(|(peer, member)| (*peer, member, self.state_towards(*peer)));
-        let changed = states.filter(|(_, member, state)| member.told != Some(*state) && listens(member));
+        let changed = states.filter(|(peer, member, state)| member.told != Some(*state) && listens(peer, member));
         for (peer, state) in changed.map(|(peer, _, state)| (peer, state)).collect::<Vec<_>>() {
             out.push((peer, Message::State(self.file.id, Some(state), self.listed())));
             self.members.entry(peer).or_default().told = Some(state);
