@@ -15,15 +15,21 @@ use crate::{Query, Question, Relay, Router};
 
 /// A query takes no further page of a chain once it has this many bytes.
 const ENOUGH_BYTES: usize = 32 << 10;
+/// A query that goes through every neighbour brings so many bytes of blocks.
+const RETRY_BYTES: usize = 4 << 10;
 /// So many blocks go before one that is sent unasked.
 const GUESSED_BLOCKS: u32 = 3;
+/// A payment waits for word of its payee only on a route this short, which is that of a gateway's neighbour.
+const MOST_LINKS_FOR_PAYEE: usize = 2;
 /// The owner's leaf is fetched again once it is this many minutes old, so that her payees see a recent proof.
 const LEAF_MINUTES: u32 = 60;
 
 impl LightWallet {
-    /// Begins to ask whether an address is enrolled, if a certified node is in reach and the wallet does not know.
+    /// Begins to ask whether an address is enrolled, if the wallet does not know and a certified node can say so at once.
     pub fn look_up_payee(&mut self, clock: &Clock, router: &Router, payee: Address) {
-        if router.is_working() && self.held().key_of(&payee).is_none() {
+        let is_near = router.route().is_some_and(|route| route.links() <= MOST_LINKS_FOR_PAYEE);
+        let is_prompt = router.is_working() && is_near && self.queries.congestion().is_zero();
+        if is_prompt && self.held().key_of(&payee).is_none() {
             self.payees.look_up(clock, payee);
         }
     }
@@ -75,10 +81,15 @@ impl LightWallet {
         if neighbours.is_empty() {
             return;
         }
-        let (mut asked, evidence) = self.gather(clock, &slow);
-        asked.wants.clear();
-        let query = self.sign_query(Batch { due: slow, ..Batch::default() }, &asked, evidence, true);
-        self.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, query, asked);
+        // Any node may answer, so it does not go by what one of them has said that it holds.
+        let mut builder = Builder::new(self.held(), RETRY_BYTES);
+        _ = builder.add_base((self.me, 0), &[], 0);
+        for send in &slow {
+            _ = builder.whole(usize::MAX, |builder| builder.add_chain(send));
+        }
+        let evidence = builder.finish_message().for_full_node();
+        let query = self.sign_query(Batch { due: slow, ..Batch::default() }, &Asked::default(), evidence, true);
+        self.queries.retry(clock, self.holdings.held.network(), relay, &neighbours, &query);
     }
 
     fn sign_query(&mut self, batch: Batch, asked: &Asked, evidence: Evidence, is_retry: bool) -> Query {
