@@ -128,6 +128,12 @@ rewritten. These were found in the rewrite:
 | 53 | **A saved payment was left on its payer alone.** | The payer was a certified node, and her own confirmation let her witness drop the block. | seen once |
 | 54 | A new full node never caught up. | A false route drew it to a full node that could not help, or to a relay that refused every circuit. Nothing tested that route. | once each |
 | 55 | An own payment went from `applied` back to `waiting`. | It was judged from before her leaf, where the claims are closed, so nothing kept its proof. | seen once |
+| 56 | A saved payment reached no honest full node. | The only gateway and the ledger had both lost their disks. The gateway passed queries on to a forger, who said that he held their blocks. A full node now keeps the blocks that it passes towards an uncertified one. | seen once |
+| 57 | A wallet held a block that it could not pass on. | A receive was judged by an earlier receive of the same send on another branch, whose money came from this branch. The cycle left blocks with no base. Only the branch of that earlier receive is now asked for. | seen twice |
+| 58 | A ledger started with a block that nothing proved. | The entries for a new ledger key had a rival without its signature, since a later checkpoint had anchored it. Such a rival is now left out. | seen once |
+| 59 | A full node's payment was never saved. | It was on a dead branch, her only neighbour had no room to witness it, and no receipt could cross a circuit. Now one can. | seen once |
+| 60 | A gateway refused an honest peer. | The peer restarted again and again with three links, and used up an allowance of 32 new links. That is now 32 contacts of four links. | seen once |
+| 61 | Twelve full nodes behind one wallet never caught up. | The gateway announced every small bundle on every circuit, and 865 manifests filled its one slow link. Only large bundles are now announced there. | seen once |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
