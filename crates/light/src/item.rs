@@ -1,6 +1,6 @@
 //! What one device can ask another to prove, directly or in a query.
 
-use kestrel_lattice::{Address, BlockId, Body};
+use kestrel_lattice::{Address, BlockId, Body, Verdict};
 use kestrel_proof::{Builder, Prover, Sources, TooLarge};
 use serde::{Deserialize, Serialize};
 
@@ -73,8 +73,13 @@ fn add_payment<P: Prover>(
         Some(Body::Send { to, .. }) => to,
         _ => send.account,
     };
-    // The cap is on proofs of funds. Leaves alone decide a settled send, and its payee has no other way to learn of that.
-    let most = if prover.is_settled(&payee, send) { most.max(LEAVES_BYTES) } else { most };
+    // The cap is on proofs of funds, and the payee has no other way to learn how a send was settled. Leaves alone show that it
+    // was applied. That it has lost may take the blocks from its rival up to a leaf.
+    let most = match prover.judge(&payee, send).verdict {
+        _ if !prover.is_settled(&payee, send) => most,
+        Verdict::Applied => most.max(LEAVES_BYTES),
+        _ => most.max(PAGE_BYTES),
+    };
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
     proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
 }

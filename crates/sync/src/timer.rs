@@ -59,6 +59,8 @@ timers! {
     RecallLinks = 6_000,
     /// It waits this long if its disk is known to have lost something.
     RecallLinksAfterLoss = 12_000,
+    /// A certified node gets at least this long after the first neighbour has answered.
+    RecallCertified = 3_000,
     /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
     RecallProof = 8_000,
     /// A neighbour that claims to have a later block of the wallet's is asked for it this often.

@@ -84,6 +84,8 @@ pub enum CertifiedAnswer {
     None,
     /// One is in reach, and has not answered or knows of a block that is not held.
     Pending,
+    /// The disk was lost, and a better node is in reach than those that have answered. The owner must wait for it.
+    Required,
     /// It does.
     Agrees,
 }

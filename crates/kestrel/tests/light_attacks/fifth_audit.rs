@@ -114,19 +114,16 @@ fn burn_and_pay_again(waste: Waste) {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn burn_a_query_with_too_few_hops_does_not_use_up_the_hedges_of_a_stall_s_check() {
     burn_and_pay_again(Waste::TooFewHops);
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn burn_nor_do_queries_that_are_cancelled_once_their_hedges_are_answered() {
     burn_and_pay_again(Waste::Cancelling);
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn burn_nor_do_they_keep_finality_from_her() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -141,7 +138,6 @@ fn burn_nor_do_they_keep_finality_from_her() {
 /// The cheat takes a restored wallet's queries to a certified node that is behind. After a minute she makes do with that,
 /// though her neighbour has shown her a newer root and still claims the ledger.
 #[test]
-#[ignore = "this attack still works"]
 fn burn_nor_do_they_make_a_restored_wallet_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -173,7 +169,6 @@ fn burn_nor_do_they_make_a_restored_wallet_fork() {
 /// The mule draws the stall's route, and her neighbour's through hers. He gives that neighbour each of her queries, which so
 /// comes back to her. She never hedges through a neighbour that has asked her the same.
 #[test]
-#[ignore = "this attack still works"]
 fn echo_her_own_query_that_comes_back_does_not_keep_her_from_hedging() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -216,7 +211,6 @@ fn stretch(cluster: &Cluster, village: &Process) -> Wire {
 
 /// The stall is next to a certified node that knows that the money is spent. She is told of no route, and begins no check.
 #[test]
-#[ignore = "this attack still works"]
 fn stretch_the_longest_route_does_not_hide_the_certified_node_next_door() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -232,7 +226,6 @@ fn stretch_the_longest_route_does_not_hide_the_certified_node_next_door() {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn stretch_nor_does_it_keep_a_wallet_from_being_restored() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -258,7 +251,6 @@ fn queue(cluster: &Cluster, gateway: &Process, near: &Process) -> impl FnMut() +
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn queue_one_key_s_questions_through_a_relay_do_not_keep_finality_from_those_behind_it() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -319,7 +311,6 @@ fn squat_a_silent_circuit_does_not_keep_two_full_nodes_from_an_honest_one() {
 /// there, and the gateway says that it lacks the payment. A certified node that is behind then says that it is applied. She
 /// takes that for the gateway's having it, and the gateway's report for the end of the check.
 #[test]
-#[ignore = "this attack still works"]
 fn blank_the_gateway_s_lacking_a_payment_does_not_let_a_lesser_node_pass_it() {
     const CENTS: u64 = 8;
     let cluster = cluster();
@@ -386,7 +377,6 @@ fn siren_a_false_full_node_next_door_does_not_keep_a_full_node_from_a_circuit() 
 /// certified node that is behind. He then claims a long route to the ledger, which gets her next query more time than
 /// she listens for. She signs although the neighbour has shown her a newer root, and the way to the gateway.
 #[test]
-#[ignore = "this attack still works"]
 fn latch_two_seconds_alone_with_a_restored_wallet_do_not_make_it_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);

@@ -24,9 +24,13 @@ pub(super) struct OwnHead {
     unrooted: Option<BlockId>,
     /// When a certified node first answered.
     first_answer_at: Option<Duration>,
-    /// The best that has answered, and whether one has that had a fresh state root.
+    /// The best that has answered, and the ledger's clock in the newest state root that any had.
     best_answer: Option<Destination>,
-    has_fresh_answer: bool,
+    newest_minute: u32,
+    /// Whether the wallet has been restored in this run.
+    was_restored: bool,
+    /// Whether it has, and has since heard of a better or fresher node than any that has answered.
+    pub awaits_better_answer: bool,
     /// Whether the wallet has been restored in this run, and has yet to ask for the proof of some payment that she has claimed.
     pub is_fetching_first_proofs: bool,
 }
@@ -71,7 +75,7 @@ impl LightWallet {
             }
             self.own_head.first_answer_at.get_or_insert(clock.now());
             self.own_head.best_answer = Some(self.own_head.best_answer.map_or(destination, |it| it.min(destination)));
-            self.own_head.has_fresh_answer |= confirmation.minute.saturating_add(FRESH_MINUTES) >= self.minute();
+            self.own_head.newest_minute = self.own_head.newest_minute.max(confirmation.minute);
         }
         if let Some(head) = self.own_head.reported {
             self.watch_if_new(clock, head);
@@ -81,19 +85,26 @@ impl LightWallet {
     /// A wallet that has lost its disk knows its owner's chain once a certified node has nothing more of it.
     pub(super) fn poll_restoring(&mut self, clock: &Clock) {
         let Some((head, since)) = self.own_head.certified.zip(self.own_head.first_answer_at) else { return };
-        if !self.is_restored && self.view().holds(&head) && self.payments.memory.missing.is_none() {
-            // A fresher or a better node may know more. A wait can be made good later, and a fork cannot.
-            let is_fresh = self.own_head.has_fresh_answer || clock.expired(Timer::FreshRoot, since);
-            let is_best = self.reach.claimed.is_none_or(|claimed| self.own_head.best_answer <= Some(claimed));
-            if is_fresh && (is_best || clock.expired(Timer::BetterNode, since)) {
-                self.restore();
-                self.own_head.is_fetching_first_proofs = true;
-            }
+        if self.own_head.was_restored {
+            self.own_head.awaits_better_answer = !self.has_best_answer(clock, since);
+        }
+        let has_chain = self.view().holds(&head) && self.payments.memory.missing.is_none();
+        if !self.is_restored && has_chain && self.has_best_answer(clock, since) {
+            self.restore();
+            (self.own_head.was_restored, self.own_head.is_fetching_first_proofs) = (true, true);
         }
         if self.own_head.is_fetching_first_proofs {
             let has_untried = self.payments.unproved_claims().any(|send| self.has_untried_wants(clock, send));
             self.own_head.is_fetching_first_proofs = has_untried && self.reach.is_working;
         }
+    }
+
+    /// Whether no fresher or better node is known of than those that have answered, or it has had its time since the first did.
+    /// A wait can be made good later, and a fork cannot.
+    fn has_best_answer(&self, clock: &Clock, since: Duration) -> bool {
+        let is_fresh = self.own_head.newest_minute.saturating_add(FRESH_MINUTES) >= self.minute();
+        let is_best = self.reach.claimed.is_none_or(|claimed| self.own_head.best_answer <= Some(claimed));
+        (is_fresh || clock.expired(Timer::FreshRoot, since)) && (is_best || clock.expired(Timer::BetterNode, since))
     }
 
     fn restore(&mut self) {
