@@ -118,7 +118,7 @@ impl<D: Disk> Device<D> {
         if !cx.clock.expired(Timer::CircuitHandshake, cx.router.reach(&cx.clock).next_hop_since?) {
             return None;
         }
-        self.relays().min_by_key(|(_, route)| (route.destination, route.cost)).map(|(peer, _)| peer)
+        self.relays().min_by_key(|(_, route)| (route.destination, route.links())).map(|(peer, _)| peer)
     }
 
     /// The light neighbours whose routes do not lead back here.

@@ -2,7 +2,7 @@
 //!
 //! It is a path-vector protocol, as BGP is: a route lists the devices on it, so none takes a route through itself. A route
 //! is only its sender's word. What tests it is a query, whose answer a relay cannot forge. Every honest device on the way
-//! keeps [`Penalties`] of the neighbours through which queries fail, and each link has a cost, as in Babel.
+//! keeps [`Penalties`] of the neighbours through which queries fail.
 //!
 //! A path is hearsay too, and a liar could list a device on it to keep that device from taking it. But a true loop is only
 //! the echo of the device's own route. So if a neighbour goes on offering a better route than that, the device takes it.
@@ -50,8 +50,6 @@ pub struct Route {
     /// The first four bytes of each address on it, from that end to the sender.
     #[serde(deserialize_with = "at_most::<_, _, LONGEST>")]
     pub path: Vec<[u8; 4]>,
-    /// The sum of the costs of its links. A link costs 1 unless queries have lately failed on it.
-    pub cost: u16,
 }
 
 /// What a device can do for light wallets by itself.
@@ -107,7 +105,7 @@ struct HoldDown {
 }
 
 /// The lower, the better.
-type Metric = (Destination, u16);
+type Metric = (Destination, usize);
 
 struct Link {
     address: Address,
@@ -137,6 +135,8 @@ struct Selected {
     route: Route,
     /// Whether every route to its kind of destination has failed.
     is_avoided: bool,
+    /// See [`Penalties::demoted_at`].
+    demoted_at: Option<Duration>,
 }
 
 impl Destination {
@@ -162,12 +162,19 @@ impl Route {
     }
 
     fn metric(&self) -> Metric {
-        (self.destination, self.cost)
+        (self.destination, self.path.len())
     }
 
     /// Whether the device with this address is on it.
     pub fn passes(&self, address: &Address) -> bool {
         self.path.contains(&short(address))
+    }
+}
+
+impl Selected {
+    /// The lower, the better.
+    fn rank(&self) -> impl Ord + use<> {
+        (self.is_avoided, self.route.destination, self.demoted_at, self.route.path.len())
     }
 }
 
@@ -234,7 +241,7 @@ impl Router {
             if link.heard.as_ref().map(|it| &it.path) != route.as_ref().map(|it| &it.path) {
                 link.claimed_since = clock.now();
             }
-            link.heard = route.map(|route| Route { cost: route.cost.max(route.links() as u16), ..route });
+            link.heard = route;
             self.review_at = Some(Duration::ZERO);
         }
     }
@@ -334,7 +341,7 @@ impl Router {
         link.answered = Some((clock.now(), by));
         link.answered_up_to = link.answered_up_to.max(sent_at);
         link.round_trip = (link.round_trip + (clock.now() - sent_at)) / 2;
-        self.penalties.note_success(&link.address);
+        self.penalties.note_success(clock, &link.address);
     }
 
     /// Whether a query that was sent on this link at `sent_at` seems to be in a queue: answers keep coming, and all to earlier ones.
@@ -355,29 +362,21 @@ impl Router {
         }
     }
 
-    /// Another link has answered a query that this one had first. From now on that link's route is the cheaper.
+    /// Another link has brought the answer to a query much faster than this one.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
-        let Some((heard, winners)) = self.heard(peer).zip(self.heard(winner)) else { return };
-        let (heard_cost, is_loop) = (heard.cost, winners.path.contains(&self.me));
-        let (ours, theirs) = (self.via(peer, heard).route, self.via(winner, winners).route);
-        if is_loop && self.has_failed(peer) {
+        let Some(link) = self.links.get(&peer) else { return };
+        self.penalties.demote(clock, link.address);
+        if self.has_failed(peer) && self.is_linked(winner) && self.is_loop(winner) {
             // The answer has not come through this device, whatever that path says.
-            let until = clock.now() + Timer::LongestRoutePenalty.period();
+            let until = clock.now() + Timer::RoutePenalty.period();
             self.links.entry(winner).and_modify(|link| link.path_is_false_until = Some(until));
-            self.review_at = Some(Duration::ZERO);
-        }
-        if ours.destination == theirs.destination && ours.cost <= theirs.cost {
-            let at_least = (theirs.cost - heard_cost).saturating_add(1);
-            self.penalties.raise_cost(clock, self.links[&peer].address, at_least);
         }
     }
 
     /// The route on this link has been shown to be less than it claimed.
     pub fn note_failure(&mut self, clock: &Clock, peer: Peer) {
-        if let Some(link) = self.links.get(&peer)
-            && !self.penalties.has_failed(&link.address)
-        {
-            self.penalties.raise_cost(clock, link.address, 0);
+        if let Some(link) = self.links.get(&peer) {
+            self.penalties.demote(clock, link.address);
             self.penalties.note_failure(clock, link.address);
         }
     }
@@ -414,7 +413,7 @@ impl Router {
                 link.heard.as_ref().is_some_and(|route| route.path.contains(&self.me) && is_better(route));
             link.contradicts_since = if contradicts { link.contradicts_since.or(Some(now)) } else { None };
             if link.contradicts_since.is_some_and(|since| now >= since + Timer::RouteEcho.period()) {
-                link.path_is_false_until = Some(now + Timer::LongestRoutePenalty.period());
+                link.path_is_false_until = Some(now + Timer::RoutePenalty.period());
             } else if link.path_is_false_until.is_some_and(|until| now >= until) {
                 link.path_is_false_until = None;
             }
@@ -426,10 +425,10 @@ impl Router {
         let old = self.selected.take();
         let current = old.as_ref().and_then(|it| it.next_hop);
         let mut candidates = Vec::from_iter(self.candidates());
-        candidates.sort_by_key(|it| (it.is_avoided, it.route.metric(), it.next_hop != current));
+        candidates.sort_by_key(|it| (it.rank(), it.next_hop != current));
 
         self.hold_down.take_if(|hold_down| now >= hold_down.until);
-        // A route that has only grown dearer is not lost, and one that was being avoided is no loss.
+        // A route that has only grown longer is not lost, and one that was being avoided is no loss.
         if let Some(old) = old.as_ref().filter(|old| !old.is_avoided) {
             let stands =
                 candidates.iter().any(|it| it.next_hop == current && it.route.destination <= old.route.destination);
@@ -459,8 +458,8 @@ impl Router {
     /// The route through each neighbour that has one and no loop, and the one that ends here.
     fn candidates(&self) -> impl Iterator<Item = Selected> {
         let own = self.ability.destination.map(|destination| {
-            let route = Route { destination, path: vec![self.me], cost: 0 };
-            Selected { next_hop: None, route, is_avoided: false }
+            let route = Route { destination, path: vec![self.me] };
+            Selected { next_hop: None, route, is_avoided: false, demoted_at: None }
         });
         self.loop_free().map(|(peer, heard)| self.via(peer, heard)).chain(own)
     }
@@ -481,7 +480,7 @@ impl Router {
             _ => {
                 let others =
                     self.candidates().filter(|it| leads_on(it) && !it.is_avoided && !it.route.passes(&address));
-                others.min_by_key(|it| it.route.metric())
+                others.min_by_key(Selected::rank)
             }
         }
     }
@@ -491,13 +490,11 @@ impl Router {
         if path.len() > LONGEST {
             path.remove(1);
         }
-        let route = Route {
-            destination: heard.destination,
-            path,
-            cost: heard.cost.saturating_add(self.penalties.cost(&self.links[&peer].address)),
-        };
+        let route = Route { destination: heard.destination, path };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
-        Selected { next_hop: Some(peer), route, is_avoided: alike.all(|(other, _)| self.has_failed(other)) }
+        let is_avoided = alike.all(|(other, _)| self.has_failed(other));
+        let demoted_at = self.penalties.demoted_at(&self.links[&peer].address);
+        Selected { next_hop: Some(peer), route, is_avoided, demoted_at }
     }
 
     /// Says whether every neighbour has been told all.

@@ -131,12 +131,12 @@ timers! {
     LostQuery = 60_000,
     /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.
     StaleQuery = 1_000,
-    /// A neighbour through which no answer comes has failed for this long. Each further failure triples it,
-    RoutePenalty = 10_000,
-    /// up to this.
-    LongestRoutePenalty = 600_000,
-    /// The cost of a link is halved again after this long without a penalty.
-    RouteCostFades = 300_000,
+    /// A neighbour through which no answer comes has failed for this long. Each further failure doubles it,
+    RouteFailure = 10_000,
+    /// up to this, since only a query on that route can show that it works again.
+    LongestRouteFailure = 60_000,
+    /// What a device holds against a neighbour is forgotten after this long.
+    RoutePenalty = 600_000,
     /// A device that has lost its route takes a worse one only once that has stood for this long.
     RouteHoldDown = 500,
     /// An echo of a route that was withdrawn has died away after this long.

@@ -128,7 +128,7 @@ impl Wire {
 
     /// Announces a route that no honest one beats: it says that it is the ledger.
     pub fn claim_to_be_the_ledger(&self) {
-        let route = Route { destination: Destination::Ledger, path: vec![[0; 4]], cost: 0 };
+        let route = Route { destination: Destination::Ledger, path: vec![[0; 4]] };
         self.send(Light::Route(Some(route)));
     }
 

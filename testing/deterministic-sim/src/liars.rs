@@ -58,7 +58,7 @@ impl World {
     fn announce_false_route(&mut self, host: usize, peer: Peer) -> Checked {
         self.coverage.note(Event::FalseRoute);
         let path = (0..self.random.within(1..=2)).map(|_| self.random.bytes()).collect();
-        let route = Route { destination: Destination::Ledger, path, cost: self.random.percent(50).into() };
+        let route = Route { destination: Destination::Ledger, path };
         self.send(host, peer, &kestrel_light::Message::Route(Some(route)).into())
     }
 

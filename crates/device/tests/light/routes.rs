@@ -12,7 +12,7 @@ use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 /// Makes a device claim to be the ledger itself, and say nothing else.
 pub fn claim_to_be_the_ledger(mesh: &mut Mesh, liar: usize) {
-    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
+    let lie = Route { destination: Ledger, path: vec![[7; 4]] };
     mesh.meddle(move |from, to, message| match message {
         Message::Light(Light::Hello(_)) if from == liar => vec![message, Light::Route(Some(lie.clone())).into()],
         _ if from == liar || to == liar => Vec::new(),
@@ -170,7 +170,7 @@ fn a_new_full_node_that_a_false_route_has_drawn_catches_up_through_a_light_walle
     const NEW: usize = 3;
     const LIAR: usize = 4;
     let mut mesh = Mesh::new("LGlFF");
-    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
+    let lie = Route { destination: Ledger, path: vec![[7; 4]] };
     mesh.meddle(move |from, _, message| match message {
         _ if from == LIAR => vec![Light::Route(Some(lie.clone())).into()],
         _ => vec![message],
@@ -188,7 +188,7 @@ fn a_full_node_leaves_a_false_route_on_which_its_circuits_are_refused() {
     const NEW: usize = 3;
     const LIAR: usize = 4;
     let mut mesh = Mesh::new("LGlFl");
-    let lie = Route { destination: Ledger, path: vec![[7; 4]], cost: 0 };
+    let lie = Route { destination: Ledger, path: vec![[7; 4]] };
     mesh.meddle(move |from, to, message| match message {
         Message::Light(Light::Hello(_)) if from == LIAR => vec![message, Light::Route(Some(lie.clone())).into()],
         Message::Light(Light::Circuit(..)) => vec![message],

@@ -204,7 +204,7 @@ fn echo_her_own_query_that_comes_back_does_not_keep_her_from_hedging() {
 /// Offers a certified node that is cut off a route to the ledger that is too long for its neighbours to take.
 fn stretch(cluster: &Cluster, village: &Process) -> Wire {
     let wire = Wire::dial(&cluster.member(MULE), village);
-    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path: vec![[0; 4]; 254], cost: 0 })));
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path: vec![[0; 4]; 254] })));
     sleep(Duration::from_secs(3));
     wire
 }
@@ -367,7 +367,7 @@ fn siren_a_false_full_node_next_door_does_not_keep_a_full_node_from_a_circuit() 
     let wire = Wire::dial(&cluster.member(MULE), &village);
     // With any other end, the wallet would see a border between two routes, and open the circuit itself.
     let path = vec![*cluster.member(0).identity.address().0.first_chunk().unwrap()];
-    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0 })));
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path })));
     sleep(Duration::from_secs(1));
 
     settles_through_seven_wallets(&cluster, &nodes[1], &village);
@@ -397,7 +397,7 @@ fn latch_two_seconds_alone_with_a_restored_wallet_do_not_make_it_fork() {
         relay(&mut wire, &mut link);
         false
     });
-    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path: vec![[0; 4]; 16], cost: 0 })));
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path: vec![[0; 4]; 16] })));
     sleep(Duration::from_secs(1));
     let _near = light(&cluster, NEAR, &[GATEWAY, STALL]);
     happens_within(60, || page(&wallet, &id)["claimed"] == true);

@@ -25,7 +25,7 @@ pub const NEAR: usize = 4;
 pub const VILLAGE: usize = 5;
 
 pub fn route_to(destination: Destination) -> Light {
-    Light::Route(Some(Route { destination, path: vec![[0; 4]], cost: 0 }))
+    Light::Route(Some(Route { destination, path: vec![[0; 4]] }))
 }
 
 pub fn take_report(wire: &mut Wire) -> Option<(u32, Box<Report>)> {
@@ -311,7 +311,7 @@ fn poison_a_silent_route_beside_one_that_names_a_wallet_does_not_cut_it_off() {
     let cheat = Cheat::new(&cluster, CHEAT);
     let (mut wire, mut link) = (cheat.wire(&near), cheat.wire(&gateway));
     let path = vec![*cluster.addresses[STALL].0.first_chunk().unwrap()];
-    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0 })));
+    wire.send(Light::Route(Some(Route { destination: Destination::Ledger, path })));
     let wallet = light(&cluster, STALL, &[NEAR]);
     let silent = Cheat::new(&cluster, MULE).wire(&wallet);
     silent.claim_to_be_the_ledger();

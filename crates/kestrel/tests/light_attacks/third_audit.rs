@@ -43,7 +43,7 @@ pub fn relay(wallet: &mut Wire, node: &mut Wire) {
 }
 
 fn route(path: Vec<[u8; 4]>) -> Light {
-    Light::Route(Some(Route { destination: Destination::Ledger, path, cost: 0 }))
+    Light::Route(Some(Route { destination: Destination::Ledger, path }))
 }
 
 /// The cheat spends his whole grant, and that becomes final. Returns his leaves from before and after.

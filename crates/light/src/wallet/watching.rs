@@ -223,7 +223,9 @@ impl LightWallet {
         let Some(theirs) = watch.theirs() else { return false };
         // The ledger anchors an account up to a last block that goes on waiting, so that leaf is worth having too.
         let is_stuck = watch.repeats > 0 && theirs.verdict == Verdict::Waiting;
-        id.account != self.me && (theirs.is_final || is_stuck)
+        // Every carrier of a block wants the same leaf, which a congested route cannot bear.
+        let has_room = self.queries.congestion() < Timer::LongestCongestion.period() / 2;
+        id.account != self.me && has_room && (theirs.is_final || is_stuck)
     }
 
     /// Whether another certified node has confirmed a block that this one lacks, and has not had long to deliver it.

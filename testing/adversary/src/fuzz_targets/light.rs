@@ -137,7 +137,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         pair.run(4);
         seeds.append(&mut pair.heard);
     }
-    let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254], cost: 0 };
+    let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254] };
     let mut messages = vec![Message::Light(kestrel_light::Message::Route(Some(route)))];
     let [own, last] = [CHEAT, 4].map(|who| {
         WORLD.blocks.iter().map(|(id, ..)| *id).rfind(|id| id.account == WORLD.people[who].address()).unwrap()
