@@ -127,6 +127,21 @@ pub fn message(bytes: &[u8]) {
     }
 }
 
+/// A block that the victim signed while the seeds were recorded is a rival of the one that it signs when they are replayed.
+/// No attacker could have such a block, so no seed may.
+fn has_new_block_of_victim(bytes: &[u8]) -> bool {
+    use kestrel_light::Message::{Query, Report, Supply};
+    let evidence = match Message::decode(bytes) {
+        Some(Message::Light(Query { query, .. })) => query.evidence,
+        Some(Message::Light(Report(_, report))) => report.evidence,
+        Some(Message::Light(Supply(_, evidence))) => evidence,
+        _ => return false,
+    };
+    let victim = WORLD.people[VICTIM].address();
+    let old_blocks = WORLD.blocks.iter().filter(|(id, ..)| id.account == victim).map(|(id, ..)| id.seq).max();
+    evidence.runs.iter().any(|run| run.account == victim && Some(run.seq + run.bodies.len() as u32 - 1) > old_blocks)
+}
+
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for mut pair in [Pair::with_light_cheat(None), Pair::light(MemoryDisk::default(), CHEAT)] {
@@ -135,7 +150,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
             [0, 1].into_iter().for_each(|device| pair.pay(device, request));
         }
         pair.run(4);
-        seeds.append(&mut pair.heard);
+        seeds.extend(pair.heard.into_iter().filter(|bytes| !has_new_block_of_victim(bytes)));
     }
     let route = Route { destination: Destination::Ledger, path: vec![[1; 4]; 254] };
     let mut messages = vec![Message::Light(kestrel_light::Message::Route(Some(route)))];
