@@ -19,12 +19,13 @@ use kestrel_sync::{Clock, Timer};
 /// By address, so that neither a new route nor a new link clears anything.
 #[derive(Default)]
 pub(crate) struct Penalties {
-    demoted_at: BTreeMap<Address, Duration>,
-    failures: BTreeMap<Address, Failure>,
+    demotions: BTreeMap<Address, Penalty>,
+    failures: BTreeMap<Address, Penalty>,
     has_changed: bool,
 }
 
-struct Failure {
+/// An honest neighbour earns one now and then when links change, so the first is short. Each that soon follows is longer.
+struct Penalty {
     at: Duration,
     /// How many came shortly before it.
     repeats: u32,
@@ -32,18 +33,31 @@ struct Failure {
     until: Option<Duration>,
 }
 
+impl Penalty {
+    fn is_in_force(&self) -> bool {
+        self.until.is_some()
+    }
+}
+
 impl Penalties {
     /// When a neighbour was last demoted, if that still counts. The earlier, the better.
     pub fn demoted_at(&self, address: &Address) -> Option<Duration> {
-        self.demoted_at.get(address).copied()
+        self.demotions.get(address).filter(|demotion| demotion.is_in_force()).map(|demotion| demotion.at)
     }
 
     pub fn has_failed(&self, address: &Address) -> bool {
-        self.failures.get(address).is_some_and(|failure| failure.until.is_some())
+        self.failures.get(address).is_some_and(Penalty::is_in_force)
     }
 
+    /// A demotion that is still in force starts again, and grows no longer.
     pub fn demote(&mut self, clock: &Clock, address: Address) {
-        self.demoted_at.insert(address, clock.now());
+        let repeats = match self.demotions.get(&address) {
+            None => 0,
+            Some(last) if last.is_in_force() => last.repeats,
+            Some(last) => last.repeats + 1,
+        };
+        let until = clock.now() + Timer::RouteFailure.backoff(Timer::LongestDemotion, 2 * repeats);
+        self.demotions.insert(address, Penalty { at: clock.now(), repeats, until: Some(until) });
         self.note_change(clock);
     }
 
@@ -54,7 +68,7 @@ impl Penalties {
         }
         let repeats = self.failures.get(&address).map_or(0, |failure| failure.repeats + 1);
         let until = clock.now() + Timer::RouteFailure.backoff(Timer::LongestRouteFailure, repeats);
-        self.failures.insert(address, Failure { at: clock.now(), repeats, until: Some(until) });
+        self.failures.insert(address, Penalty { at: clock.now(), repeats, until: Some(until) });
         self.note_change(clock);
     }
 
@@ -68,16 +82,15 @@ impl Penalties {
 
     /// Does what is due, and says whether any penalty has changed since the last call.
     pub fn poll(&mut self, clock: &Clock) -> bool {
-        for failure in self.failures.values_mut() {
-            if failure.until.is_some_and(|until| clock.reached(until)) {
-                failure.until = None;
-                self.has_changed = true;
+        for penalties in [&mut self.demotions, &mut self.failures] {
+            for penalty in penalties.values_mut() {
+                if penalty.until.is_some_and(|until| clock.reached(until)) {
+                    penalty.until = None;
+                    self.has_changed = true;
+                }
             }
+            penalties.retain(|_, penalty| penalty.is_in_force() || !clock.expired(Timer::RoutePenalty, penalty.at));
         }
-        self.failures.retain(|_, failure| !clock.expired(Timer::RoutePenalty, failure.at));
-        let demoted = self.demoted_at.len();
-        self.demoted_at.retain(|_, at| !clock.expired(Timer::RoutePenalty, *at));
-        self.has_changed |= self.demoted_at.len() < demoted;
         std::mem::take(&mut self.has_changed)
     }
 

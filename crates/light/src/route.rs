@@ -327,12 +327,14 @@ impl Router {
         self.selected.as_ref().is_some_and(|it| it.is_avoided)
     }
 
-    /// How long the answer to a query may take on this link.
+    /// How long the answer to a query may take on this link. It is far less than the time after which its wallet gives up,
+    /// or a relay that drops large queries would never be found out.
     pub(crate) fn patience(&self, peer: Peer, query: &Query) -> Duration {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
         let idle = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
-        idle + (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period())
+        let congestion = (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period());
+        (idle + congestion).min(Timer::LongestQueue.period())
     }
 
     /// A query that was sent on this link at `sent_at` has been answered by the kind of node that its route claims.
@@ -364,12 +366,16 @@ impl Router {
 
     /// Another link has brought the answer to a query much faster than this one.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
-        let Some(link) = self.links.get(&peer) else { return };
-        self.penalties.demote(clock, link.address);
-        if self.has_failed(peer) && self.is_linked(winner) && self.is_loop(winner) {
+        let Some((heard, winners)) = self.heard(peer).zip(self.heard(winner)) else { return };
+        // A neighbour that has withdrawn its route, or owned up to a worse one, has claimed nothing that is untrue.
+        if self.via(peer, heard).rank() <= self.via(winner, winners).rank() {
+            self.penalties.demote(clock, self.links[&peer].address);
+        }
+        if self.has_failed(peer) && self.is_loop(winner) {
             // The answer has not come through this device, whatever that path says.
             let until = clock.now() + Timer::RoutePenalty.period();
             self.links.entry(winner).and_modify(|link| link.path_is_false_until = Some(until));
+            self.review_at = Some(Duration::ZERO);
         }
     }
 

@@ -119,7 +119,7 @@ timers! {
     QueryHop = 700,
     /// It also gets twice as long as answers have lately taken on that link, up to this.
     LongestCongestion = 20_000,
-    /// A query that is older than this is hedged even if it seems to be waiting its turn.
+    /// A query that is older than this is overdue and is hedged, however long its route is, and even if it seems to be waiting its turn.
     LongestQueue = 30_000,
     /// A route on which answers take longer than this is congested.
     PromptAnswer = 1_500,
@@ -135,6 +135,8 @@ timers! {
     RouteFailure = 10_000,
     /// up to this, since only a query on that route can show that it works again.
     LongestRouteFailure = 60_000,
+    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is four times as long, up to this.
+    LongestDemotion = 480_000,
     /// What a device holds against a neighbour is forgotten after this long.
     RoutePenalty = 600_000,
     /// A device that has lost its route takes a worse one only once that has stood for this long.

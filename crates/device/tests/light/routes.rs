@@ -12,7 +12,10 @@ use crate::rig::{BALANCE, Dice, LEDGER, Mesh};
 
 /// Makes a device claim to be the ledger itself, and say nothing else.
 pub fn claim_to_be_the_ledger(mesh: &mut Mesh, liar: usize) {
-    let lie = Route { destination: Ledger, path: vec![[7; 4]] };
+    claim_route(mesh, liar, Route { destination: Ledger, path: vec![[7; 4]] });
+}
+
+fn claim_route(mesh: &mut Mesh, liar: usize, lie: Route) {
     mesh.meddle(move |from, to, message| match message {
         Message::Light(Light::Hello(_)) if from == liar => vec![message, Light::Route(Some(lie.clone())).into()],
         _ if from == liar || to == liar => Vec::new(),
@@ -143,6 +146,38 @@ fn a_false_route_is_avoided_by_the_liar_s_neighbour_and_by_the_wallets_behind_it
             mesh.within(10, |mesh| mesh.is_final(payer, &send));
         }
     }
+}
+
+#[test]
+fn a_relay_that_drops_only_the_queries_for_proofs_is_found_out_on_a_long_route() {
+    const WALLET: usize = 22;
+    const LIAR: usize = 23;
+    let mut mesh = Mesh::new(&format!("LG{}", "l".repeat(22)));
+    mesh.meddle(|from, _, message| match &message {
+        Message::Light(Light::Query { query, .. }) if from == LIAR && !query.question.wants.is_empty() => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&Vec::from_iter(0..=WALLET));
+    mesh.chain(&[WALLET - 4, LIAR, WALLET]);
+    mesh.wait(5);
+    let send = mesh.pay(WALLET, 1, 7);
+    mesh.within(10, |mesh| mesh.is_final(WALLET, &send));
+    mesh.lose_disk(WALLET);
+    mesh.chain(&[WALLET - 1, WALLET, LIAR]);
+    mesh.within(60, |mesh| mesh[WALLET].may_sign());
+}
+
+#[test]
+fn a_false_route_beyond_a_certified_node_does_not_keep_its_neighbour_from_being_restored() {
+    const WALLET: usize = 2;
+    const LIAR: usize = 3;
+    let mut mesh = Mesh::new("LGll");
+    claim_route(&mut mesh, LIAR, Route { destination: Ledger, path: vec![[7; 4]; 254] });
+    mesh.join(1, LIAR);
+    mesh.wait(3);
+    mesh.lose_disk(WALLET);
+    mesh.join(1, WALLET);
+    mesh.within(60, |mesh| mesh[WALLET].may_sign());
 }
 
 #[test]
