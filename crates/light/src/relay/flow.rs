@@ -8,8 +8,10 @@ use kestrel_sync::{Clock, Peer};
 
 use crate::{Destination, Message, Query, Router};
 
-/// A hedge is sent with half of the hops that its query has left, and only if that has so many. So a hedge can be hedged once
-/// more, which gets it out of a neighbourhood that one liar has drawn, but cannot flood the mesh.
+/// A query that has gone out on one link goes out on any other with half of the hops that it has left, and only if it has so many.
+/// So its copies die out, however routes change.
+const HOPS_TO_COPY: u8 = 16;
+/// A hedge needs more. It can be hedged once more, which gets it out of a neighbourhood that one liar has drawn.
 const HOPS_TO_HEDGE: u8 = 64;
 /// One link has outrun another if it brings the answer to the same query so many times as fast.
 const OUTRUN: u32 = 4;
@@ -138,12 +140,12 @@ impl Flow {
 
     /// The message that sends it on a link, unless it is there already.
     pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Option<(Peer, Message)> {
-        let is_hedge = !self.askers.iter().any(|asker| asker.next_hop(router) == Some(peer));
+        let is_copy = !self.attempts.is_empty();
         let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return None };
-        let (route, hops_left) = (router.heard(peer)?, if is_hedge { held.hops_left / 2 } else { held.hops_left });
-        if self.attempts.contains_key(&peer) {
+        if self.attempts.contains_key(&peer) || is_copy && held.hops_left < HOPS_TO_COPY {
             return None;
         }
+        let (route, hops_left) = (router.heard(peer)?, if is_copy { held.hops_left / 2 } else { held.hops_left });
         let answer_due_at = clock.now() + router.patience(peer, &held.query);
         due_at.get_or_insert(answer_due_at);
         let attempt = Attempt { sent_at: clock.now(), claimed: route.destination, due_at: Some(answer_due_at) };
