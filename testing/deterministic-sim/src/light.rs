@@ -194,16 +194,19 @@ pub fn describe(network: &Network, message: &Message) -> String {
             format!("Recalled {:?}, caught up: {}, checkpoints {checkpoints:?}", it.head, it.is_caught_up)
         }
         Message::Light(kestrel_light::Message::Supply(item, _)) => format!("Supply {item:?}"),
-        Message::Light(kestrel_light::Message::Query { label, query, .. }) => {
+        Message::Light(kestrel_light::Message::Query { label, hops_left, query }) => {
             let Question { asker, is_retry, blocks, wants, .. } = &query.question;
             let digest = query.digest(network);
-            format!("Query {label} {digest:?} of {asker:?}, retry: {is_retry}, {blocks:?}, {wants:?}")
+            format!("Query {label} {digest:?} of {asker:?}, hops left: {hops_left}, retry: {is_retry}, {blocks:?}, {wants:?}")
         }
         Message::Light(kestrel_light::Message::Report(label, report)) => {
             let (it, by) = (&report.signed.confirmation, report.signed.key.address());
             let head = it.head;
             let said = format!("{:?}, head {head:?}, {:?}, incoming {:?}", it.destination, it.blocks, it.incoming);
             format!("Report {label} {:?} no. {} by {by:?}: {said}", it.query, it.counter)
+        }
+        Message::Light(kestrel_light::Message::Route(Some(route))) => {
+            return format!("Route to {:?} in {} links", route.destination, route.links());
         }
         _ => return format!("{:.300}", format!("{message:?}")),
     };
