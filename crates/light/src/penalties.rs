@@ -6,7 +6,7 @@
 //!   route claims. Its route then comes after the others to the same kind of node, however short it claims to be. Only time
 //!   or the others' demotion undoes that, so a liar cannot keep its place by letting some answers through.
 //! - A neighbour has *failed* while it answers nothing at all, or after such a lesser answer. The device makes do with a lesser
-//!   destination only when every route to the better one has failed.
+//!   destination only when every route to the better one has failed, and has had time to recover.
 //!
 //! Neither is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
 
@@ -29,7 +29,8 @@ struct Penalty {
     at: Duration,
     /// How many came shortly before it.
     repeats: u32,
-    /// None once it is over.
+    /// Each is None once it is over. Only a failure has a grace period.
+    grace_until: Option<Duration>,
     until: Option<Duration>,
 }
 
@@ -49,6 +50,12 @@ impl Penalties {
         self.failures.get(address).is_some_and(Penalty::is_in_force)
     }
 
+    /// Whether it has failed, and some device further on has had time to hedge its way round a liar. To give up sooner would
+    /// end the very queries that are finding the true route.
+    pub fn is_given_up(&self, address: &Address) -> bool {
+        self.failures.get(address).is_some_and(|failure| failure.is_in_force() && failure.grace_until.is_none())
+    }
+
     /// A demotion that is still in force starts again, and grows no longer.
     pub fn demote(&mut self, clock: &Clock, address: Address) {
         let repeats = match self.demotions.get(&address) {
@@ -56,8 +63,8 @@ impl Penalties {
             Some(last) if last.is_in_force() => last.repeats,
             Some(last) => last.repeats + 1,
         };
-        let until = clock.now() + Timer::RouteFailure.backoff(Timer::LongestDemotion, 2 * repeats);
-        self.demotions.insert(address, Penalty { at: clock.now(), repeats, until: Some(until) });
+        let until = clock.now() + Timer::RouteFailure.backoff(Timer::LongestDemotion, 3 * repeats);
+        self.demotions.insert(address, Penalty { at: clock.now(), repeats, grace_until: None, until: Some(until) });
         self.note_change(clock);
     }
 
@@ -67,8 +74,10 @@ impl Penalties {
             return;
         }
         let repeats = self.failures.get(&address).map_or(0, |failure| failure.repeats + 1);
-        let until = clock.now() + Timer::RouteFailure.backoff(Timer::LongestRouteFailure, repeats);
-        self.failures.insert(address, Penalty { at: clock.now(), repeats, until: Some(until) });
+        let grace_until = clock.now() + Timer::RouteGrace.period();
+        let until = grace_until + Timer::RouteFailure.backoff(Timer::LongestRouteFailure, repeats);
+        let failure = Penalty { at: clock.now(), repeats, grace_until: Some(grace_until), until: Some(until) };
+        self.failures.insert(address, failure);
         self.note_change(clock);
     }
 
@@ -84,9 +93,11 @@ impl Penalties {
     pub fn poll(&mut self, clock: &Clock) -> bool {
         for penalties in [&mut self.demotions, &mut self.failures] {
             for penalty in penalties.values_mut() {
-                if penalty.until.is_some_and(|until| clock.reached(until)) {
-                    penalty.until = None;
-                    self.has_changed = true;
+                for deadline in [&mut penalty.grace_until, &mut penalty.until] {
+                    if deadline.is_some_and(|at| clock.reached(at)) {
+                        *deadline = None;
+                        self.has_changed = true;
+                    }
                 }
             }
             penalties.retain(|_, penalty| penalty.is_in_force() || !clock.expired(Timer::RoutePenalty, penalty.at));

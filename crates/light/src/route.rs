@@ -366,16 +366,12 @@ impl Router {
 
     /// Another link has brought the answer to a query much faster than this one.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
-        let Some((heard, winners)) = self.heard(peer).zip(self.heard(winner)) else { return };
-        // A neighbour that has withdrawn its route, or owned up to a worse one, has claimed nothing that is untrue.
-        if self.via(peer, heard).rank() <= self.via(winner, winners).rank() {
-            self.penalties.demote(clock, self.links[&peer].address);
-        }
-        if self.has_failed(peer) && self.is_loop(winner) {
+        let Some(link) = self.links.get(&peer) else { return };
+        self.penalties.demote(clock, link.address);
+        if self.has_failed(peer) && self.is_linked(winner) && self.is_loop(winner) {
             // The answer has not come through this device, whatever that path says.
             let until = clock.now() + Timer::RoutePenalty.period();
             self.links.entry(winner).and_modify(|link| link.path_is_false_until = Some(until));
-            self.review_at = Some(Duration::ZERO);
         }
     }
 
@@ -498,7 +494,7 @@ impl Router {
         }
         let route = Route { destination: heard.destination, path };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
-        let is_avoided = alike.all(|(other, _)| self.has_failed(other));
+        let is_avoided = alike.all(|(other, _)| self.penalties.is_given_up(&self.links[&other].address));
         let demoted_at = self.penalties.demoted_at(&self.links[&peer].address);
         Selected { next_hop: Some(peer), route, is_avoided, demoted_at }
     }

@@ -131,11 +131,13 @@ timers! {
     LostQuery = 60_000,
     /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.
     StaleQuery = 1_000,
-    /// A neighbour through which no answer comes has failed for this long. Each further failure doubles it,
+    /// A device makes do with a lesser node only when its routes to a better one have failed for this long.
+    RouteGrace = 10_000,
+    /// A neighbour through which no answer comes is then given up for this long. Each further failure doubles it,
     RouteFailure = 10_000,
     /// up to this, since only a query on that route can show that it works again.
     LongestRouteFailure = 60_000,
-    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is four times as long, up to this.
+    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is eight times as long, up to this.
     LongestDemotion = 480_000,
     /// What a device holds against a neighbour is forgotten after this long.
     RoutePenalty = 600_000,

@@ -221,6 +221,11 @@ impl Relay {
             return false;
         }
         if flow.best_destination(router).is_some_and(|best| destination > flow.least_answer(best)) {
+            if router.heard(peer).is_none_or(|route| route.destination >= destination) {
+                // The neighbour has said that it can do no better. When it can, it is asked again.
+                flow.attempts.remove(&peer);
+                self.out.push((peer, Message::Cancel(label)));
+            }
             flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
             return false;
         }
@@ -346,12 +351,13 @@ impl Relay {
         arrived
     }
 
-    /// Stops waiting for the other links on which an answered query was sent. Those that had it earlier have been outrun.
+    /// Stops waiting for the other links on which an answered query was sent. Those that had it earlier and are late with it
+    /// have been outrun.
     fn end_race(&mut self, clock: &Clock, router: &mut Router, label: u32, answered: Answered) {
         let flow = self.flows.get_mut(&label).expect("an open flow is held");
         for (peer, attempt) in flow.attempts.extract_if(.., |_, attempt| answered.race_ends_at(attempt) <= clock.now())
         {
-            if attempt.sent_at < answered.sent_at {
+            if attempt.sent_at < answered.sent_at && attempt.due_at.is_none_or(|at| at <= clock.now()) {
                 router.note_outrun(clock, peer, answered.source);
                 flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
             }
