@@ -9,10 +9,9 @@ use kestrel_sync::{Clock, Peer};
 use crate::{Destination, Message, Query, Router};
 
 /// A query that has gone out on one link goes out on any other with half of the hops that it has left, and only if it has so many.
-/// So its copies die out, however routes change.
-const HOPS_TO_COPY: u8 = 16;
-/// A hedge needs more. It can be hedged once more, which gets it out of a neighbourhood that one liar has drawn.
-const HOPS_TO_HEDGE: u8 = 64;
+/// So a copy can be copied once more, which gets it out of a neighbourhood that one liar has drawn, but it cannot flood the
+/// mesh, however routes change.
+const HOPS_TO_COPY: u8 = 64;
 /// One link has outrun another if it brings the answer to the same query so many times as fast.
 const OUTRUN: u32 = 4;
 
@@ -197,7 +196,7 @@ impl Flow {
     ///
     /// A path that lists this device is most likely a loop. But it may be a lie, so the wallet here tries those too.
     pub fn alternatives(&self, clock: &Clock, router: &Router) -> Vec<Peer> {
-        let has_hops = self.unanswered().is_some_and(|unanswered| unanswered.held.hops_left >= HOPS_TO_HEDGE);
+        let has_hops = self.unanswered().is_some_and(|unanswered| unanswered.held.hops_left >= HOPS_TO_COPY);
         let is_queued = self.attempts.iter().any(|(peer, attempt)| router.is_queued(clock, *peer, attempt.sent_at));
         if !self.may_be_hedged() || !has_hops || is_queued {
             return Vec::new();
