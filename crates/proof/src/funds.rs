@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use kestrel_lattice::{Address, BlockId, Body, Run, Verdict};
 
 use crate::builder::{BLOCK_BYTES, ITEM_BYTES, LEAF_BYTES};
-use crate::{Builder, Evidence, Prover, Start, TooLarge};
+use crate::{Builder, Evidence, Judgement, Prover, Start, TooLarge, Upset};
 
 /// A payer's chain is read this far back to guess whether her payment needs sources of its own.
 const LOOK_AHEAD: u32 = 32;
@@ -84,7 +84,9 @@ impl<P: Prover> Builder<'_, P> {
     /// what shows it to be final or a second receive, and returns its own source, after its account.
     fn add_named_receive(&mut self, id: &BlockId, sources: Sources) -> Result<Option<(Address, BlockId)>, TooLarge> {
         let Some(source) = self.prover.block(id).and_then(|block| block.source_id()) else { return Ok(None) };
-        if matches!(sources, Sources::Among(kept) if !kept.contains(&source)) {
+        // One that has lost for good needs no source. So the evidence for a settled send never has a proof of funds in it.
+        let is_dead = self.prover.judge(&id.account, id) == Judgement::DEAD;
+        if is_dead || matches!(sources, Sources::Among(kept) if !kept.contains(&source)) {
             return Ok(None);
         }
         let leaves = self.prover.leaves_about(&id.account, id).into_iter();
@@ -121,10 +123,11 @@ impl<P: Prover> Builder<'_, P> {
         self.add_chain_from(start, send)?;
         if let Some(rival) = self.prover.rival(send) {
             self.add_chain(&rival)?;
-            return Ok(Vec::new());
+            return self.add_upsets(start, &rival);
         }
+        let mut needed = self.add_upsets(start, send)?;
         if matches!(sources, Sources::Fewest) && self.prover.needs_no_sources(send) {
-            return Ok(Vec::new());
+            return Ok(needed);
         }
         // The whole chain is read to choose the sources, even if the reader holds it. So the cap bounds that work too.
         self.spend_ahead((send.seq - start.head.seq) as usize)?;
@@ -140,15 +143,53 @@ impl<P: Prover> Builder<'_, P> {
         for (source, _) in start.waiting.iter().filter(|(source, _)| chosen.contains(source)) {
             self.add_base(start.id(), &[*source], 0)?;
         }
+        self.add_first_receives(start, &chain, &chosen)?;
         // The last of one payer's sends is taken first, and its chain is read once for them all.
         chosen.sort_by_key(|source| source.seq);
-        let mut needed: Vec<_> = chosen.into_iter().map(|source| (send.account, source)).collect();
+        needed.extend(chosen.into_iter().map(|source| (send.account, source)));
         // The same sources decide the sends before it, except for those that leaves have settled.
         for (id, body) in chain {
             match body {
                 Body::Send { to, .. } if self.prover.is_settled(&to, &id) => needed.push((to, id)),
                 Body::Send { .. } => self.mark_proved(id),
                 _ => {}
+            }
+        }
+        Ok(needed)
+    }
+
+    /// Adds the receives before a base that its chain repeats. Without them a reader would count the money twice.
+    fn add_first_receives(
+        &mut self,
+        start: &Start,
+        chain: &[(BlockId, Body)],
+        chosen: &[BlockId],
+    ) -> Result<(), TooLarge> {
+        let mut sources = BTreeSet::from_iter(chosen);
+        // The base itself shows that these have been received.
+        for (source, _) in &start.waiting {
+            sources.remove(source);
+        }
+        for source in chain.iter().filter_map(|(_, body)| source_of(body)).filter(|source| sources.contains(source)) {
+            if let Some(first) = self.prover.first_anchored_receive(&start.head.account, &source)
+                && first.seq <= start.head.seq
+            {
+                self.add_links(&first)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what makes a branch win for a reader who also holds its rivals. Returns the sends that must be shown too.
+    fn add_upsets(&mut self, start: &Start, last: &BlockId) -> Result<Vec<(Address, BlockId)>, TooLarge> {
+        let mut needed = Vec::new();
+        for upset in self.prover.upsets(start, last) {
+            match upset {
+                Upset::Anchored(winner) => self.add_links(&winner)?,
+                Upset::Settled { payee, send } => {
+                    self.add_chain_from(start, &send)?;
+                    needed.push((payee, send));
+                }
             }
         }
         Ok(needed)

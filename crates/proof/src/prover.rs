@@ -27,6 +27,20 @@ impl Start {
     }
 }
 
+/// What shows that the ledger has decided a fork against the lower hash.
+#[derive(Debug, Clone, Copy)]
+pub enum Upset {
+    /// The blocks from this winner up to a leaf of its account.
+    Anchored(BlockId),
+    /// A send on the winner's branch that leaves have settled.
+    Settled {
+        /// Its payee.
+        payee: Address,
+        /// The send.
+        send: BlockId,
+    },
+}
+
 /// A set of blocks and account proofs.
 pub trait Prover {
     /// A block other than an `open`, if it is held.
@@ -81,6 +95,12 @@ pub trait Prover {
 
     /// For a block that has lost, the rival that beat the start of its branch.
     fn rival(&self, id: &BlockId) -> Option<BlockId>;
+
+    /// The forks between a base and a block that its branch has won against a lower hash. A prover whose leaves all have
+    /// one root can show none, since its bases lie after every fork that this root decides.
+    fn upsets(&self, _start: &Start, _last: &BlockId) -> Vec<Upset> {
+        Vec::new()
+    }
 
     /// A base, with its root if it is a leaf. The leaf's lists say, if they can, whether they have each of `sends`, and
     /// show up to `recent` other items.

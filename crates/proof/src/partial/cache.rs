@@ -13,7 +13,7 @@ use super::{Changes, PartialLattice};
 pub(super) enum Goal {
     Block(BlockId),
     Leaf(Address, u64),
-    /// Only whether a block has lost, and on which branch it is. That never needs the sources of any receive.
+    /// Only whether a block has lost. That never needs the sources of any receive.
     Branch(BlockId),
 }
 

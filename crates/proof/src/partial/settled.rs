@@ -2,8 +2,9 @@
 
 use kestrel_lattice::{Address, BlockId, Body, Outcome, Verdict};
 
+use super::judge::MOST_CLAIMS;
 use super::{Judgement, PartialLattice};
-use crate::{AccountProof, BaseId, Leaf, Lookup, MerkleProof, Prover, Rejected, Unclaimed};
+use crate::{AccountProof, BaseId, Leaf, Lookup, MerkleProof, Rejected, Unclaimed};
 
 /// What one leaf says of the block that is anchored at some sequence number.
 struct Anchored {
@@ -125,10 +126,15 @@ impl PartialLattice {
 
     /// The leaves that the functions above read for this send.
     pub(super) fn leaves_read_for(&self, payee: &Address, send: &BlockId) -> Vec<BaseId> {
-        let claimed_at = self.claims(*payee, *send).last().map_or(u32::MAX, |claim| claim.seq);
+        // A leaf that voids one receive voids all later ones too, so the earliest such is the one to show.
+        let mut claims = Vec::from_iter(self.claims(*payee, *send).map(|claim| claim.seq));
+        if claims.is_empty() {
+            claims.push(u32::MAX);
+        }
+        let unlisted = claims.into_iter().find_map(|claimed_at| self.unlisted_at(payee, send, claimed_at));
         let listed = self.listed(payee, send).map(|(number, _)| number);
         let claimed = self.anchored_claim(payee, send).map(|(_, anchored)| anchored.number);
-        let of_payee = [listed, self.unlisted_at(payee, send, claimed_at), claimed];
+        let of_payee = [listed, unlisted, claimed];
         let mut leaves: Vec<BaseId> = of_payee.into_iter().flatten().map(|number| (*payee, number)).collect();
         if listed.is_none() {
             let of_payer = [self.covered_since(send), self.anchored_at(send, |_| true).map(|it| it.number)];
@@ -140,10 +146,16 @@ impl PartialLattice {
         leaves
     }
 
-    /// The payee's anchored receive of a send, once that receive is final, and what a leaf says of it.
+    /// The payee's anchored receive of a send, once that receive is final, and what a leaf says of it. A second receive
+    /// serves if the leaves hide the first, so holding the first as well takes nothing away.
     fn anchored_claim(&self, payee: &Address, send: &BlockId) -> Option<(BlockId, Anchored)> {
-        let claim = self.first_anchored_receive(payee, send)?;
-        Some((claim, self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))?))
+        let mut claims = self.anchored_claims(*payee, *send);
+        claims.find_map(|claim| Some((claim, self.anchored_at(&claim, |leaf| has_stopped_waiting(leaf, send))?)))
+    }
+
+    /// The first few of an account's anchored receives that name this id.
+    pub(super) fn anchored_claims(&self, account: Address, source: BlockId) -> impl Iterator<Item = BlockId> {
+        self.claims(account, source).filter(|claim| self.is_anchored(claim)).take(MOST_CLAIMS)
     }
 
     /// What the newest fit leaf that covers this id's sequence number, and does not hide it, says.

@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod admission;
+mod cheats;
 mod long_chains;
 mod mesh;
 mod properties;

@@ -77,7 +77,7 @@ fn reader_of(world: &World, prover: &impl Prover, payee: &Address, send: &BlockI
     reader.held
 }
 
-fn check_proof(world: &World, held: &PartialLattice, payee: &Address, send: &BlockId) {
+pub fn check_proof(world: &World, held: &PartialLattice, payee: &Address, send: &BlockId) {
     let reader = reader_of(world, held, payee, send);
     let judged = [held, &reader].map(|held| held.judge_payment(payee, send));
     assert_eq!(judged[0], judged[1], "{}{}", name(send), report(world, &[held, &reader]));
@@ -96,7 +96,7 @@ fn choose_sources(held: &PartialLattice, payments: &[(Address, BlockId)], proved
     }
 }
 
-fn check_compaction(world: &World, held: &PartialLattice, payments: &[(Address, BlockId)]) {
+pub fn check_compaction(world: &World, held: &PartialLattice, payments: &[(Address, BlockId)]) {
     let (mut proved, mut rebuilt) = (BTreeSet::new(), None::<Wallet>);
     choose_sources(held, payments, &mut proved);
     for _ in 0..2 {
@@ -288,6 +288,6 @@ fn check_wallets_proofs(seed: u64) {
 }
 
 /// The payments that a wallet has a verdict on.
-fn decided(world: &World, held: &PartialLattice) -> Vec<(Address, BlockId)> {
+pub fn decided(world: &World, held: &PartialLattice) -> Vec<(Address, BlockId)> {
     world.sends().into_iter().filter(|(payee, send)| held.judge_payment(payee, send) != Judgement::WAITING).collect()
 }

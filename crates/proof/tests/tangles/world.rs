@@ -105,6 +105,23 @@ impl World {
         Self { rng, chances, ..Self::quiet() }
     }
 
+    /// One in which every kind of cheating is common at once.
+    pub fn of_cheats(seed: u64) -> Self {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut one_of = |chances: &[f64]| *chances.choose(&mut rng).unwrap();
+        let chances = Chances {
+            fork: one_of(&[0.05, 0.15, 0.3]),
+            overspend: one_of(&[0.05, 0.2]),
+            wild_receive: one_of(&[0.05, 0.2, 0.4]),
+            invented_source: one_of(&[0.0, 0.03]),
+            force: one_of(&[0.0, 0.5]),
+            wild_checkpoint: one_of(&[0.0, 0.5, 0.9]),
+            aggregate: 0.0,
+            checkpoint: one_of(&[0.15, 0.5]),
+        };
+        Self { rng, chances, ..Self::quiet() }
+    }
+
     /// One in which the accounts are open, the agency has minted, and nothing happens by itself.
     pub fn quiet() -> Self {
         let (full, signed, ledger) = (empty_node(), empty_node(), empty_node());
