@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId};
-use kestrel_proof::{Builder, Evidence, Prover, StateRoot};
+use kestrel_proof::{Evidence, StateRoot};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use crate::message::MOST_OFFERED;
@@ -253,14 +253,5 @@ impl Link {
         }
         done.iter().for_each(|item| _ = self.available.remove(item));
         messages
-    }
-}
-
-impl Want {
-    /// The evidence for a neighbour's request of anything but a cheat's proof.
-    pub fn evidence(&self, prover: &impl Prover, proof_bytes: usize) -> Evidence {
-        let mut builder = Builder::new(prover, Evidence::MOST_BYTES * 3 / 4);
-        self.add_to(&mut builder, prover, proof_bytes);
-        builder.finish_message()
     }
 }

@@ -1,9 +1,11 @@
 //! What one device can ask another to prove, directly or in a query.
 
 use kestrel_lattice::{Address, BlockId, Body, Verdict};
-use kestrel_proof::{Builder, Prover, Sources, TooLarge};
+use kestrel_proof::{Builder, Evidence, Prover, Sources, TooLarge};
 use serde::{Deserialize, Serialize};
 
+/// The bytes that the evidence for one item may take by the builder's count, which leaves room for its error.
+const SUPPLY_BYTES: usize = Evidence::MOST_BYTES * 3 / 4;
 /// The bytes that a page of a chain may take, with an aggregate signature at its end.
 const PAGE_BYTES: usize = 160 << 10;
 /// The bytes that the leaves about one send may take.
@@ -46,6 +48,24 @@ impl Item {
 }
 
 impl Want {
+    /// The evidence for a neighbour's request of anything but a cheat's proof.
+    pub fn evidence(&self, prover: &impl Prover, proof_bytes: usize) -> Evidence {
+        let mut builder = Builder::new(prover, SUPPLY_BYTES);
+        self.add_to(&mut builder, prover, proof_bytes);
+        let evidence = builder.finish_message();
+        let Item::Payment(send) = self.item else { return evidence };
+
+        // The builder can only estimate the size of a leaf, so the finished proof is measured too.
+        let most = payment_cap(prover, &send, proof_bytes);
+        if evidence.bytes() <= most {
+            return evidence;
+        }
+        let mut builder = Builder::new(prover, SUPPLY_BYTES);
+        builder.skip(|id| Some(*id) == self.known);
+        _ = builder.whole(most, |builder| builder.add_chain(&send));
+        builder.finish_message()
+    }
+
     /// Adds the evidence for it, if that is held and fits. Cheats' proofs stand alone, and are not made here.
     ///
     /// A proof of funds of over `proof_bytes` is left out, and the payer's own chain goes in its place.
@@ -66,22 +86,30 @@ fn add_payment<P: Prover>(
     builder: &mut Builder<'_, P>,
     prover: &P,
     send: &BlockId,
-    most: usize,
+    proof_bytes: usize,
 ) -> Result<(), TooLarge> {
-    // Of an id that nobody ever signed, all that can be shown is what has its sequence number.
-    let payee = match prover.block(send).map(|block| block.body) {
-        Some(Body::Send { to, .. }) => to,
-        _ => send.account,
-    };
-    // The cap is on proofs of funds, and the payee has no other way to learn how a send was settled. Leaves alone show that it
-    // was applied. That it has lost may take the blocks from its rival up to a leaf.
-    let most = match prover.judge(&payee, send).verdict {
-        _ if !prover.is_settled(&payee, send) => most,
-        Verdict::Applied => most.max(LEAVES_BYTES),
-        _ => most.max(PAGE_BYTES),
-    };
+    let (payee, most) = (payee_of(prover, send), payment_cap(prover, send, proof_bytes));
     let proved = builder.whole(most, |builder| builder.add_payment(&payee, send, Sources::Fewest));
     proved.or_else(|TooLarge| builder.whole(most, |builder| builder.add_chain(send)))
+}
+
+/// The cap is on proofs of funds, and the payee has no other way to learn how a send was settled. Leaves alone show that it
+/// was applied. That it has lost may take the blocks from its rival up to a leaf.
+fn payment_cap(prover: &impl Prover, send: &BlockId, proof_bytes: usize) -> usize {
+    let payee = payee_of(prover, send);
+    match prover.judge(&payee, send).verdict {
+        _ if !prover.is_settled(&payee, send) => proof_bytes,
+        Verdict::Applied => proof_bytes.max(LEAVES_BYTES),
+        _ => proof_bytes.max(PAGE_BYTES),
+    }
+}
+
+/// Of an id that nobody ever signed, all that can be shown is what has its sequence number in its own account.
+fn payee_of(prover: &impl Prover, send: &BlockId) -> Address {
+    match prover.block(send).map(|block| block.body) {
+        Some(Body::Send { to, .. }) => to,
+        _ => send.account,
+    }
 }
 
 fn add_leaf<P: Prover>(

@@ -2,9 +2,11 @@
 #![allow(clippy::unwrap_used)]
 
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{Address, BlockId, MemoryStore, Verdict};
+use kestrel_lattice::{Address, BlockId, Body, MemoryStore, Verdict};
 use kestrel_light::{Item, LightWallet, Question, Want};
-use kestrel_proof::{Base, Builder, Evidence, FullProver, MerkleProof, Sources, State, StateRoot};
+use kestrel_proof::{
+    Base, Builder, Evidence, FullProver, Judgement, MerkleProof, PartialLattice, Sources, State, StateRoot,
+};
 use kestrel_sync::Clock;
 use kestrel_wallet::{Check, Payment, View};
 
@@ -84,4 +86,52 @@ fn a_question_that_asks_too_much_is_not_read() {
     };
     assert!(is_read(64, 16, 16));
     assert!(!is_read(65, 16, 16) && !is_read(64, 17, 16) && !is_read(64, 16, 17));
+}
+
+/// Whether evidence has signed blocks of another account than the payer's.
+fn has_proof_of_funds(evidence: &Evidence, send: &BlockId) -> bool {
+    evidence.runs.iter().any(|run| run.account != send.account && run.proof.is_some())
+}
+
+fn supply(town: &Town, send: BlockId, cap: usize) -> Evidence {
+    let (state, root) = tree(town);
+    Want { item: Item::Payment(send), known: None }.evidence(&FullProver::new(&town.lattice, Some((&state, root))), cap)
+}
+
+#[test]
+fn a_dead_branch_that_starts_with_a_receive_brings_no_proof_of_funds() {
+    let mut town = Town::new(&[100, 100]);
+    let fork = town.heads[PAYER];
+    town.send(PAYER, OWNER, 1);
+    town.anchor();
+    (0..50).for_each(|_| _ = town.send(0, OWNER, 1));
+    let source = town.send(0, PAYER, 1);
+    town.heads[PAYER] = fork;
+    town.sign(PAYER, Body::Receive { source });
+    let send = town.send(PAYER, OWNER, 1);
+
+    let evidence = supply(&town, send, 2000);
+    assert!(!has_proof_of_funds(&evidence, &send));
+    let mut reader = PartialLattice::new(town.fixture.network.clone());
+    reader.insert(&reader.verify(evidence).unwrap());
+    assert_eq!(reader.judge_block(&send), Judgement::DEAD);
+}
+
+#[test]
+fn leaves_with_long_lists_do_not_take_a_proof_over_its_cap() {
+    let mut town = Town::new(&[100, 100]);
+    for account in [0, PAYER] {
+        for seq in 1000..1040 {
+            town.send(OWNER, account, 1);
+            town.sign(account, Body::Receive { source: BlockId { seq, ..town.heads[OWNER] } });
+            town.sign(account, Body::Receive { source: town.fixture.network.open_id(town.heads[OWNER].account) });
+        }
+    }
+    town.anchor();
+    town.pay(0, PAYER, 500);
+    let send = town.send(PAYER, OWNER, 550);
+
+    let whole = supply(&town, send, Evidence::MOST_BYTES);
+    assert!(has_proof_of_funds(&whole, &send));
+    assert!(!has_proof_of_funds(&supply(&town, send, whole.bytes() - 1), &send));
 }
