@@ -237,7 +237,7 @@ fn receives_of_one_send_on_two_branches_do_not_wait_for_each_other() {
     let runs = [lent, tip].map(|last| Run::ending_at(lattice, town.at(&last), 1)).to_vec();
     let mut wallet = wallet();
     show(&mut wallet, &Evidence { runs, ..builder.finish() });
-    assert!(!wallet.has_lost(&rival));
+    assert!(wallet.has_lost(&rival));
     assert_eq!(Builder::new(&wallet, ANY_SIZE).add_chain(&tip), Ok(()));
 }
 
