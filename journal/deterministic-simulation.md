@@ -134,6 +134,11 @@ rewritten. These were found in the rewrite:
 | 59 | A full node's payment was never saved. | It was on a dead branch, her only neighbour had no room to witness it, and no receipt could cross a circuit. Now one can. | seen once |
 | 60 | A gateway refused an honest peer. | The peer restarted again and again with three links, and used up an allowance of 32 new links. That is now 32 contacts of four links. | seen once |
 | 61 | Twelve full nodes behind one wallet never caught up. | The gateway announced every small bundle on every circuit, and 865 manifests filled its one slow link. Only large bundles are now announced there. | seen once |
+| 62 | A wallet showed a payment as `unfunded`, and its proof gave `applied`. | The payer had received one send twice. The proof had the second receive and its source, and not the first, which lay before the base. | 6 in 200,000 |
+| 63 | **A wallet let both branches of a fork win,** and once counted one send's money twice. | A payee's leaf had settled a send on the branch with the higher hash. That send won, but the blocks before it still lost. It now decides the fork, and goes with each proof that depends on that. | 5 in 200,000 |
+| 64 | A proof went out that was over its cap. | The evidence for a dead send may be larger, and it took in the proof of funds of the receive at the start of its branch. A dead receive needs no source. | 3 in 200,000 |
+| 65 | A proof gave another verdict than its wallet, in two more ways. | The wallet read only the first anchored receive of a send, even if its leaves hid that one. And of the leaves that void a cheat's repeated receives, the proof had only the one for the last. | by `proof/tests/tangles/cheats.rs`, and by reading |
+| 66 | A proof with long lists in its leaves could exceed its cap. | The builder estimates a leaf's size. A proof for a neighbour who asks is now measured when it is finished. | by reading |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
