@@ -197,7 +197,9 @@ pub fn describe(network: &Network, message: &Message) -> String {
         Message::Light(kestrel_light::Message::Query { label, hops_left, query }) => {
             let Question { asker, is_retry, blocks, wants, .. } = &query.question;
             let digest = query.digest(network);
-            format!("Query {label} {digest:?} of {asker:?}, hops left: {hops_left}, retry: {is_retry}, {blocks:?}, {wants:?}")
+            format!(
+                "Query {label} {digest:?} of {asker:?}, hops left: {hops_left}, retry: {is_retry}, {blocks:?}, {wants:?}"
+            )
         }
         Message::Light(kestrel_light::Message::Report(label, report)) => {
             let (it, by) = (&report.signed.confirmation, report.signed.key.address());
