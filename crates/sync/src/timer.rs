@@ -151,6 +151,18 @@ timers! {
     CircuitHandshake = 30_000,
     /// A circuit is closed after this long with no message. Its ends reconcile more often than that.
     IdleCircuit = 900_000,
+    /// A full node opens probes once no new checkpoint has counted for this long, which is time for two batches,
+    NoProgress = 90_000,
+    /// or for this long if it has never caught up.
+    NoFirstSession = 10_000,
+    /// New checkpoints are no progress while a block, or the checkpoint of a known state root, has been outstanding this long.
+    OverdueFinality = 300_000,
+    /// A probe that stays open has this long to bring progress, or to start on a large bundle.
+    Probe = 30_000,
+    /// The pause between probes doubles up to this, which is how often an idle wallet sends a query.
+    LongestProbePause = 120_000,
+    /// A probe is closed after this long in any case.
+    ProbeLifetime = 600_000,
     /// A wallet between two full nodes' routes joins them after this long. Each refusal makes that eight times as long,
     Splice = 100,
     /// up to this.

@@ -1,6 +1,7 @@
 //! Light wallets among whole devices, on in-memory disks and virtual time.
 #![allow(clippy::unwrap_used)]
 
+mod circuits;
 mod claims;
 mod cost;
 mod fourth_audit;

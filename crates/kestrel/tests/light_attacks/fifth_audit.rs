@@ -280,7 +280,6 @@ fn settles_through_seven_wallets(cluster: &Cluster, gateway: &Process, village: 
 /// The mule is on nobody's route. He joins two full nodes by a circuit of his own, and stops carrying it once they have
 /// greeted each other. They keep only one circuit, so they refuse that through the honest wallet, or never open it.
 #[test]
-#[ignore = "this attack still works"]
 fn squat_a_silent_circuit_does_not_keep_two_full_nodes_from_an_honest_one() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -357,7 +356,6 @@ fn blank_the_gateway_s_lacking_a_payment_does_not_let_a_lesser_node_pass_it() {
 
 /// The mule says that he is a full node and the ledger. The node opens a circuit only if its route starts at a light wallet.
 #[test]
-#[ignore = "this attack still works"]
 fn siren_a_false_full_node_next_door_does_not_keep_a_full_node_from_a_circuit() {
     let cluster = cluster();
     let nodes = mainland(&cluster);

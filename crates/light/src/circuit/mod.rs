@@ -4,18 +4,21 @@
 //! | Part | Runs on | Does |
 //! |---|---|---|
 //! | [`Switch`] | every device | opens circuits along routes, and passes their cells on with flow control at each hop |
+//! | `probe` | every device | chooses the next hop of a circuit that is to get round a false route |
 //! | [`Splicer`] | light wallets | joins two full nodes that have no route to each other |
 //! | [`Tunnel`] | full nodes | authenticates the far end, and every message from it |
 
+mod probe;
 mod splice;
 mod switch;
 mod tunnel;
 
 use kestrel_lattice::bounded::at_most;
+pub use probe::Salt;
 use serde::{Deserialize, Serialize};
 pub use splice::Splicer;
 pub use switch::{Event, Leg, Switch};
-pub use tunnel::{Broken, Heard, Tunnel};
+pub use tunnel::{Broken, Heard, Side, Tunnel};
 
 /// The most bytes in a cell. A relay passes a cell on only once it has all of it, so they are small.
 const CELL_BYTES: usize = 4 << 10;
@@ -40,6 +43,8 @@ pub enum Cell {
     Credit(Stream, u32),
     /// It is over.
     Close,
+    /// As [`Cell::Open`], but extend it to the neighbour that this salt picks, whatever your route.
+    Probe(u8, Salt),
 }
 
 /// Part of a message between a circuit's two ends.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kestrel_sync::{Clock, Peer, Timer};
 
 use super::{Leg, Switch};
-use crate::Router;
+use crate::{Destination, Router};
 
 /// A wallet keeps at most so many circuits of this kind open.
 const MOST_SPLICES: usize = 16;
@@ -36,6 +36,10 @@ impl Splicer {
     pub fn poll(&mut self, clock: &Clock, router: &Router, switch: &mut Switch, is_full: impl Fn(Peer) -> bool) {
         self.borders.retain(|peer, _| switch.has_link(*peer));
         let Some((ours, next_hop)) = router.route().zip(router.next_hop()) else { return };
+        // There is one ledger, so of two routes that name different ones, one is false. A liar could change it without end.
+        if ours.destination == Destination::Ledger {
+            return;
+        }
         let mut seen = BTreeSet::new();
         for (peer, theirs) in router.routed_neighbours() {
             let ends = [ours.path[0], theirs.path[0]];

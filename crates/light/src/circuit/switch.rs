@@ -9,7 +9,7 @@ use std::time::Duration;
 use kestrel_lattice::Address;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
-use super::{CELL_BYTES, Cell, CircuitId, Data, Stream};
+use super::{CELL_BYTES, Cell, CircuitId, Data, Salt, Stream, probe};
 use crate::{Message, Router};
 
 /// The window of each stream, in bytes. Control cells share a lane with queries, so theirs is smaller.
@@ -61,6 +61,15 @@ struct State {
     payer: Address,
     streams: [Flow; 2],
     heard_at: Duration,
+    /// Its salt, if it is a probe.
+    salt: Option<Salt>,
+}
+
+/// What a cell that opens a circuit asks for.
+#[derive(Clone, Copy)]
+struct Request {
+    hops_left: u8,
+    salt: Option<Salt>,
 }
 
 /// One stream of one leg, in both directions.
@@ -91,6 +100,12 @@ impl Default for Switch {
     }
 }
 
+impl State {
+    fn new(clock: &Clock, payer: Address, other: Option<Leg>, salt: Option<Salt>) -> Self {
+        Self { other, payer, streams: Default::default(), heard_at: clock.now(), salt }
+    }
+}
+
 impl Leg {
     fn message(self, cell: Cell) -> (Peer, Message) {
         (self.peer, Message::Circuit(CircuitId { number: self.number, is_senders: self.is_ours }, cell))
@@ -112,16 +127,16 @@ impl Switch {
         self.out.retain(|(to, _)| *to != peer);
     }
 
-    /// Opens a circuit that ends here, through a neighbour.
-    pub fn open(&mut self, clock: &Clock, peer: Peer) -> Leg {
-        self.extend(clock, peer, u8::MAX, self.links[&peer], None)
+    /// Opens a circuit that ends here, through a neighbour. With a salt it is a probe.
+    pub fn open(&mut self, clock: &Clock, peer: Peer, salt: Option<Salt>) -> Leg {
+        self.extend(clock, peer, Request { hops_left: u8::MAX, salt }, self.links[&peer], None)
     }
 
     /// Opens a circuit from the middle: along the routes of two neighbours. Returns one of its legs.
     pub(super) fn splice(&mut self, clock: &Clock, one: Peer, other: Peer) -> Leg {
-        let payer = self.links[&other];
-        let first = self.extend(clock, one, u8::MAX, payer, None);
-        self.extend(clock, other, u8::MAX, payer, Some(first))
+        let (payer, request) = (self.links[&other], Request { hops_left: u8::MAX, salt: None });
+        let first = self.extend(clock, one, request, payer, None);
+        self.extend(clock, other, request, payer, Some(first))
     }
 
     pub(super) fn has_link(&self, peer: Peer) -> bool {
@@ -154,12 +169,10 @@ impl Switch {
     pub fn hear(&mut self, clock: &Clock, router: &Router, peer: Peer, id: CircuitId, cell: Cell, can_end: bool) {
         let leg = Leg { peer, number: id.number, is_ours: !id.is_senders };
         match cell {
-            Cell::Open(hops_left) if id.is_senders && !self.is_open(&leg) => {
-                if !self.accept(clock, router, leg, hops_left, can_end) {
-                    self.out.push(leg.message(Cell::Close));
-                }
+            Cell::Open(hops_left) => self.hear_open(clock, router, leg, Request { hops_left, salt: None }, can_end),
+            Cell::Probe(hops_left, salt) => {
+                self.hear_open(clock, router, leg, Request { hops_left, salt: Some(salt) }, can_end)
             }
-            Cell::Open(_) => {}
             Cell::Data(data) => self.hear_data(clock, leg, data),
             Cell::Credit(stream, bytes) => {
                 if let Some(state) = self.legs.get_mut(&leg) {
@@ -193,19 +206,32 @@ impl Switch {
         std::mem::take(&mut self.out)
     }
 
-    fn accept(&mut self, clock: &Clock, router: &Router, leg: Leg, hops_left: u8, can_end: bool) -> bool {
-        let payer = self.links[&leg.peer];
-        let next_hop = router.next_hop_for(leg.peer).filter(|_| hops_left > 0);
+    fn hear_open(&mut self, clock: &Clock, router: &Router, leg: Leg, request: Request, can_end: bool) {
+        if leg.is_ours || self.is_open(&leg) {
+            return;
+        }
+        let (payer, next_hop) = (self.links[&leg.peer], self.next_hop(router, leg.peer, request));
         if !can_end && next_hop.is_none() || !self.opens.take(clock.now(), payer) {
-            return false;
+            return self.out.push(leg.message(Cell::Close));
         }
         self.make_room(leg.peer);
-        self.legs.insert(leg, State { other: None, payer, streams: Default::default(), heard_at: clock.now() });
+        self.legs.insert(leg, State::new(clock, payer, None, request.salt));
         match next_hop {
-            Some(peer) if !can_end => _ = self.extend(clock, peer, hops_left - 1, payer, Some(leg)),
+            Some(peer) if !can_end => {
+                self.extend(clock, peer, Request { hops_left: request.hops_left - 1, ..request }, payer, Some(leg));
+            }
             _ => self.events.push(Event::Opened(leg)),
         }
-        true
+    }
+
+    fn next_hop(&self, router: &Router, from: Peer, request: Request) -> Option<Peer> {
+        match request.salt {
+            _ if request.hops_left == 0 => None,
+            None => router.next_hop_for(from),
+            // The probe has gone round a loop.
+            Some(_) if self.legs.values().any(|state| state.salt == request.salt) => None,
+            Some(salt) => probe::next_hop(router, &self.links, self.links[&from], salt),
+        }
     }
 
     /// Room is taken back from the neighbour that has opened most. It loses the circuit that has been quiet longest.
@@ -225,14 +251,17 @@ impl Switch {
         }
     }
 
-    fn extend(&mut self, clock: &Clock, peer: Peer, hops_left: u8, payer: Address, other: Option<Leg>) -> Leg {
+    fn extend(&mut self, clock: &Clock, peer: Peer, request: Request, payer: Address, other: Option<Leg>) -> Leg {
         self.next_number = self.next_number.wrapping_add(1);
         let leg = Leg { peer, number: self.next_number, is_ours: true };
-        self.legs.insert(leg, State { other, payer, streams: Default::default(), heard_at: clock.now() });
+        self.legs.insert(leg, State::new(clock, payer, other, request.salt));
         if let Some(other) = other.and_then(|other| self.legs.get_mut(&other)) {
             other.other = Some(leg);
         }
-        self.out.push(leg.message(Cell::Open(hops_left)));
+        self.out.push(leg.message(match request.salt {
+            Some(salt) => Cell::Probe(request.hops_left, salt),
+            None => Cell::Open(request.hops_left),
+        }));
         leg
     }
 

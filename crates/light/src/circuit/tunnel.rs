@@ -14,7 +14,7 @@ const MESSAGE_BYTES: usize = 4 << 20;
 
 /// One end of a circuit.
 pub struct Tunnel {
-    nonce: [u8; 16],
+    ours: Terms,
     theirs: Option<Greeting>,
     /// How many signed messages each stream has had, and the part of the next that has come.
     sent: [u64; 2],
@@ -27,7 +27,24 @@ struct Greeting {
     key: PublicKey,
     /// The first ledger key has none.
     enrolment: Option<Enrolment>,
+    terms: Terms,
+}
+
+/// The part of a greeting that every later signature covers.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Terms {
     nonce: [u8; 16],
+    /// Whether this end has opened the circuit as a probe.
+    is_probe: bool,
+}
+
+/// One of a circuit's two ends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    /// This one.
+    Near,
+    /// The other.
+    Far,
 }
 
 /// What a cell has completed.
@@ -46,9 +63,10 @@ pub struct Broken;
 
 impl Tunnel {
     /// Returns the greeting to send first on the control stream. `nonce` must be fresh and unguessable.
-    pub fn new(key: PublicKey, enrolment: Option<Enrolment>, nonce: [u8; 16]) -> (Self, Vec<u8>) {
-        let greeting = postcard::to_stdvec(&Greeting { key, enrolment, nonce }).expect("plain data always serialises");
-        (Self { nonce, theirs: None, sent: [0; 2], received: [0; 2], partial: Default::default() }, greeting)
+    pub fn new(key: PublicKey, enrolment: Option<Enrolment>, nonce: [u8; 16], is_probe: bool) -> (Self, Vec<u8>) {
+        let terms = Terms { nonce, is_probe };
+        let greeting = postcard::to_stdvec(&Greeting { key, enrolment, terms }).expect("plain data always serialises");
+        (Self { ours: terms, theirs: None, sent: [0; 2], received: [0; 2], partial: Default::default() }, greeting)
     }
 
     /// The key in the far end's greeting.
@@ -56,11 +74,20 @@ impl Tunnel {
         Some(&self.theirs.as_ref()?.key)
     }
 
+    /// The end that has opened it as a probe, if one has. No relay can change that.
+    pub fn prober(&self) -> Option<Side> {
+        match &self.theirs {
+            _ if self.ours.is_probe => Some(Side::Near),
+            Some(theirs) if theirs.terms.is_probe => Some(Side::Far),
+            _ => None,
+        }
+    }
+
     /// Signs the next message of a stream. The far end's greeting must have come.
     pub fn seal(&mut self, network: &Network, key: &SecretKey, stream: Stream, message: &[u8]) -> Vec<u8> {
         let theirs = self.theirs.as_ref().expect("nothing is sent before the greeting has come");
         let subject =
-            subject(network, [self.nonce, theirs.nonce], &theirs.key, stream, self.sent[stream as usize], message);
+            subject(network, [self.ours, theirs.terms], &theirs.key, stream, self.sent[stream as usize], message);
         self.sent[stream as usize] += 1;
         let signature =
             postcard::to_stdvec(&key.sign(Domain::Circuit, &subject)).expect("plain data always serialises");
@@ -82,7 +109,7 @@ impl Tunnel {
         let Some(theirs) = &self.theirs else { return self.hear_greeting(network, ours, &bytes) };
 
         let (signature, message) = postcard::take_from_bytes::<Signature>(&bytes).map_err(|_| Broken)?;
-        let subject = subject(network, [theirs.nonce, self.nonce], ours, data.stream, self.received[stream], message);
+        let subject = subject(network, [theirs.terms, self.ours], ours, data.stream, self.received[stream], message);
         if !theirs.key.signed(Domain::Circuit, &subject, &signature) {
             return Err(Broken);
         }
@@ -100,15 +127,8 @@ impl Tunnel {
     }
 }
 
-/// `nonces` are the sender's and the receiver's.
-fn subject(
-    network: &Network,
-    nonces: [[u8; 16]; 2],
-    to: &PublicKey,
-    stream: Stream,
-    number: u64,
-    message: &[u8],
-) -> Hash {
-    let header = postcard::to_stdvec(&(nonces, to.address(), stream, number)).expect("plain data always serialises");
+/// `terms` are the sender's and the receiver's.
+fn subject(network: &Network, terms: [Terms; 2], to: &PublicKey, stream: Stream, number: u64, message: &[u8]) -> Hash {
+    let header = postcard::to_stdvec(&(terms, to.address(), stream, number)).expect("plain data always serialises");
     network.subject(&[&header, message].concat())
 }

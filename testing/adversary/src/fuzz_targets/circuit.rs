@@ -27,7 +27,7 @@ pub fn far_end(bytes: &[u8]) {
     let Ok((is_relayed, steps)) = postcard::from_bytes::<(bool, Vec<Step>)>(bytes) else { return };
     let mut pair = Pair::with_light_cheat(if is_relayed { Some(USED.with(MemoryDisk::copy)) } else { None });
     let (network, cheat) = (&WORLD.fixture.network, &WORLD.people[CHEAT + 1]);
-    let (mut tunnel, greeting) = Tunnel::new(cheat.key.public(), cheat.enrolment.clone(), [0; 16]);
+    let (mut tunnel, greeting) = Tunnel::new(cheat.key.public(), cheat.enrolment.clone(), [0; 16], false);
     pair.run(3);
     pair.said.clear();
     tell(&mut pair, ID, Cell::Open(u8::MAX));

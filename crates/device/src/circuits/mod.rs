@@ -1,17 +1,21 @@
 //! A full node's circuits to other full nodes, through light wallets. Each appears to the role as one more link.
 //!
 //! A full node whose route starts at a light wallet opens one along that route, and it ends at the first full node that
-//! has caught up. So all the full nodes that can reach the ledger are joined in a tree.
+//! has caught up. So all the full nodes that can reach the ledger are joined in a tree. `opening` has the rules
+//! for that, and for the probes that it opens when no [`progress`] shows that the tree works.
+
+mod opening;
+mod progress;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::{Address, PublicKey};
-use kestrel_light::Route;
 use kestrel_light::circuit::{Broken, Data, Event, Heard, Leg, Splicer, Stream, Switch, Tunnel};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer, gossip};
 
+use self::opening::Opener;
 use crate::{Action, Device, Lane, Message};
 
 /// A circuit is closed once this many bytes wait to be sent on one of its streams.
@@ -24,13 +28,7 @@ pub(crate) struct Circuits {
     ends: BTreeMap<Leg, End>,
     nonces: blake3::OutputReader,
     next_peer: u64,
-    /// The circuit that it last opened along its route.
-    opened: Option<Leg>,
-    /// When it may open the next, and how many in a row have not led along the route.
-    next_at: Duration,
-    failures: u32,
-    /// A light wallet through which circuits have failed, and the one that it tries in its place.
-    detour: Option<(Peer, Peer)>,
+    opener: Opener,
 }
 
 struct End {
@@ -52,10 +50,7 @@ impl Circuits {
             ends: BTreeMap::new(),
             nonces: blake3::Hasher::new_keyed(seed).update(b"circuits").finalize_xof(),
             next_peer: Peer::FIRST_CIRCUIT.0,
-            opened: None,
-            next_at: Duration::ZERO,
-            failures: 0,
-            detour: None,
+            opener: Opener::default(),
         }
     }
 
@@ -91,93 +86,24 @@ impl<D: Disk> Device<D> {
             let (end, clock) = (&self.circuits.ends[&leg], &self.cx.clock);
             let is_unanswered = end.peer.is_none() && clock.expired(Timer::CircuitHandshake, end.opened_at);
             let has_direct_link = end.far_address().is_some_and(|far| self.peers().any(|key| key.address() == far));
-            if is_unanswered {
-                self.give_up_circuit(leg);
-            } else if has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
+            if is_unanswered || has_direct_link || clock.expired(Timer::IdleCircuit, end.heard_at) {
                 self.close_circuit(leg);
             }
         }
         self.open_along_route();
+        self.probe();
         self.cx.is_opening_circuit = self.circuits.ends.values().any(|end| end.peer.is_none());
     }
 
-    /// The light wallet through which it needs a circuit, if there is one.
-    ///
-    /// A node that has not caught up can be no end of another's circuit, and sends no query that would expose a false route.
-    /// So if its route starts at a full node that cannot help it either, it tries the best route of a light neighbour.
-    fn first_relay(&self) -> Option<Peer> {
-        let (cx, next_hop) = (&self.cx, self.cx.router.next_hop()?);
-        // The router chooses again only at the next flush, so this link may just have gone down.
-        let neighbour = cx.neighbours.get(&next_hop)?;
-        if neighbour.is_light {
-            return Some(next_hop);
-        }
-        if self.role.is_caught_up() || neighbour.recall.is_caught_up {
-            return None;
-        }
-        if !cx.clock.expired(Timer::CircuitHandshake, cx.router.reach(&cx.clock).next_hop_since?) {
-            return None;
-        }
-        self.relays().min_by_key(|(_, route)| (route.destination, route.links())).map(|(peer, _)| peer)
-    }
-
-    /// The light neighbours whose routes do not lead back here.
-    fn relays(&self) -> impl Iterator<Item = (Peer, &Route)> {
-        let (cx, me) = (&self.cx, self.cx.identity.address());
-        cx.router.routed_neighbours().filter(move |(peer, route)| cx.is_light(*peer) && !route.passes(&me))
-    }
-
-    fn open_along_route(&mut self) {
-        let Some(first) = self.first_relay() else { return };
-        let next_hop = match self.circuits.detour {
-            Some((failed, detour)) if failed == first && self.relays().any(|(peer, _)| peer == detour) => detour,
-            _ => first,
-        };
-        let (circuits, cx) = (&mut self.circuits, &self.cx);
-        let Some(route) = cx.router.heard(next_hop) else { return };
-        let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
-        if circuits.ends.values().any(is_on_route) {
-            circuits.failures = 0;
-            return;
-        }
-        let is_opening = circuits.opened.and_then(|leg| circuits.ends.get(&leg)).is_some_and(|end| end.peer.is_none());
-        if is_opening || !cx.clock.reached(circuits.next_at) {
-            return;
-        }
-        let pause = Timer::Retry.period().saturating_mul(2u32.saturating_pow(circuits.failures));
-        circuits.next_at = cx.clock.now() + pause.min(Timer::LongestBackoff.period());
-        circuits.failures += 1;
-        let leg = circuits.switch.open(&cx.clock, next_hop);
-        // The last one leads somewhere else now. If it still works, a border between routes will open it again.
-        if let Some(old) = circuits.opened.replace(leg) {
-            self.close_circuit(old);
-        }
-        self.greet_far_end(leg);
-    }
-
-    fn greet_far_end(&mut self, leg: Leg) {
+    fn greet_far_end(&mut self, leg: Leg, is_probe: bool) {
         let (identity, now, mut nonce) = (&self.cx.identity, self.cx.clock.now(), [0; 16]);
         self.circuits.nonces.fill(&mut nonce);
-        let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce);
+        let (tunnel, greeting) = Tunnel::new(identity.key.public(), identity.enrolment.clone(), nonce, is_probe);
         self.circuits.switch.send(&leg, Stream::Control, &greeting);
         self.circuits
             .ends
             .insert(leg, End { tunnel, peer: None, opened_at: now, heard_at: now, tip: None, tip_sent_at: None });
         self.cx.clock.wake_after(Timer::CircuitHandshake);
-    }
-
-    /// Closes a circuit that was refused, broken off or never answered. One that was opened along the route and has led to
-    /// nobody new tells against that route, though the first time it is more likely congestion or a change than a lie.
-    fn give_up_circuit(&mut self, leg: Leg) {
-        let far = self.circuits.ends.get(&leg).and_then(End::far_address);
-        let is_linked = self.cx.neighbours.values().any(|neighbour| Some(neighbour.address) == far);
-        if !is_linked && self.circuits.opened == Some(leg) && self.circuits.failures > 1 {
-            self.cx.router.note_failure(&self.cx.clock, leg.peer);
-            // A false route may stay the cheapest for long, so the other relays are tried in turn.
-            let next = self.relays().map(|(peer, _)| peer).min_by_key(|peer| (*peer <= leg.peer, *peer));
-            self.circuits.detour = self.first_relay().zip(next);
-        }
-        self.close_circuit(leg);
     }
 
     fn close_circuit(&mut self, leg: Leg) {
@@ -193,13 +119,13 @@ impl<D: Disk> Device<D> {
     pub(crate) fn take_circuit_events(&mut self) {
         for event in self.circuits.switch.take_events() {
             match event {
-                Event::Opened(leg) => self.greet_far_end(leg),
+                Event::Opened(leg) => self.greet_far_end(leg, false),
                 Event::Data(leg, data) => {
                     if self.hear_far_end(leg, data).is_err() {
                         self.close_circuit(leg);
                     }
                 }
-                Event::Closed(leg) => self.give_up_circuit(leg),
+                Event::Closed(leg) => self.close_circuit(leg),
             }
         }
     }
@@ -247,6 +173,7 @@ impl<D: Disk> Device<D> {
 
     /// After the greetings, each end proves its key with an empty message. The end with the lower address goes second,
     /// and only if it has no other circuit to that key. So of several circuits that open at once, both keep the same one.
+    /// A probe is always taken, and replaces only the same end's last probe.
     fn hear_far_end(&mut self, leg: Leg, data: Data) -> Result<(), Broken> {
         let (ours, now) = (self.cx.identity.key.public(), self.cx.clock.now());
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return Ok(()) };
@@ -270,10 +197,13 @@ impl<D: Disk> Device<D> {
     }
 
     fn establish(&mut self, leg: Leg, theirs: PublicKey) -> Result<Peer, Broken> {
+        let prober = self.circuits.ends[&leg].tunnel.prober();
         let is_to_same_key = |end: &End| end.peer.is_some() && end.tunnel.far_key() == Some(&theirs);
-        let other = self.circuits.ends.iter().find(|(_, end)| is_to_same_key(end)).map(|(leg, _)| *leg);
+        let mut others = self.circuits.ends.iter().filter(|(_, end)| is_to_same_key(end));
+        let is_needless = prober.is_none() && others.clone().next().is_some();
+        let other = others.find(|(_, end)| end.tunnel.prober() == prober).map(|(leg, _)| *leg);
         let decides = self.cx.identity.address() < theirs.address();
-        if decides && (other.is_some() || self.peers().any(|key| *key == theirs)) {
+        if decides && (is_needless || self.peers().any(|key| *key == theirs)) {
             return Err(Broken);
         }
         if decides {

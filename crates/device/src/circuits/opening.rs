@@ -1,0 +1,163 @@
+//! When a full node opens a circuit, and through which neighbour.
+//!
+//! It opens one along its route, if that starts at a light wallet. But a route is only hearsay, and any relay can stall a
+//! circuit. So whatever links and circuits it has, a node that gets no evidence of [`Progress`] opens *probes*: circuits
+//! through each light neighbour in turn, each of which the relays send a different way. It keeps the probe that is open when
+//! the evidence comes. A probe takes the place of no other circuit, so a false alarm breaks nothing.
+
+use std::time::Duration;
+
+use kestrel_lattice::Address;
+use kestrel_light::Destination;
+use kestrel_light::circuit::{Leg, Salt};
+use kestrel_store::Disk;
+use kestrel_sync::{Clock, Peer, Timer};
+
+use super::End;
+use super::progress::Progress;
+use crate::Device;
+use crate::role::AnyRole;
+
+#[derive(Default)]
+pub(super) struct Opener {
+    along_route: Attempts,
+    probes: Attempts,
+    /// The neighbour and the salt of the last probe.
+    last_probe: Option<(Address, Salt)>,
+    progress: Progress,
+    /// Since when it has waited for evidence, and since when there has been no neighbour to probe.
+    waiting_since: Duration,
+    alone_since: Option<Duration>,
+}
+
+/// A series of circuits, of which only the last may be open.
+#[derive(Default)]
+struct Attempts {
+    last: Option<Leg>,
+    last_at: Duration,
+    /// How many have been opened since one was last found to be of use.
+    count: u32,
+    next_at: Duration,
+}
+
+impl Attempts {
+    /// Notes a new circuit, and returns the one before it.
+    fn push(&mut self, clock: &Clock, leg: Leg, longest_pause: Timer) -> Option<Leg> {
+        self.last_at = clock.now();
+        self.next_at = clock.now() + Timer::Retry.backoff(longest_pause, self.count);
+        self.count += 1;
+        self.last.replace(leg)
+    }
+}
+
+impl<D: Disk> Device<D> {
+    pub(super) fn open_along_route(&mut self) {
+        let (circuits, cx) = (&mut self.circuits, &self.cx);
+        let Some(next_hop) = cx.router.next_hop() else { return };
+        // The router chooses again only at the next flush, so this link may just have gone down.
+        let Some(route) = cx.router.heard(next_hop) else { return };
+        if !cx.is_light(next_hop) {
+            return;
+        }
+        let attempts = &mut circuits.opener.along_route;
+        let is_on_route = |end: &End| end.peer.is_some() && end.far_address().is_some_and(|far| route.passes(&far));
+        if circuits.ends.values().any(is_on_route) {
+            attempts.count = 0;
+            return;
+        }
+        let is_opening = attempts.last.and_then(|leg| circuits.ends.get(&leg)).is_some_and(|end| end.peer.is_none());
+        if is_opening || !cx.clock.reached(attempts.next_at) {
+            return;
+        }
+        let leg = circuits.switch.open(&cx.clock, next_hop, None);
+        // The last one leads somewhere else now. If it still works, a border between routes will open it again.
+        if let Some(old) = attempts.push(&cx.clock, leg, Timer::LongestBackoff) {
+            self.close_circuit(old);
+        }
+        self.greet_far_end(leg, false);
+    }
+
+    pub(super) fn probe(&mut self) {
+        let relays = self.relays();
+        self.watch_progress(!relays.is_empty());
+        // A probe most likely duplicates another link by now. If it is still needed, the next one goes the same way.
+        let probes = &self.circuits.opener.probes;
+        if let Some(leg) = probes.last
+            && self.circuits.ends.contains_key(&leg)
+            && self.cx.clock.expired(Timer::ProbeLifetime, probes.last_at)
+        {
+            self.close_circuit(leg);
+        }
+        if relays.is_empty() || !self.is_probe_due() {
+            return;
+        }
+
+        let (peer, address, salt) = self.choose_probe(&relays);
+        let (circuits, clock) = (&mut self.circuits, &self.cx.clock);
+        let leg = circuits.switch.open(clock, peer, Some(salt));
+        circuits.opener.last_probe = Some((address, salt));
+        if let Some(old) = circuits.opener.probes.push(clock, leg, Timer::LongestProbePause) {
+            self.close_circuit(old);
+        }
+        self.greet_far_end(leg, true);
+    }
+
+    /// The light neighbours that are worth a probe, in order. There are none in a mesh that is cut off from the ledger, unless
+    /// this node has yet to catch up with anybody.
+    fn relays(&self) -> Vec<(Address, Peer)> {
+        let (cx, ledger) = (&self.cx, self.role.network().ledger());
+        if cx.identity.key.public() == *ledger || cx.neighbours.values().any(|neighbour| neighbour.key == *ledger) {
+            return Vec::new();
+        }
+        let mut relays = Vec::new();
+        for (peer, route) in cx.router.routed_neighbours() {
+            if cx.is_light(peer) && (route.destination == Destination::Ledger || !self.role.is_caught_up()) {
+                relays.push((cx.address_of(peer), peer));
+            }
+        }
+        relays.sort();
+        relays
+    }
+
+    /// The wait starts again with each piece of evidence. So it does when the ledger comes back within reach, since the circuit
+    /// along the route deserves its chance, but not when a route merely flaps.
+    fn watch_progress(&mut self, has_relays: bool) {
+        let AnyRole::Full(full) = &self.role else { return };
+        let (opener, clock) = (&mut self.circuits.opener, &self.cx.clock);
+        let newest_root = self.role.newest_root().map_or(0, |root| root.number);
+        let has_evidence = opener.progress.observe(clock, &full.lattice, newest_root);
+        let was_alone = opener.alone_since.is_some_and(|since| clock.now() >= since + Timer::RouteEcho.period());
+        if has_evidence || was_alone {
+            (opener.waiting_since, opener.probes.count) = (clock.now(), 0);
+        }
+        opener.alone_since = if has_relays { None } else { opener.alone_since.or(Some(clock.now())) };
+    }
+
+    fn is_probe_due(&self) -> bool {
+        let (Opener { probes, waiting_since, .. }, clock) = (&self.circuits.opener, &self.cx.clock);
+        let patience = if self.role.is_caught_up() { Timer::NoProgress } else { Timer::NoFirstSession };
+        if !clock.expired(patience, *waiting_since) || !clock.reached(probes.next_at) {
+            return false;
+        }
+        let Some(end) = probes.last.and_then(|leg| self.circuits.ends.get(&leg)) else { return true };
+        let is_merging = end.peer.zip(self.full()).is_some_and(|(peer, full)| full.sessions.is_bringing(clock, peer));
+        !is_merging && clock.expired(Timer::Probe, probes.last_at)
+    }
+
+    /// The way that last brought evidence is tried first. Then the neighbours take turns by address, so that none can get more
+    /// turns by linking up again.
+    fn choose_probe(&mut self, relays: &[(Address, Peer)]) -> (Peer, Address, Salt) {
+        let opener = &self.circuits.opener;
+        if let Some((last, salt)) = opener.last_probe
+            && opener.probes.count == 0
+            && let Some(&(_, peer)) = relays.iter().find(|(address, _)| *address == last)
+        {
+            return (peer, last, salt);
+        }
+        let last = opener.last_probe.map(|(address, _)| address);
+        let (address, peer) = *relays.iter().find(|(address, _)| Some(*address) > last).unwrap_or(&relays[0]);
+        let mut salt = Salt::default();
+        self.circuits.nonces.fill(&mut salt);
+        (peer, address, salt)
+    }
+}

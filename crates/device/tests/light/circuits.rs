@@ -1,0 +1,153 @@
+//! A full node reaches the ledger along any honest path, whatever a key beside that path does with routes and circuits.
+
+use std::cell::Cell as Counter;
+use std::rc::Rc;
+
+use kestrel_device::Message;
+use kestrel_light::Destination::Ledger;
+use kestrel_light::circuit::Cell;
+use kestrel_light::{Message as Light, Route};
+use kestrel_sync::{gossip, session};
+
+use crate::rig::{LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const NODE: usize = 2;
+const LIAR: usize = 3;
+/// More wallets than an advertisement crosses, so that no carried bundle can stand in for a circuit.
+const ROAD: [usize; 8] = [4, 5, 6, 7, 8, 9, 10, 11];
+
+fn mesh(liar: char) -> Mesh {
+    Mesh::new(&format!("LGF{liar}{}", "l".repeat(ROAD.len())))
+}
+
+fn build_road(mesh: &mut Mesh) {
+    mesh.chain(&[&[LEDGER, GATEWAY], &ROAD[..], &[NODE]].concat());
+}
+
+/// The liar claims to be the ledger, and sends only what `lets_out` allows. What it drops on circuits it drops silently.
+fn lie(mesh: &mut Mesh, mut lets_out: impl FnMut(usize, &Message) -> bool + 'static) {
+    let ledger = *mesh[LEDGER].identity().address().0.first_chunk().unwrap();
+    let route = Message::from(Light::Route(Some(Route { destination: Ledger, path: vec![ledger] })));
+    mesh.meddle(move |from, to, message| match message {
+        _ if from != LIAR => vec![message],
+        Message::Light(Light::Route(_)) if to != GATEWAY => vec![route.clone()],
+        _ if lets_out(to, &message) => vec![message],
+        _ => Vec::new(),
+    });
+}
+
+fn is_for_wallets(message: &Message) -> bool {
+    matches!(message, Message::Light(Light::Hello(_) | Light::Query { .. } | Light::Report(..)))
+}
+
+/// The node's own payment becomes final there, which takes a way to the ledger and a way back.
+#[track_caller]
+fn settles_within(mesh: &mut Mesh, seconds: u64) {
+    let send = mesh.pay(NODE, GATEWAY, 7);
+    mesh.within(seconds, |mesh| mesh.is_final(NODE, &send));
+}
+
+/// Keeps the road's wallets from taking the node's blocks to the ledger as its witnesses.
+fn is_for_witness(message: &Message) -> bool {
+    matches!(message, Message::Owner(kestrel_wallet::Message::Keep(_)))
+}
+
+#[test]
+fn a_false_full_node_next_door_is_passed_over_for_as_long_as_it_stays() {
+    let mut mesh = mesh('F');
+    lie(&mut mesh, |_, _| false);
+    mesh.join(NODE, LIAR);
+    build_road(&mut mesh);
+    mesh.within(2, |mesh| mesh.route(NODE) == Some((Ledger, 1)));
+    for _ in 0..30 {
+        settles_within(&mut mesh, 100);
+        mesh.wait(40);
+    }
+}
+
+#[test]
+fn a_node_with_nothing_to_settle_still_hears_of_a_payment_to_it() {
+    let mut mesh = mesh('F');
+    lie(&mut mesh, |_, _| false);
+    mesh.join(NODE, LIAR);
+    build_road(&mut mesh);
+    let send = mesh.pay(GATEWAY, NODE, 7);
+    mesh.within(100, |mesh| mesh.is_final(NODE, &send));
+}
+
+#[test]
+fn a_circuit_that_a_relay_has_stalled_does_not_keep_out_another_to_the_same_node() {
+    let mut mesh = mesh('l');
+    mesh.chain(&[LEDGER, GATEWAY, LIAR, NODE]);
+    mesh.within(2, |mesh| mesh[NODE].circuits() == 1);
+    mesh.wait(2);
+    lie(&mut mesh, |_, message| is_for_wallets(message));
+    mesh.chain(&[&[GATEWAY], &ROAD[..], &[NODE]].concat());
+    settles_within(&mut mesh, 200);
+}
+
+#[test]
+fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over() {
+    for drawn in [&ROAD[4..5], &ROAD[3..]] {
+        let mut mesh = mesh('l');
+        lie(&mut mesh, |_, message| is_for_wallets(message));
+        build_road(&mut mesh);
+        mesh.join(LIAR, GATEWAY);
+        drawn.iter().for_each(|wallet| mesh.join(LIAR, *wallet));
+        mesh.wait(2);
+        settles_within(&mut mesh, 3600);
+    }
+}
+
+#[test]
+fn checkpoints_from_a_neighbour_that_keeps_the_node_s_blocks_from_the_ledger_are_not_enough() {
+    let mut mesh = mesh('F');
+    mesh.meddle(|from, to, message| match message {
+        Message::Gossip(gossip::Message::Runs(_)) if (from, to) == (NODE, LIAR) => Vec::new(),
+        Message::Session(session::Message::Frame(..) | session::Message::Advert(..)) if to == LIAR => Vec::new(),
+        _ if from == NODE && is_for_witness(&message) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.chain(&[GATEWAY, LIAR, NODE]);
+    build_road(&mut mesh);
+    mesh.wait(2);
+    let (send, began) = (mesh.pay(NODE, GATEWAY, 7), mesh.now);
+    while !mesh.is_final(NODE, &send) {
+        assert!((mesh.now - began).as_secs() < 500, "it is not final");
+        let other = mesh.pay(GATEWAY, LIAR, 1);
+        mesh.within(30, |mesh| mesh.is_final(NODE, &other));
+        mesh.wait(20);
+    }
+}
+
+/// How many probes the node opens in an hour in which `each_minute` runs.
+fn probes_in_an_hour(mut mesh: Mesh, each_minute: impl Fn(&mut Mesh)) -> usize {
+    let probes = Rc::new(Counter::new(0));
+    let count = probes.clone();
+    mesh.meddle(move |from, _, message| {
+        if from == NODE && matches!(message, Message::Light(Light::Circuit(_, Cell::Probe(..)))) {
+            count.set(count.get() + 1);
+        }
+        vec![message]
+    });
+    for _ in 0..60 {
+        each_minute(&mut mesh);
+        mesh.wait(60);
+    }
+    probes.get()
+}
+
+#[test]
+fn a_node_that_is_in_step_or_cut_off_opens_no_probes_and_an_idle_one_few() {
+    let connected = || {
+        let mut mesh = mesh('l');
+        build_road(&mut mesh);
+        mesh
+    };
+    assert_eq!(probes_in_an_hour(connected(), |mesh| _ = mesh.pay(GATEWAY, LIAR, 1)), 0);
+    assert!(probes_in_an_hour(connected(), |_| ()) <= 36);
+    let mut cut_off = connected();
+    cut_off.cut(LEDGER, GATEWAY);
+    assert_eq!(probes_in_an_hour(cut_off, |mesh| _ = mesh.pay(NODE, LIAR, 1)), 0);
+}
