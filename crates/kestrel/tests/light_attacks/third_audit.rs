@@ -183,9 +183,9 @@ fn echo_a_replayed_query_does_not_keep_its_signer_s_payments_from_the_gateway() 
 }
 
 /// One key links to a wallet several times, and keeps announcing routes to new ends. The wallet opens a circuit for each.
-#[test]
-fn border_the_circuits_that_a_wallet_splices_take_bounded_memory() {
+fn announce_new_ends(destination: Destination) {
     const CELL: usize = 4000;
+    let route = |path| Light::Route(Some(Route { destination, path }));
     let cluster = cluster();
     let (wallet, cheat) = (light(&cluster, STALL, &[]), Cheat::new(&cluster, CHEAT));
     let mut wires = Vec::from_iter((0..11).map(|_| cheat.wire(&wallet)));
@@ -218,6 +218,16 @@ fn border_the_circuits_that_a_wallet_splices_take_bounded_memory() {
     });
     let grown = wallet.heap().saturating_sub(before);
     assert!(open <= 256 && grown < 24 << 20, "{open} legs are open, and its heap has grown by {grown} bytes");
+}
+
+#[test]
+fn border_the_circuits_that_a_wallet_splices_take_bounded_memory() {
+    announce_new_ends(Destination::Certified);
+}
+
+#[test]
+fn border_so_do_routes_that_name_ever_new_ledgers() {
+    announce_new_ends(Destination::Ledger);
 }
 
 /// Sends a message a hundred times a second for ten seconds. Returns the bytes that go out, and those that come back.
