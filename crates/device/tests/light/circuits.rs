@@ -25,9 +25,13 @@ fn build_road(mesh: &mut Mesh) {
     mesh.chain(&[&[LEDGER, GATEWAY], &ROAD[..], &[NODE]].concat());
 }
 
+fn name_on_route(mesh: &Mesh, device: usize) -> [u8; 4] {
+    *mesh[device].identity().address().0.first_chunk().unwrap()
+}
+
 /// The liar claims to be the ledger, and sends only what `lets_out` allows. What it drops on circuits it drops silently.
 fn lie(mesh: &mut Mesh, mut lets_out: impl FnMut(usize, &Message) -> bool + 'static) {
-    let ledger = *mesh[LEDGER].identity().address().0.first_chunk().unwrap();
+    let ledger = name_on_route(mesh, LEDGER);
     let route = Message::from(Light::Route(Some(Route { destination: Ledger, path: vec![ledger] })));
     mesh.meddle(move |from, to, message| match message {
         _ if from != LIAR => vec![message],
@@ -46,11 +50,6 @@ fn is_for_wallets(message: &Message) -> bool {
 fn settles_within(mesh: &mut Mesh, seconds: u64) {
     let send = mesh.pay(NODE, GATEWAY, 7);
     mesh.within(seconds, |mesh| mesh.is_final(NODE, &send));
-}
-
-/// Keeps the road's wallets from taking the node's blocks to the ledger as its witnesses.
-fn is_for_witness(message: &Message) -> bool {
-    matches!(message, Message::Owner(kestrel_wallet::Message::Keep(_)))
 }
 
 #[test]
@@ -87,6 +86,26 @@ fn a_circuit_that_a_relay_has_stalled_does_not_keep_out_another_to_the_same_node
     settles_within(&mut mesh, 200);
 }
 
+/// With no liar, that happens when each has demoted its way to the gateway, and takes the other's second best route.
+#[test]
+fn two_nodes_whose_routes_pass_through_each_other_do_not_settle_for_the_circuit_between_them() {
+    const OTHER: usize = 3;
+    const BETWEEN: usize = 12;
+    let mut mesh = Mesh::new(&format!("LGFF{}l", "l".repeat(ROAD.len())));
+    let [ledger, node, other, between] = [LEDGER, NODE, OTHER, BETWEEN].map(|device| name_on_route(&mesh, device));
+    mesh.meddle(move |from, to, message| match message {
+        Message::Light(Light::Route(_)) if from == BETWEEN => {
+            let path = vec![ledger, if to == NODE { other } else { node }, between];
+            vec![Light::Route(Some(Route { destination: Ledger, path })).into()]
+        }
+        _ => vec![message],
+    });
+    mesh.chain(&[NODE, BETWEEN, OTHER]);
+    mesh.within(5, |mesh| mesh[NODE].circuits() == 1);
+    build_road(&mut mesh);
+    settles_within(&mut mesh, 200);
+}
+
 #[test]
 fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over() {
     for drawn in [&ROAD[4..5], &ROAD[3..]] {
@@ -106,7 +125,8 @@ fn checkpoints_from_a_neighbour_that_keeps_the_node_s_blocks_from_the_ledger_are
     mesh.meddle(|from, to, message| match message {
         Message::Gossip(gossip::Message::Runs(_)) if (from, to) == (NODE, LIAR) => Vec::new(),
         Message::Session(session::Message::Frame(..) | session::Message::Advert(..)) if to == LIAR => Vec::new(),
-        _ if from == NODE && is_for_witness(&message) => Vec::new(),
+        // Or a wallet on the road would take the block there, as its witness.
+        Message::Owner(kestrel_wallet::Message::Keep(_)) if from == NODE => Vec::new(),
         _ => vec![message],
     });
     mesh.chain(&[GATEWAY, LIAR, NODE]);
