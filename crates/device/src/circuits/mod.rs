@@ -173,7 +173,7 @@ impl<D: Disk> Device<D> {
 
     /// After the greetings, each end proves its key with an empty message. The end with the lower address goes second,
     /// and only if it has no other circuit to that key. So of several circuits that open at once, both keep the same one.
-    /// A probe is always taken, and replaces only the same end's last probe.
+    /// Probes are counted apart: one is always taken, and replaces only the same end's last probe.
     fn hear_far_end(&mut self, leg: Leg, data: Data) -> Result<(), Broken> {
         let (ours, now) = (self.cx.identity.key.public(), self.cx.clock.now());
         let Some(end) = self.circuits.ends.get_mut(&leg) else { return Ok(()) };
@@ -198,10 +198,10 @@ impl<D: Disk> Device<D> {
 
     fn establish(&mut self, leg: Leg, theirs: PublicKey) -> Result<Peer, Broken> {
         let prober = self.circuits.ends[&leg].tunnel.prober();
-        let is_to_same_key = |end: &End| end.peer.is_some() && end.tunnel.far_key() == Some(&theirs);
-        let mut others = self.circuits.ends.iter().filter(|(_, end)| is_to_same_key(end));
-        let is_needless = prober.is_none() && others.clone().next().is_some();
-        let other = others.find(|(_, end)| end.tunnel.prober() == prober).map(|(leg, _)| *leg);
+        let is_alike =
+            |end: &End| end.peer.is_some() && end.tunnel.far_key() == Some(&theirs) && end.tunnel.prober() == prober;
+        let other = self.circuits.ends.iter().find(|(_, end)| is_alike(end)).map(|(leg, _)| *leg);
+        let is_needless = prober.is_none() && other.is_some();
         let decides = self.cx.identity.address() < theirs.address();
         if decides && (is_needless || self.peers().any(|key| *key == theirs)) {
             return Err(Broken);

@@ -41,12 +41,11 @@ struct Attempts {
 }
 
 impl Attempts {
-    /// Notes a new circuit, and returns the one before it.
-    fn push(&mut self, clock: &Clock, leg: Leg, longest_pause: Timer) -> Option<Leg> {
+    fn push(&mut self, clock: &Clock, leg: Leg, longest_pause: Timer) {
+        self.last = Some(leg);
         self.last_at = clock.now();
         self.next_at = clock.now() + Timer::Retry.backoff(longest_pause, self.count);
         self.count += 1;
-        self.last.replace(leg)
     }
 }
 
@@ -69,11 +68,12 @@ impl<D: Disk> Device<D> {
         if is_opening || !cx.clock.reached(attempts.next_at) {
             return;
         }
-        let leg = circuits.switch.open(&cx.clock, next_hop, None);
         // The last one leads somewhere else now. If it still works, a border between routes will open it again.
-        if let Some(old) = attempts.push(&cx.clock, leg, Timer::LongestBackoff) {
+        if let Some(old) = attempts.last {
             self.close_circuit(old);
         }
+        let leg = self.circuits.switch.open(&self.cx.clock, next_hop, None);
+        self.circuits.opener.along_route.push(&self.cx.clock, leg, Timer::LongestBackoff);
         self.greet_far_end(leg, false);
     }
 
@@ -92,13 +92,14 @@ impl<D: Disk> Device<D> {
             return;
         }
 
+        if let Some(old) = self.circuits.opener.probes.last {
+            self.close_circuit(old);
+        }
         let (peer, address, salt) = self.choose_probe(&relays);
         let (circuits, clock) = (&mut self.circuits, &self.cx.clock);
         let leg = circuits.switch.open(clock, peer, Some(salt));
         circuits.opener.last_probe = Some((address, salt));
-        if let Some(old) = circuits.opener.probes.push(clock, leg, Timer::LongestProbePause) {
-            self.close_circuit(old);
-        }
+        circuits.opener.probes.push(clock, leg, Timer::LongestProbePause);
         self.greet_far_end(leg, true);
     }
 

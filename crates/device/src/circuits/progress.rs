@@ -40,7 +40,8 @@ impl Progress {
         let blocks = &mut self.goal.blocks;
         let first = lattice.refs(blocks.start.max(lattice.evicted())..blocks.end).find(is_outstanding);
         blocks.start = first.map_or(blocks.end, |at| at.0);
-        if first.is_none() && counted >= self.goal.checkpoint {
+        // A new ledger key may have voided that root.
+        if first.is_none() && counted >= self.goal.checkpoint.min(newest_root) {
             self.goal = Goal { set_at: clock.now(), blocks: blocks.end..lattice.len(), checkpoint: newest_root };
         }
         clock.now() < self.goal.set_at + Timer::OverdueFinality.period()

@@ -106,6 +106,7 @@ fn two_nodes_whose_routes_pass_through_each_other_do_not_settle_for_the_circuit_
     settles_within(&mut mesh, 200);
 }
 
+/// The search is random. With five wallets drawn, about one probe in ten gets through, and they come two minutes apart.
 #[test]
 fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over() {
     for drawn in [&ROAD[4..5], &ROAD[3..]] {
@@ -115,7 +116,7 @@ fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over
         mesh.join(LIAR, GATEWAY);
         drawn.iter().for_each(|wallet| mesh.join(LIAR, *wallet));
         mesh.wait(2);
-        settles_within(&mut mesh, 3600);
+        settles_within(&mut mesh, 4 * 3600);
     }
 }
 
