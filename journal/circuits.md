@@ -31,6 +31,35 @@ Carried bundles stay for the case that a circuit cannot serve, in which somebody
 - **Flow control at each hop,** as in Tor, so that one slow link cannot make a relay buffer a whole bundle.
 - **A wallet splices two routes** where no route leads from one full node to the other. That is the case in a valley with no gateway, where each full node is the end of its own routes.
 
+## Testing a circuit by its results
+The invariant: while a path of honest running devices leads to the ledger, a full node's blocks get there and checkpoints come back, whatever keys off that path do.
+A node used to be content with any circuit or link to a full node on its route, and had three special cases for routes that were plainly false. That failed in four ways.
+
+| | What the node trusted |
+|---|---|
+| A key joined two nodes by a circuit, and stalled it. | That one circuit to a key is as good as another. |
+| A key said that it was a full node and the ledger. | That a route which starts at a full node needs no circuit. |
+| Two honest nodes each took the other's second best route (seed 6000042243). | That circuits along routes form a tree. A query passes through such a node, but a circuit ends there. |
+| A relay drew routes and passed queries on, and no circuit got through it. | That what works for queries works for circuits. |
+
+Now one rule covers them all: with no progress, [probe](../docs/light-wallets.md#circuits).
+
+- **The evidence is the ledger's.** A finished session or a live circuit proves nothing, since the far end may be the liar, or as stuck as this node.
+- **Silence counts as failure.** A node with nothing to settle cannot tell an idle ledger from a false route. The price is a handshake and a session every two minutes while the ledger signs nothing.
+- **A probe is added, and replaces nothing.** A slow merge and a congested road also bring no checkpoints, and closing their circuit would only make them slower. Nor can a relay make a circuit
+  look silent or alive, since neither matters. That a circuit is a probe is signed by its end, so no relay can push one out with a false one.
+- **Relays keep no record of failed circuits.** They cannot tell who failed, and any key could spoil such a record. The opener's salt does the choosing instead.
+
+Seconds until the node's payment was final, in 25 runs on virtual time, on a road of eight wallets with one relay beside it that drops circuits:
+
+| The relay links to | Least | Median | Most |
+|---|---|---|---|
+| one wallet | 89 | 119 | 239 |
+| five wallets | 89 | 239 | 6,335 |
+
+Locating the faulty link, as ODSBR does, would bound that time. It needs source routes and signed acknowledgements from every relay, and was not built.
+
 ## What failed
 - An unanswered handshake was at first held against the next hop. On a congested road that sent whole villages to a cut-off node, which could give them no finality.
 - Spliced circuits had no cap and no timeout, and the third audit took 50 MB of a wallet with them.
+- Wallets also spliced routes that named different ledgers. One liar that kept changing its route had them open 1,000 circuits in five minutes (seed 6000094902).

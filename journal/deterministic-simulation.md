@@ -134,6 +134,8 @@ rewritten. These were found in the rewrite:
 | 59 | A full node's payment was never saved. | It was on a dead branch, her only neighbour had no room to witness it, and no receipt could cross a circuit. Now one can. | seen once |
 | 60 | A gateway refused an honest peer. | The peer restarted again and again with three links, and used up an allowance of 32 new links. That is now 32 contacts of four links. | seen once |
 | 61 | Twelve full nodes behind one wallet never caught up. | The gateway announced every small bundle on every circuit, and 865 manifests filled its one slow link. Only large bundles are now announced there. | seen once |
+| 62 | Two full nodes never agreed with the ledger. | Each took the other's second best route, so each had a circuit to a node on its route, and opened no other. A node now [judges by results](circuits.md#testing-a-circuit-by-its-results). | seed 6000042243 |
+| 63 | Two full nodes on a long line never agreed with the ledger. | A liar's changing routes drew their circuits, and made every wallet splice more. Routes to the ledger are no longer spliced, and probes avoid random relays. | seed 6000094902 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
