@@ -62,4 +62,4 @@ Locating the faulty link, as ODSBR does, would bound that time. It needs source 
 ## What failed
 - An unanswered handshake was at first held against the next hop. On a congested road that sent whole villages to a cut-off node, which could give them no finality.
 - Spliced circuits had no cap and no timeout, and the third audit took 50 MB of a wallet with them.
-- Wallets also spliced routes that named different ledgers. One liar that kept changing its route had them open 1,000 circuits in five minutes (seed 6000094902).
+- Wallets also spliced routes that named different ledgers. One liar that kept changing its route had them open hundreds of circuits in five minutes (seed 6000094902).
