@@ -139,6 +139,8 @@ rewritten. These were found in the rewrite:
 | 64 | A proof went out that was over its cap. | The evidence for a dead send may be larger, and it took in the proof of funds of the receive at the start of its branch. A dead receive needs no source. | 3 in 200,000 |
 | 65 | A proof gave another verdict than its wallet, in two more ways. | The wallet read only the first anchored receive of a send, even if its leaves hid that one. And of the leaves that void a cheat's repeated receives, the proof had only the one for the last. | by `proof/tests/tangles/cheats.rs`, and by reading |
 | 66 | A proof with long lists in its leaves could exceed its cap. | The builder estimates a leaf's size. A proof for a neighbour who asks is now measured when it is finished. | by reading |
+| 67 | Two full nodes never agreed with the ledger. | Each took the other's second best route, so each had a circuit to a node on its route, and opened no other. A node now [judges by results](circuits.md#testing-a-circuit-by-its-results). | seed 6000042243 |
+| 68 | Two full nodes on a long line never agreed with the ledger. | A liar's changing routes drew their circuits, and made every wallet splice more. Routes to the ledger are no longer spliced, and probes avoid random relays. | seed 6000094902 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
