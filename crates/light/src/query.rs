@@ -148,12 +148,11 @@ impl Report {
         Self { signed: SignedConfirmation { confirmation, key: key.public(), certificate, signature }, evidence }
     }
 
-    /// If it is a signed answer to this query, and the next after report number `after`: how far it shows that the route
-    /// goes. `minute` is the ledger's clock, as far as the reader knows.
-    pub fn verify(&self, network: &Network, query: &Hash, after: u32, minute: u32) -> Option<Destination> {
+    /// If it is a signed answer to this query: how far it shows that the route goes. `minute` is the ledger's clock, as far
+    /// as the reader knows.
+    pub fn verify(&self, network: &Network, query: &Hash, minute: u32) -> Option<Destination> {
         let SignedConfirmation { confirmation, key, certificate, signature } = &self.signed;
         let is_authentic = confirmation.query == *query
-            && confirmation.counter == after + 1
             && confirmation.counter <= MOST_REPORTS
             && confirmation.evidence == hash(network, &self.evidence)
             && key.signed(Domain::Confirmation, &hash(network, confirmation), signature);

@@ -135,8 +135,8 @@ struct Selected {
     route: Route,
     /// Whether every route to its kind of destination has failed.
     is_avoided: bool,
-    /// See [`Penalties::demoted_at`].
-    demoted_at: Option<Duration>,
+    /// See [`Penalties::demoted_until`].
+    demoted_until: Option<Duration>,
 }
 
 impl Destination {
@@ -174,7 +174,7 @@ impl Route {
 impl Selected {
     /// The lower, the better.
     fn rank(&self) -> impl Ord + use<> {
-        (self.is_avoided, self.route.destination, self.demoted_at, self.route.path.len())
+        (self.is_avoided, self.route.destination, self.demoted_until, self.route.path.len())
     }
 }
 
@@ -376,10 +376,17 @@ impl Router {
     }
 
     /// The route on this link has been shown to be less than it claimed.
-    pub fn note_failure(&mut self, clock: &Clock, peer: Peer) {
+    pub(crate) fn note_failure(&mut self, clock: &Clock, peer: Peer) {
         if let Some(link) = self.links.get(&peer) {
             self.penalties.demote(clock, link.address);
             self.penalties.note_failure(clock, link.address);
+        }
+    }
+
+    /// A neighbour has sent a report that no full node signed for that query.
+    pub(crate) fn note_forgery(&mut self, clock: &Clock, peer: Peer) {
+        if let Some(link) = self.links.get(&peer) {
+            self.penalties.note_forgery(clock, link.address);
         }
     }
 
@@ -461,7 +468,7 @@ impl Router {
     fn candidates(&self) -> impl Iterator<Item = Selected> {
         let own = self.ability.destination.map(|destination| {
             let route = Route { destination, path: vec![self.me] };
-            Selected { next_hop: None, route, is_avoided: false, demoted_at: None }
+            Selected { next_hop: None, route, is_avoided: false, demoted_until: None }
         });
         self.loop_free().map(|(peer, heard)| self.via(peer, heard)).chain(own)
     }
@@ -495,8 +502,8 @@ impl Router {
         let route = Route { destination: heard.destination, path };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
         let is_avoided = alike.all(|(other, _)| self.penalties.is_given_up(&self.links[&other].address));
-        let demoted_at = self.penalties.demoted_at(&self.links[&peer].address);
-        Selected { next_hop: Some(peer), route, is_avoided, demoted_at }
+        let demoted_until = self.penalties.demoted_until(&self.links[&peer].address);
+        Selected { next_hop: Some(peer), route, is_avoided, demoted_until }
     }
 
     /// Says whether every neighbour has been told all.

@@ -137,9 +137,11 @@ timers! {
     RouteFailure = 10_000,
     /// up to this, since only a query on that route can show that it works again.
     LongestRouteFailure = 60_000,
-    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is eight times as long, up to this.
-    LongestDemotion = 480_000,
-    /// What a device holds against a neighbour is forgotten after this long.
+    /// A neighbour is demoted for this long,
+    FirstDemotion = 60_000,
+    /// or for this long if it has lately been demoted before.
+    RepeatedDemotion = 300_000,
+    /// What a device holds against a neighbour is forgotten after this long. A forger is demoted for all of it.
     RoutePenalty = 600_000,
     /// A device that has lost its route takes a worse one only once that has stood for this long.
     RouteHoldDown = 500,

@@ -167,15 +167,27 @@ impl Relay {
         minute: u32,
     ) -> Option<Answer> {
         let flow = self.flows.get_mut(&label)?;
-        let destination = match &mut flow.state {
+        if !flow.links().any(|link| link == peer) {
+            return None;
+        }
+        let Some(destination) = report.verify(network, &flow.digest, minute) else {
+            // An honest neighbour checks each report before it passes it on.
+            router.note_forgery(clock, peer);
+            flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
+            self.hear_closed(peer, label);
+            return None;
+        };
+        let counter = report.signed.confirmation.counter;
+        match &mut flow.state {
             State::Answered(answered) if answered.source == peer => {
-                let destination = report.verify(network, &flow.digest, answered.reports, minute)?;
-                answered.reports = report.signed.confirmation.counter;
-                destination
+                if counter != answered.reports + 1 {
+                    return None;
+                }
+                answered.reports = counter;
             }
+            _ if counter != 1 => return None,
             _ => {
-                let attempt = *flow.attempts.get(&peer)?;
-                let destination = report.verify(network, &flow.digest, 0, minute)?;
+                let attempt = flow.attempts[&peer];
                 if destination > flow.least_answer(attempt.claimed) {
                     router.note_failure(clock, peer);
                 } else if destination <= attempt.claimed {
@@ -184,9 +196,8 @@ impl Relay {
                 if !self.take_first_report(clock, router, (peer, label), destination) {
                     return None;
                 }
-                destination
             }
-        };
+        }
 
         let mut answer = None;
         for asker in &self.flows[&label].askers {
