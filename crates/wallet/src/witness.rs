@@ -40,7 +40,7 @@ impl KeepRequest {
 pub enum Unsaved {
     /// No other device is in range.
     Alone,
-    /// Every neighbour has said that it has no room. A full node anywhere on her route can still save it.
+    /// Every neighbour has said that it has no room. A certified node anywhere on her route can still save it.
     NoRoom,
     /// Her neighbours have been asked, and have not answered yet.
     Asking,

@@ -278,7 +278,6 @@ impl<D: Disk> Full<D> {
             lattice: &self.lattice,
             prover: self.roots.prover(&self.lattice),
             key: &cx.identity.key,
-            enrolment: cx.identity.enrolment.as_ref(),
             certificate: self.serving.certificate,
             destination: route.map_or(own, |route| route.destination),
             proof_bytes: cx.config.proof_bytes,

@@ -167,8 +167,8 @@ fn compaction_and_power_cuts_never_take_back_a_verdict_or_money() {
 }
 
 #[test]
-fn a_witness_with_no_room_says_so_and_any_full_node_beyond_it_saves_the_payment() {
-    let (mut mesh, uncertified) = (Mesh::new("LFll"), 1);
+fn a_witness_with_no_room_says_so_and_only_a_certified_node_beyond_it_saves_the_payment() {
+    let (mut mesh, uncertified) = (Mesh::new("LGllF"), 4);
     mesh.configure(WALLET, Config { light_witnessed_bytes: 0, ..Config::DEFAULT });
     let send = mesh.pay(PAYER, uncertified, 1);
     assert_eq!(mesh[PAYER].owner().unwrap().why_unsaved(), Some(Unsaved::Alone));
@@ -178,9 +178,13 @@ fn a_witness_with_no_room_says_so_and_any_full_node_beyond_it_saves_the_payment(
     mesh.throughout(5, |mesh| !mesh.is_saved(PAYER, &send));
 
     mesh.join(WALLET, uncertified);
+    mesh.within(2, |mesh| mesh.is_applied(uncertified, &send));
+    mesh.throughout(5, |mesh| !mesh.is_saved(PAYER, &send));
+
+    mesh.join(WALLET, GATEWAY);
     mesh.within(2, |mesh| mesh.is_saved(PAYER, &send));
-    mesh.cut_power(uncertified);
-    assert!(mesh.is_applied(uncertified, &send));
+    mesh.cut_power(GATEWAY);
+    assert!(mesh.is_applied(GATEWAY, &send));
 }
 
 #[test]

@@ -9,7 +9,7 @@ mod unclaimed;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, BlockStore, Enrolment, Hash, Lattice, NodeCertificate, SecretKey};
+use kestrel_lattice::{Address, BlockStore, Hash, Lattice, NodeCertificate, SecretKey};
 use kestrel_proof::FullProver;
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
@@ -42,8 +42,6 @@ pub struct Answerer<'a, S> {
     pub prover: FullProver<'a, S>,
     /// Its key.
     pub key: &'a SecretKey,
-    /// Its enrolment.
-    pub enrolment: Option<&'a Enrolment>,
     /// Its certificate.
     pub certificate: Option<NodeCertificate>,
     /// How far its own route goes.

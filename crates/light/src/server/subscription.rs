@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, LocalBody};
-use kestrel_proof::{Base, Builder, Evidence, Prover};
+use kestrel_proof::{Builder, Evidence, Prover};
 use kestrel_wallet::provenance::{Horizon, Origin, Provenance, TRACE_BUDGET};
 
 use super::unclaimed::{SEARCHED_BLOCKS, Unclaimed};
@@ -83,12 +83,7 @@ impl Subscription {
                 return None;
             }
         }
-        let mut evidence = self.evidence(node, has_new_leaf, room);
-        // Without a certificate, it must show that it is enrolled for its word to count as a witness's.
-        let is_witness = |it: &Standing| it.id.account == asker && it.judgement.is_some_and(|it| !it.is_final);
-        if node.certificate.is_none() && news.blocks.iter().any(is_witness) {
-            evidence.bases.extend(node.enrolment.map(|enrolment| Base::Signer(Box::new(enrolment.clone()))));
-        }
+        let evidence = self.evidence(node, has_new_leaf, room);
         if has_new_leaf {
             self.question.leaf = leaf;
         }

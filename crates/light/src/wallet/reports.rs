@@ -1,5 +1,5 @@
-//! What a light wallet makes of a full node's report. Its evidence is taken from anybody. Its word passes a check, ends a
-//! duty or restores a wallet only if the node is certified, and is otherwise a hint of what to ask for next.
+//! What a light wallet makes of a full node's report. Its evidence is taken from anybody. Its word saves a payment, passes
+//! a check, ends a duty or restores a wallet only if the node is certified, and is otherwise a hint of what to ask for next.
 
 use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::{Base, Evidence, Forged, Judgement, Verified};
@@ -15,7 +15,7 @@ use crate::{Answer, Confirmation, Item, Report, SignedConfirmation, Standing};
 pub struct Received {
     /// What it proved.
     pub evidence: Verified,
-    /// Her blocks that the node holds durably, the highest first, each with that node's address.
+    /// Her blocks that a certified node holds durably, the highest first, each with that node's address.
     pub confirmed: Vec<(BlockId, Address)>,
 }
 
@@ -57,9 +57,7 @@ impl LightWallet {
             self.charge_for_waste(clock, &asked, bytes);
         }
 
-        // Any enrolled device can be a witness.
-        let is_enrolled = evidence.bases().iter().filter_map(Base::enrolment).any(|it| it.key == signed.key);
-        let confirmed = if is_certified || is_enrolled { self.own_blocks_held(&signed) } else { Vec::new() };
+        let confirmed = if is_certified { self.own_blocks_held(&signed) } else { Vec::new() };
         Received { evidence, confirmed }
     }
 
