@@ -104,6 +104,9 @@ impl<D: Disk> Device<D> {
 
     fn hear_report(&mut self, peer: Peer, label: u32, report: Box<Report>) {
         let cx = &mut self.cx;
+        if let AnyRole::Light(light) = &mut self.role {
+            light.wallet.overhear_report(&cx.clock, &report);
+        }
         let (network, minute) = (self.role.network(), self.role.newest_root().map_or(0, |root| root.minute));
         let answer = cx.relay.hear_report(&cx.clock, network, &mut cx.router, (peer, label), report, minute);
         let (Some(answer), AnyRole::Light(light)) = (answer, &mut self.role) else { return };

@@ -3,6 +3,7 @@
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, Run, StoredProof};
+use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
 use kestrel_wallet::{Recalled, Refusal};
@@ -187,4 +188,34 @@ fn a_wallet_that_is_shown_the_end_of_a_dead_branch_of_its_own_fetches_that_branc
     mesh[WALLET].receive(stranger, &Message::Owner(kestrel_wallet::Message::Recalled(recalled)).encode(), now);
     assert!(!mesh[WALLET].may_sign());
     mesh.within(5, |mesh| mesh[WALLET].may_sign());
+}
+
+/// The relay goes on waiting for the ledger's answer, and does not take the gateway's in its place.
+#[test]
+fn a_later_block_in_a_certified_report_stops_the_owner_even_if_a_better_node_is_claimed() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let old = mesh.backup(WALLET);
+    mesh.join(GATEWAY, WALLET);
+    let forgotten = mesh.pay(WALLET, GATEWAY, 7);
+    mesh.within(2, |mesh| mesh.is_saved(WALLET, &forgotten));
+
+    mesh.start_from(WALLET, old);
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(20, |mesh| mesh[WALLET].may_sign());
+    let claim = Route { destination: Destination::Ledger, path: vec![[7; 4]] };
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Route(_)) if from == GATEWAY => vec![Light::Route(Some(claim.clone())).into()],
+        Message::Owner(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, WALLET);
+    mesh.wait(1);
+    let order = mesh.order(NEIGHBOUR, 8);
+    assert_ne!(mesh[WALLET].pay(&order).map(|send| send.seq), Ok(forgotten.seq));
+
+    mesh.stop_meddling();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(70, |mesh| mesh[WALLET].may_sign());
+    assert!(mesh[WALLET].view().unwrap().holds(&forgotten));
 }

@@ -8,7 +8,7 @@ use kestrel_sync::{Clock, Timer};
 use kestrel_wallet::View;
 
 use super::{LightWallet, Record};
-use crate::{Confirmation, Destination};
+use crate::{Confirmation, Destination, Report};
 
 /// A certified node's state root is fresh if no root that the wallet knows is more than this many minutes newer.
 const FRESH_MINUTES: u32 = 10;
@@ -68,17 +68,37 @@ impl LightWallet {
     pub(super) fn hear_own_head(&mut self, clock: &Clock, confirmation: &Confirmation, destination: Destination) {
         self.own_head.reported = confirmation.head.filter(|head| head.account == self.me);
         if destination.is_trusted() {
-            let head = self.own_head.reported.unwrap_or(self.held().network().open_id(self.me));
-            let is_behind = self.own_head.certified.is_some_and(|old| old.seq > head.seq && !self.view().holds(&old));
-            if !is_behind {
-                self.own_head.certified = Some(head);
-            }
+            self.note_certified_head(self.own_head.reported.unwrap_or(self.held().network().open_id(self.me)));
             self.own_head.first_answer_at.get_or_insert(clock.now());
             self.own_head.best_answer = Some(self.own_head.best_answer.map_or(destination, |it| it.min(destination)));
             self.own_head.newest_minute = self.own_head.newest_minute.max(confirmation.minute);
         }
         if let Some(head) = self.own_head.reported {
             self.watch_if_new(clock, head);
+        }
+    }
+
+    /// Looks for a block that the owner has forgotten in any report that arrives. The relay passes over a report that is late,
+    /// or that is from a lesser node than the route claims, but she must not sign that sequence number again even then.
+    pub fn overhear_report(&mut self, clock: &Clock, report: &Report) {
+        let confirmation = &report.signed.confirmation;
+        let Some(head) = confirmation.head else { return };
+        // The block in an answer from before this start may exist nowhere by now, and she would wait for it in vain.
+        if head.account != self.me || self.view().holds(&head) || !self.queries.is_recent(&confirmation.query) {
+            return;
+        }
+        let after = confirmation.counter.saturating_sub(1);
+        let destination = report.verify(self.held().network(), &confirmation.query, after, self.minute());
+        if destination.is_some_and(Destination::is_trusted) {
+            self.note_certified_head(head);
+            self.watch_if_new(clock, head);
+        }
+    }
+
+    fn note_certified_head(&mut self, head: BlockId) {
+        let is_behind = self.own_head.certified.is_some_and(|old| old.seq > head.seq && !self.view().holds(&old));
+        if !is_behind {
+            self.own_head.certified = Some(head);
         }
     }
 

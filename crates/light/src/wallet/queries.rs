@@ -4,7 +4,7 @@
 //! is something new to ask, and never before the last has been answered. The wallet thus asks no faster than the network
 //! answers. Finding a way for the query, whatever happens to the route meanwhile, is left to the [`Relay`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use kestrel_lattice::{Address, BlockId, Hash, Network};
@@ -13,6 +13,9 @@ use kestrel_sync::{Clock, Peer, Timer};
 use crate::query::MOST_REPORTS;
 use crate::{Answer, Destination, Item, Query, Relay, Router, Want};
 
+/// So many of its latest queries are remembered, even when they have been replaced.
+const RECENT_QUERIES: usize = 16;
+
 pub(super) struct Queries {
     /// The challenges are drawn from these.
     seed: [u8; 32],
@@ -20,6 +23,8 @@ pub(super) struct Queries {
     routed: Option<Sent>,
     /// The retries that have had no answer, by the neighbour that each went through.
     retries: BTreeMap<Peer, Retry>,
+    /// The digests of the latest queries of either kind.
+    recent: VecDeque<Hash>,
     /// What the route ended at when there last was one.
     destination: Option<Destination>,
     /// How many queries in a row have had no answer on the route.
@@ -72,8 +77,8 @@ impl Queries {
     /// `seed` is secret, and is used only once.
     pub fn new(seed: [u8; 32]) -> Self {
         let seed = blake3::derive_key("kestrel 2027 query challenge", &seed);
-        let (challenges, routed, retries, destination, losses, round_trip) = Default::default();
-        Self { seed, challenges, routed, retries, destination, losses, round_trip }
+        let (challenges, routed, retries, recent, destination, losses, round_trip) = Default::default();
+        Self { seed, challenges, routed, retries, recent, destination, losses, round_trip }
     }
 
     /// Forgets all that it has asked.
@@ -131,7 +136,9 @@ impl Queries {
     pub fn send(&mut self, clock: &Clock, network: &Network, relay: &mut Relay, query: Query, asked: Asked) {
         let was_lost = self.routed.as_ref().is_some_and(|sent| sent.answered.is_none());
         self.losses = if was_lost { self.losses + 1 } else { 0 };
-        self.routed = Some(Sent { digest: query.digest(network), at: clock.now(), answered: None, asked });
+        let digest = query.digest(network);
+        self.remember(digest);
+        self.routed = Some(Sent { digest, at: clock.now(), answered: None, asked });
         relay.ask(clock, network, query);
     }
 
@@ -144,10 +151,21 @@ impl Queries {
     /// Sends a retry through each of these neighbours.
     pub fn retry(&mut self, clock: &Clock, network: &Network, relay: &mut Relay, peers: &[Peer], query: &Query) {
         let digest = query.digest(network);
+        self.remember(digest);
         for &peer in peers {
             self.retries.insert(peer, Retry { digest, at: clock.now() });
             relay.ask_through(clock, network, peer, query.clone());
         }
+    }
+
+    /// Whether this is the digest of one of its latest queries.
+    pub fn is_recent(&self, digest: &Hash) -> bool {
+        self.recent.contains(digest)
+    }
+
+    fn remember(&mut self, digest: Hash) {
+        self.recent.push_front(digest);
+        self.recent.truncate(RECENT_QUERIES);
     }
 
     /// Finds the query that a report answers.
