@@ -5,7 +5,7 @@ use kestrel_lattice::fixture::send;
 use kestrel_lattice::{Block, Run, StoredProof};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::Evidence;
-use kestrel_sync::Peer;
+use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Recalled, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -218,4 +218,28 @@ fn a_later_block_in_a_certified_report_stops_the_owner_even_if_a_better_node_is_
     mesh.join(LEDGER, GATEWAY);
     mesh.within(70, |mesh| mesh[WALLET].may_sign());
     assert!(mesh[WALLET].view().unwrap().holds(&forgotten));
+}
+
+#[test]
+fn a_node_that_is_half_way_through_a_bundle_names_no_block_before_it_can_prove_it() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let sends = Vec::from_iter((0..200).map(|_| mesh.town.send(WALLET, NEIGHBOUR, 1)));
+    mesh.publish_to(LEDGER);
+    for node in [LEDGER, GATEWAY] {
+        mesh.configure(node, Config { large_blocks: 10, inline_bytes: 1, slice_blocks: 2, ..Config::DEFAULT });
+    }
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| mesh[GATEWAY].lattice().find(&sends[0]).is_some());
+    assert!(mesh[GATEWAY].is_admitting());
+
+    // The answer is all that the wallet hears.
+    mesh.meddle(|_, to, message| match message {
+        Message::Owner(_) => vec![message],
+        _ if to == WALLET => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(30, |mesh| !mesh[GATEWAY].is_admitting());
+    mesh.within(1, |mesh| !mesh[WALLET].may_sign());
 }
