@@ -2,7 +2,7 @@
 
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, Run, StoredProof};
+use kestrel_lattice::{Block, Run, StoredProof, Verdict};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::Evidence;
 use kestrel_sync::{Config, Peer};
@@ -242,4 +242,38 @@ fn a_node_that_is_half_way_through_a_bundle_names_no_block_before_it_can_prove_i
     mesh.join(GATEWAY, WALLET);
     mesh.within(30, |mesh| !mesh[GATEWAY].is_admitting());
     mesh.within(1, |mesh| !mesh[WALLET].may_sign());
+}
+
+#[test]
+fn a_payment_that_has_lost_is_still_listed_after_the_light_log_has_lost_its_entry() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY]);
+    let losers = [1, 2].map(|cents| mesh.pay(WALLET, NEIGHBOUR, cents));
+    mesh.step();
+    let wallet_log = mesh.backup(WALLET);
+
+    // Another disk of hers signs a longer branch, which the ledger anchors.
+    (3..6).for_each(|cents| _ = mesh.town.send(WALLET, NEIGHBOUR, cents));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.lose_disk(WALLET);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(20, |mesh| mesh[WALLET].may_sign());
+    assert!(mesh[WALLET].keep_all());
+
+    // That leaves a light log with her leaf and no entry for the losers, beside a wallet log that has them.
+    let mut light_log = Vec::new();
+    mesh.backup(WALLET).tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            light_log = bytes.clone();
+        }
+    });
+    wallet_log.tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            *bytes = light_log.clone();
+        }
+    });
+    mesh.start_from(WALLET, wallet_log);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(20, |mesh| losers.iter().all(|send| mesh.verdict(WALLET, send) == Some(Verdict::Lost)));
 }

@@ -34,8 +34,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use holdings::Usage;
-use kestrel_lattice::{Address, BlockId, Checkpoint, Enrolment, Keyring, Network, Run, SecretKey};
-use kestrel_proof::{Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Verified};
+use kestrel_lattice::{Address, BlockId, Body, Checkpoint, Enrolment, Keyring, Network, Run, SecretKey};
+use kestrel_proof::{
+    Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Terms, Verified,
+};
 use kestrel_sync::{Clock, Config, Meter};
 use kestrel_wallet::{Keeping, Listing, Placement};
 pub use payments::Entry;
@@ -299,6 +301,26 @@ impl LightWallet {
 
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
     pub fn place(&mut self, clock: &Clock, run: &Run, placement: Placement) -> bool {
+        let is_placed = self.hold_own(clock, run, placement);
+        if is_placed && placement == Placement::Logged {
+            self.list_logged(clock, run);
+        }
+        is_placed
+    }
+
+    /// Every recent send in the owner's wallet log is in her history, whatever has become of its branch.
+    fn list_logged(&mut self, clock: &Clock, run: &Run) {
+        for (send, block) in Vec::from_iter(run.blocks(self.held().network())) {
+            let Body::Send { to, amount, minute } = block.body else { continue };
+            if let Some(record) = self.payments.list_logged(&self.holdings.held, send, Terms { to, amount, minute }) {
+                self.records.push(record);
+                self.review(clock, false);
+                self.watch(clock, send);
+            }
+        }
+    }
+
+    fn hold_own(&mut self, clock: &Clock, run: &Run, placement: Placement) -> bool {
         let held = &self.holdings.held;
         let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
         // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.

@@ -126,6 +126,20 @@ impl Payments {
         self.memory.missing.is_none() && (entry.is_first_claim || self.is_listed(held, send))
     }
 
+    /// Lists one of the latest sends in the owner's wallet log, if it has no entry. Older ones may have been forgotten on purpose.
+    ///
+    /// Reading her chain finds only the winners, so a loser whose entry a damaged log has dropped would never be listed again.
+    pub fn list_logged(&mut self, held: &PartialLattice, send: BlockId, terms: Terms) -> Option<Record> {
+        let last = self.memory.read_to.seq.max(held.newest(&self.owner).map_or(0, |base| base.head.seq));
+        if self.entries.contains_key(&send) || send.seq <= last.saturating_sub(RETURNED_BLOCKS.into()) {
+            return None;
+        }
+        let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
+        self.store(send, entry);
+        self.mark(send);
+        Some(Record::Entry(send, entry))
+    }
+
     /// Has the next review look at a send.
     pub fn mark(&mut self, send: BlockId) {
         self.stale.insert(send);
