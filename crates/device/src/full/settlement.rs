@@ -93,8 +93,11 @@ impl<D: Disk> Device<D> {
     }
 
     /// Each neighbour that has said how many checkpoints it has, and that number. A restarted ledger waits for these.
+    ///
+    /// The far end of a circuit is no neighbour. It has no uplink of its own, and its next circuit may well end at a gateway.
     pub fn peer_checkpoints(&self) -> impl Iterator<Item = (Address, u64)> {
-        self.cx.neighbours.iter().filter_map(|(peer, it)| Some((it.address, self.full()?.gossip.tip(*peer)?)))
+        let neighbours = self.cx.neighbours.iter().filter(|(peer, _)| !peer.is_circuit());
+        neighbours.filter_map(|(peer, it)| Some((it.address, self.full()?.gossip.tip(*peer)?)))
     }
 }
 

@@ -107,3 +107,13 @@ fn stalls_that_were_paid_the_same_money_learn_of_it_when_they_meet_and_tell_the_
     });
     assert_eq!([winner.1, loser.1].map(|stall| mesh.balance(stall)), [2 * BALANCE, BALANCE]);
 }
+
+#[test]
+fn a_full_node_that_reaches_the_ledger_over_a_circuit_is_not_taken_for_a_gateway() {
+    let (mut mesh, gateway, wallet, phone) = (Mesh::new("LGlF"), 1, 2, 3);
+    mesh.chain(&[gateway, LEDGER, wallet, phone]);
+    let send = mesh.pay(gateway, wallet, 1);
+    mesh.within(60, |mesh| mesh.is_final(phone, &send));
+    let heard = Vec::from_iter(mesh[LEDGER].peer_checkpoints().map(|(address, _)| address));
+    assert_eq!(heard, [mesh.address(gateway)]);
+}
