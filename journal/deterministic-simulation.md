@@ -134,6 +134,11 @@ rewritten. These were found in the rewrite:
 | 59 | A full node's payment was never saved. | It was on a dead branch, her only neighbour had no room to witness it, and no receipt could cross a circuit. Now one can. | seen once |
 | 60 | A gateway refused an honest peer. | The peer restarted again and again with three links, and used up an allowance of 32 new links. That is now 32 contacts of four links. | seen once |
 | 61 | Twelve full nodes behind one wallet never caught up. | The gateway announced every small bundle on every circuit, and 865 manifests filled its one slow link. Only large bundles are now announced there. | seen once |
+| 62 | **A saved payment was left on its payer alone.** | A lying full node was the only one in reach, and its report counted as a receipt. Only a certified node's does now. So if no neighbour has room, a payment waits for a certified node. | 1 in 200,000 |
+| 63 | **A light wallet forked,** though a gateway had reported her later block. | A route claimed the ledger, so her relay passed over the gateway's report. She now reads her own head from every authentic report on a recent query. | seen twice |
+| 64 | **A light wallet forked,** though a gateway had named her later block. | The checkpoint that proved it was signed only in a later slice of a bundle. The answer now waits for that slice. | 1 in 200,000 |
+| 65 | A payment that had lost was missing from the history. | A flipped bit took its entry, and reading her chain finds only winners. The latest sends in the wallet log now always have entries. | seen once |
+| 66 | A restored ledger never signed again. | A phone had once reached it over a circuit, so the ledger listed it as a gateway and waited to hear it. | seen three times |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -241,7 +246,8 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   part of a block's past. A saved payment is due only if its chain outlived the storm too. A wallet may wait for a block
   of its own that two faults have destroyed. A peer knows better only if it could prove that when it was asked (seeds
   14158 and 29141). A disk that fails as the storm ends still crashes its host (seed 19671). A dead ledger's commit does
-  not land in books that were swapped since.
+  not land in books that were swapped since. A source that arrives after a block was signed is not part of its past. A light
+  witness whose duty a fault has destroyed may drop the rest of that chain.
 - I took bug 45 for two bundles that pushed each other out of a full catalogue, and bounded the evictions. The seed then gave the same trace, to the byte.
 - Once a retry after a lost disk was refused as perhaps paid, planted bug 2 got away: it no longer paid twice. The check now
   requires that only a lost disk loses an idempotency key.
