@@ -131,11 +131,13 @@ timers! {
     LostQuery = 60_000,
     /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.
     StaleQuery = 1_000,
-    /// A neighbour through which no answer comes has failed for this long. Each further failure doubles it,
+    /// A device makes do with a lesser node only when its routes to a better one have failed for this long.
+    RouteGrace = 10_000,
+    /// A neighbour through which no answer comes is then given up for this long. Each further failure doubles it,
     RouteFailure = 10_000,
     /// up to this, since only a query on that route can show that it works again.
     LongestRouteFailure = 60_000,
-    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is four times as long, up to this.
+    /// A demotion also lasts for [`Timer::RouteFailure`] at first. Each further one is eight times as long, up to this.
     LongestDemotion = 480_000,
     /// What a device holds against a neighbour is forgotten after this long.
     RoutePenalty = 600_000,
@@ -153,6 +155,18 @@ timers! {
     CircuitHandshake = 30_000,
     /// A circuit is closed after this long with no message. Its ends reconcile more often than that.
     IdleCircuit = 900_000,
+    /// A full node opens probes once no new checkpoint has counted for this long, which is time for two batches,
+    NoProgress = 90_000,
+    /// or for this long if it has never caught up.
+    NoFirstSession = 10_000,
+    /// New checkpoints are no progress while a block, or the checkpoint of a known state root, has been outstanding this long.
+    OverdueFinality = 300_000,
+    /// A probe that stays open has this long to bring progress, or to start on a large bundle.
+    Probe = 30_000,
+    /// The pause between probes doubles up to this, which is how often an idle wallet sends a query.
+    LongestProbePause = 120_000,
+    /// A probe is closed after this long in any case.
+    ProbeLifetime = 600_000,
     /// A wallet between two full nodes' routes joins them after this long. Each refusal makes that eight times as long,
     Splice = 100,
     /// up to this.
