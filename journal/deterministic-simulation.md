@@ -141,6 +141,11 @@ rewritten. These were found in the rewrite:
 | 66 | A proof with long lists in its leaves could exceed its cap. | The builder estimates a leaf's size. A proof for a neighbour who asks is now measured when it is finished. | by reading |
 | 67 | Two full nodes never agreed with the ledger. | Each took the other's second best route, so each had a circuit to a node on its route, and opened no other. A node now [judges by results](circuits.md#testing-a-circuit-by-its-results). | seed 6000042243 |
 | 68 | Two full nodes on a long line never agreed with the ledger. | A liar's changing routes drew their circuits, and made every wallet splice more. Routes to the ledger are no longer spliced, and probes avoid random relays. | seed 6000094902 |
+| 69 | **A saved payment was left on its payer alone.** | A lying full node was the only one in reach, and its report counted as a receipt. Only a certified node's does now. So if no neighbour has room, a payment waits for a certified node. | 1 in 200,000 |
+| 70 | **A light wallet forked,** though a gateway had reported her later block. | A route claimed the ledger, so her relay passed over the gateway's report. She now reads her own head from every authentic report on a recent query. | seen twice |
+| 71 | **A light wallet forked,** though a gateway had named her later block. | The checkpoint that proved it was signed only in a later slice of a bundle. The answer now waits for that slice. | 1 in 200,000 |
+| 72 | A payment that had lost was missing from the history. | A flipped bit took its entry, and reading her chain finds only winners. The latest sends in the wallet log now always have entries. | seen once |
+| 73 | A restored ledger never signed again. | A phone had once reached it over a circuit, so the ledger listed it as a gateway and waited to hear it. | seen three times |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -248,7 +253,8 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   part of a block's past. A saved payment is due only if its chain outlived the storm too. A wallet may wait for a block
   of its own that two faults have destroyed. A peer knows better only if it could prove that when it was asked (seeds
   14158 and 29141). A disk that fails as the storm ends still crashes its host (seed 19671). A dead ledger's commit does
-  not land in books that were swapped since.
+  not land in books that were swapped since. A source that arrives after a block was signed is not part of its past. A light
+  witness whose duty a fault has destroyed may drop the rest of that chain.
 - I took bug 45 for two bundles that pushed each other out of a full catalogue, and bounded the evictions. The seed then gave the same trace, to the byte.
 - Once a retry after a lost disk was refused as perhaps paid, planted bug 2 got away: it no longer paid twice. The check now
   requires that only a lost disk loses an idempotency key.

@@ -2,9 +2,10 @@
 
 use kestrel_device::Message;
 use kestrel_lattice::fixture::send;
-use kestrel_lattice::{Block, Run, StoredProof};
+use kestrel_lattice::{Block, Run, StoredProof, Verdict};
+use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::Evidence;
-use kestrel_sync::Peer;
+use kestrel_sync::{Config, Peer};
 use kestrel_wallet::{Recalled, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
@@ -187,4 +188,92 @@ fn a_wallet_that_is_shown_the_end_of_a_dead_branch_of_its_own_fetches_that_branc
     mesh[WALLET].receive(stranger, &Message::Owner(kestrel_wallet::Message::Recalled(recalled)).encode(), now);
     assert!(!mesh[WALLET].may_sign());
     mesh.within(5, |mesh| mesh[WALLET].may_sign());
+}
+
+/// The relay goes on waiting for the ledger's answer, and does not take the gateway's in its place.
+#[test]
+fn a_later_block_in_a_certified_report_stops_the_owner_even_if_a_better_node_is_claimed() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let old = mesh.backup(WALLET);
+    mesh.join(GATEWAY, WALLET);
+    let forgotten = mesh.pay(WALLET, GATEWAY, 7);
+    mesh.within(2, |mesh| mesh.is_saved(WALLET, &forgotten));
+
+    mesh.start_from(WALLET, old);
+    mesh.join(WALLET, NEIGHBOUR);
+    mesh.within(20, |mesh| mesh[WALLET].may_sign());
+    let claim = Route { destination: Destination::Ledger, path: vec![[7; 4]] };
+    mesh.meddle(move |from, _, message| match message {
+        Message::Light(Light::Route(_)) if from == GATEWAY => vec![Light::Route(Some(claim.clone())).into()],
+        Message::Owner(_) => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, WALLET);
+    mesh.wait(1);
+    let order = mesh.order(NEIGHBOUR, 8);
+    assert_ne!(mesh[WALLET].pay(&order).map(|send| send.seq), Ok(forgotten.seq));
+
+    mesh.stop_meddling();
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(70, |mesh| mesh[WALLET].may_sign());
+    assert!(mesh[WALLET].view().unwrap().holds(&forgotten));
+}
+
+#[test]
+fn a_node_that_is_half_way_through_a_bundle_names_no_block_before_it_can_prove_it() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.is_settling = false;
+    let sends = Vec::from_iter((0..200).map(|_| mesh.town.send(WALLET, NEIGHBOUR, 1)));
+    mesh.publish_to(LEDGER);
+    for node in [LEDGER, GATEWAY] {
+        mesh.configure(node, Config { large_blocks: 10, inline_bytes: 1, slice_blocks: 2, ..Config::DEFAULT });
+    }
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(30, |mesh| mesh[GATEWAY].lattice().find(&sends[0]).is_some());
+    assert!(mesh[GATEWAY].is_admitting());
+
+    // The answer is all that the wallet hears.
+    mesh.meddle(|_, to, message| match message {
+        Message::Owner(_) => vec![message],
+        _ if to == WALLET => Vec::new(),
+        _ => vec![message],
+    });
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(30, |mesh| !mesh[GATEWAY].is_admitting());
+    mesh.within(1, |mesh| !mesh[WALLET].may_sign());
+}
+
+#[test]
+fn a_payment_that_has_lost_is_still_listed_after_the_light_log_has_lost_its_entry() {
+    let mut mesh = Mesh::new("LGll");
+    mesh.chain(&[LEDGER, GATEWAY]);
+    let losers = [1, 2].map(|cents| mesh.pay(WALLET, NEIGHBOUR, cents));
+    mesh.step();
+    let wallet_log = mesh.backup(WALLET);
+
+    // Another disk of hers signs a longer branch, which the ledger anchors.
+    (3..6).for_each(|cents| _ = mesh.town.send(WALLET, NEIGHBOUR, cents));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.lose_disk(WALLET);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(20, |mesh| mesh[WALLET].may_sign());
+    assert!(mesh[WALLET].keep_all());
+
+    // That leaves a light log with her leaf and no entry for the losers, beside a wallet log that has them.
+    let mut light_log = Vec::new();
+    mesh.backup(WALLET).tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            light_log = bytes.clone();
+        }
+    });
+    wallet_log.tamper(|name, bytes, _| {
+        if name.starts_with("light-") {
+            *bytes = light_log.clone();
+        }
+    });
+    mesh.start_from(WALLET, wallet_log);
+    mesh.join(GATEWAY, WALLET);
+    mesh.within(20, |mesh| losers.iter().all(|send| mesh.verdict(WALLET, send) == Some(Verdict::Lost)));
 }
