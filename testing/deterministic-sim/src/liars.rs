@@ -22,7 +22,7 @@ pub enum Liar {
 impl World {
     /// Sends what a liar's device has said, or something in its place.
     pub fn send_as_liar(&mut self, host: usize, liar: Liar, peer: Peer, message: Message) -> Checked {
-        use kestrel_light::Message::{Hello, Query, Report, Route};
+        use kestrel_light::Message::{Closed, Hello, Query, Report, Route};
         match message {
             // The forger gives worthless receipts. With none from a liar, no lost payment can be blamed on one.
             Message::Owner(kestrel_wallet::Message::Receipt(_)) => Ok(()),
@@ -32,9 +32,12 @@ impl World {
             }
             Message::Light(Route(_)) if self.random.percent(70) => self.announce_false_route(host, peer),
             Message::Light(message @ (Query { .. } | Report(..))) if liar == Liar::Relay => {
-                match self.tamper(message) {
-                    Some(message) => self.send(host, peer, &message.into()),
-                    None => Ok(()),
+                let Some(message) = self.tamper(message) else { return Ok(()) };
+                self.send(host, peer, &message.clone().into())?;
+                match message {
+                    // This makes the asker repeat its query.
+                    Report(label, _) if self.random.percent(20) => self.send(host, peer, &Closed(label).into()),
+                    _ => Ok(()),
                 }
             }
             _ => self.send(host, peer, &message),

@@ -87,8 +87,7 @@ impl LightWallet {
         if head.account != self.me || self.view().holds(&head) || !self.queries.is_recent(&confirmation.query) {
             return;
         }
-        let after = confirmation.counter.saturating_sub(1);
-        let destination = report.verify(self.held().network(), &confirmation.query, after, self.minute());
+        let destination = report.verify(self.held().network(), &confirmation.query, self.minute());
         if destination.is_some_and(Destination::is_trusted) {
             self.note_certified_head(head);
             self.watch_if_new(clock, head);
