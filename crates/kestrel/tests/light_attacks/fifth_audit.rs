@@ -21,10 +21,10 @@ use crate::{
 };
 
 /// An honest light wallet between `NEAR` and the stall.
-const MIDDLE: usize = 6;
+pub const MIDDLE: usize = 6;
 
 /// Calls `tend` a hundred times a second while `work` runs, and for five seconds before.
-fn during<T>(mut tend: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
+pub fn during<T>(mut tend: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
     let is_over = AtomicBool::new(false);
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -41,7 +41,7 @@ fn during<T>(mut tend: impl FnMut() + Send, work: impl FnOnce() -> T) -> T {
 }
 
 /// Pays the stall with money that is spent, and returns the page on which she acts.
-fn pay_again(cluster: &Cluster, old_leaf: &Evidence, stall: &Process) -> Value {
+pub fn pay_again(cluster: &Cluster, old_leaf: &Evidence, stall: &Process) -> Value {
     let cheat = Cheat::new(cluster, CHEAT);
     let (id, run) = cheat.sign(&cheat.head, vec![send(cluster.addresses[STALL], GRANT, minute())]);
     cheat.wire(stall).keep(id, after(old_leaf, [run]));
@@ -49,7 +49,7 @@ fn pay_again(cluster: &Cluster, old_leaf: &Evidence, stall: &Process) -> Value {
 }
 
 /// Somebody pays the stall at the gateway. Says whether she sees that become final within the time of an idle query.
-fn sees_finality(cluster: &Cluster, gateway: &Process, stall: &Process) -> bool {
+pub fn sees_finality(cluster: &Cluster, gateway: &Process, stall: &Process) -> bool {
     let payer = Cheat::new(cluster, BYSTANDER);
     let (id, run) = payer.sign(&payer.head, vec![send(cluster.addresses[STALL], 1000, minute())]);
     payer.give(gateway, [run]);
