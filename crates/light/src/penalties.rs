@@ -1,15 +1,16 @@
 //! What a device has seen of the queries that it has sent through each neighbour.
 //!
-//! Congestion makes every answer late, so lateness alone must not change a route. Two things can:
+//! Congestion makes every answer late, so lateness alone must not change a route. Three things can:
 //!
 //! - A neighbour has *failed* while it answers nothing at all, or after a lesser node has answered than its route claims. If
 //!   that lasts, it is *given up*. The device makes do with a lesser destination only when it has given up every route to
 //!   the better one.
-//! - A neighbour is *demoted* when it is given up, forges a report, brings such a lesser answer, or is outrun by another. Its
+//! - A neighbour is *demoted* when it is given up, brings such a lesser answer, or is outrun by another. Its
 //!   route then comes after the others to the same kind of node, however short it claims to be. Only time or the others'
 //!   demotion undoes that, so a liar cannot keep its place by letting some answers through.
+//! - The routes of a neighbour that has forged a report are ignored.
 //!
-//! Neither is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
+//! None of this is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use kestrel_sync::{Clock, Timer};
 pub(crate) struct Penalties {
     demotions: BTreeMap<Address, Demotion>,
     failures: BTreeMap<Address, Failure>,
+    forged_at: BTreeMap<Address, Duration>,
     has_changed: bool,
 }
 
@@ -63,12 +65,20 @@ impl Penalties {
     /// This happens to an honest neighbour too when a liar has drawn its route, so the first demotion is short.
     pub fn demote(&mut self, clock: &Clock, address: Address) {
         let was_demoted = self.demotions.get(&address).is_some_and(|last| last.until.is_none());
-        self.demote_for(clock, address, if was_demoted { Timer::RepeatedDemotion } else { Timer::FirstDemotion });
+        let timer = if was_demoted { Timer::RepeatedDemotion } else { Timer::FirstDemotion };
+        let until = self.demoted_until(&address).max(Some(clock.now() + timer.period()));
+        self.demotions.insert(address, Demotion { at: clock.now(), until });
+        self.note_change(clock);
     }
 
     /// No honest neighbour does this.
     pub fn note_forgery(&mut self, clock: &Clock, address: Address) {
-        self.demote_for(clock, address, Timer::RoutePenalty);
+        self.forged_at.insert(address, clock.now());
+        self.note_change(clock);
+    }
+
+    pub fn is_forger(&self, address: &Address) -> bool {
+        self.forged_at.contains_key(address)
     }
 
     /// Further failures while one lasts are most likely the same one.
@@ -115,13 +125,8 @@ impl Penalties {
         }
         self.failures.retain(|_, failure| !clock.expired(Timer::RoutePenalty, failure.at));
         self.demotions.retain(|_, demotion| !clock.expired(Timer::RoutePenalty, demotion.at));
+        self.forged_at.retain(|_, at| !clock.expired(Timer::RoutePenalty, *at));
         std::mem::take(&mut self.has_changed)
-    }
-
-    fn demote_for(&mut self, clock: &Clock, address: Address, timer: Timer) {
-        let until = self.demoted_until(&address).max(Some(clock.now() + timer.period()));
-        self.demotions.insert(address, Demotion { at: clock.now(), until });
-        self.note_change(clock);
     }
 
     fn note_change(&mut self, clock: &Clock) {

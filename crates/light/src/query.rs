@@ -84,6 +84,8 @@ pub struct Confirmation {
     pub destination: Destination,
     /// The ledger's clock in the newest state root that it has checked, or 0.
     pub minute: u32,
+    /// The number of that root, or 0.
+    pub root: u64,
     /// The asker's last winner, if her account is open there.
     pub head: Option<BlockId>,
     /// The blocks that were asked about. A later report has only those of which it says something new.

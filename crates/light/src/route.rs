@@ -114,6 +114,8 @@ struct Link {
     heard: Option<Route>,
     /// Since when that has had its present path.
     claimed_since: Duration,
+    /// Since when it has had its present destination.
+    destination_since: Duration,
     told: Option<Route>,
     /// Since when its route has listed this device, and been better than any that this device could have passed on.
     contradicts_since: Option<Duration>,
@@ -211,6 +213,7 @@ impl Router {
             up_at: None,
             heard: None,
             claimed_since: Duration::ZERO,
+            destination_since: Duration::ZERO,
             told: None,
             contradicts_since: None,
             path_is_false_until: None,
@@ -232,7 +235,7 @@ impl Router {
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, clock: &Clock, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            let route = route.filter(|route| !route.path.is_empty());
+            let route = route.filter(|route| !route.path.is_empty() && !self.penalties.is_forger(&link.address));
             if let Some(old) = link.claimed(clock)
                 && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
             {
@@ -240,6 +243,9 @@ impl Router {
             }
             if link.heard.as_ref().map(|it| &it.path) != route.as_ref().map(|it| &it.path) {
                 link.claimed_since = clock.now();
+            }
+            if link.heard.as_ref().map(|it| it.destination) != route.as_ref().map(|it| it.destination) {
+                link.destination_since = clock.now();
             }
             link.heard = route;
             self.review_at = Some(Duration::ZERO);
@@ -322,6 +328,11 @@ impl Router {
         link.heard.as_ref().is_some_and(|heard| heard.path.contains(&self.me)) && link.path_is_false_until.is_none()
     }
 
+    /// See [`Penalties::demoted_until`].
+    pub(crate) fn demoted_until(&self, peer: Peer) -> Option<Duration> {
+        self.penalties.demoted_until(&self.links[&peer].address)
+    }
+
     /// Whether its route has failed, and it has no other that has not.
     pub(crate) fn has_all_failed(&self) -> bool {
         self.selected.as_ref().is_some_and(|it| it.is_avoided)
@@ -333,6 +344,10 @@ impl Router {
         let hops = self.heard(peer).map_or(1, |route| route.path.len()).min(MOST_TIMED_HOPS);
         let bytes = query.evidence.bytes() + if query.question.wants.is_empty() { 0 } else { PROOFS_BYTES };
         let idle = Timer::QueryTimeout.period() + Timer::QueryHop.period() * (hops * (1 + bytes / BYTES_A_HOP)) as u32;
+        // A retry is for a check that will not wait, and a liar can make any round trip long.
+        if query.question.is_retry {
+            return idle.min(Timer::LongestQueue.period());
+        }
         let congestion = (2 * self.links[&peer].round_trip).min(Timer::LongestCongestion.period());
         (idle + congestion).min(Timer::LongestQueue.period())
     }
@@ -387,6 +402,7 @@ impl Router {
     pub(crate) fn note_forgery(&mut self, clock: &Clock, peer: Peer) {
         if let Some(link) = self.links.get(&peer) {
             self.penalties.note_forgery(clock, link.address);
+            self.hear(clock, peer, None);
         }
     }
 
@@ -415,7 +431,10 @@ impl Router {
     }
 
     fn find_false_paths(&mut self, now: Duration) {
-        let best = self.candidates().map(|it| it.route.destination).min();
+        // A route that has only just come does not explain an echo for long, or a liar could keep offering one for a moment.
+        let has_stood = |peer: Peer| self.links[&peer].destination_since + Timer::RouteMemory.period() <= now;
+        let best =
+            self.candidates().filter(|it| it.next_hop.is_none_or(has_stood)).map(|it| it.route.destination).min();
         for link in self.links.values_mut() {
             let is_better = |route: &Route| best.is_none_or(|best| route.destination < best);
             let contradicts =
@@ -478,19 +497,21 @@ impl Router {
         self.routed_neighbours().filter(|(peer, _)| !self.is_loop(*peer))
     }
 
-    /// The route that a neighbour is told of, and that its queries take: this device's own, unless that starts there.
+    /// The route that a neighbour is told of, and that its queries take: this device's own, unless that starts there. If that
+    /// passes the neighbour further on, or a liar says that it does, another is preferred.
     fn route_for(&self, neighbour: Peer) -> Option<Selected> {
         let address = self.links.get(&neighbour)?.address;
         let leads_on = |it: &Selected| {
             it.next_hop.is_none_or(|peer| self.heard(peer).is_some() && self.links[&peer].address != address)
         };
-        match &self.selected {
-            Some(selected) if leads_on(selected) => Some(selected.clone()),
-            _ => {
-                let others =
-                    self.candidates().filter(|it| leads_on(it) && !it.is_avoided && !it.route.passes(&address));
-                others.min_by_key(Selected::rank)
-            }
+        let own = self.selected.clone().filter(leads_on);
+        if own.as_ref().is_some_and(|own| !own.route.passes(&address)) {
+            return own;
+        }
+        let others = self.candidates().filter(|it| leads_on(it) && !it.is_avoided && !it.route.passes(&address));
+        match (own, others.min_by_key(Selected::rank)) {
+            (Some(own), Some(other)) if own.route.destination < other.route.destination => Some(own),
+            (own, other) => other.or(own),
         }
     }
 
@@ -502,8 +523,7 @@ impl Router {
         let route = Route { destination: heard.destination, path };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
         let is_avoided = alike.all(|(other, _)| self.penalties.is_given_up(&self.links[&other].address));
-        let demoted_until = self.penalties.demoted_until(&self.links[&peer].address);
-        Selected { next_hop: Some(peer), route, is_avoided, demoted_until }
+        Selected { next_hop: Some(peer), route, is_avoided, demoted_until: self.demoted_until(peer) }
     }
 
     /// Says whether every neighbour has been told all.

@@ -97,6 +97,9 @@ timers! {
     FreshRoot = 60_000,
     /// It waits this long for the better node that some route claims.
     BetterNode = 600_000,
+    /// If it has a newer state root than the nodes that answer, it waits until no further root has come for this long. That is
+    /// several times [`Timer::RootToWallet`].
+    NoNewerRoot = 1_800_000,
     /// A wallet asks for the proof of what a confirmation says after this long, and then after twice as long each time.
     ProofRetry = 1_000,
     /// A wallet asks about a block that nobody here is waiting for after this long.
@@ -141,7 +144,7 @@ timers! {
     FirstDemotion = 60_000,
     /// or for this long if it has lately been demoted before.
     RepeatedDemotion = 300_000,
-    /// What a device holds against a neighbour is forgotten after this long. A forger is demoted for all of it.
+    /// What a device holds against a neighbour is forgotten after this long.
     RoutePenalty = 600_000,
     /// A device that has lost its route takes a worse one only once that has stood for this long.
     RouteHoldDown = 500,

@@ -124,6 +124,7 @@ impl World {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
+            root: u64::MAX,
             head: Some(head),
             blocks: question.blocks.iter().map(|id| self.false_standing(*id)).collect(),
             incoming: (0..self.random.sometimes(1..=2)).map(|_| self.invented_id()).collect(),

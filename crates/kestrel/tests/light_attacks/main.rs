@@ -128,6 +128,7 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
+            root: u64::MAX,
             head: None,
             blocks: query.question.blocks.iter().map(standing).collect(),
             incoming: Vec::new(),

@@ -91,7 +91,6 @@ fn thrice(cluster: &Cluster, gateway: &Process, row: &[Process; 3]) -> impl FnMu
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn thrice_one_key_beside_three_relays_does_not_keep_finality_from_the_stall() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -104,7 +103,6 @@ fn thrice_one_key_beside_three_relays_does_not_keep_finality_from_the_stall() {
 
 /// The stall's link is new, as it is after any walk or restart.
 #[test]
-#[ignore = "this attack still works"]
 fn thrice_nor_does_it_end_her_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -144,7 +142,6 @@ fn plug(cluster: &Cluster, [gateway, near, middle]: [&Process; 3]) -> impl FnMut
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn plug_one_megabyte_of_unanswered_queries_does_not_keep_finality_from_all_behind_a_relay() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -157,7 +154,6 @@ fn plug_one_megabyte_of_unanswered_queries_does_not_keep_finality_from_all_behin
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn plug_nor_does_it_end_her_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -177,7 +173,6 @@ fn name(cluster: &Cluster, gateway: &Process, near: &Process) -> Tap {
 
 /// One message is enough. The stall forgets a route after 2 s, and then begins no check.
 #[test]
-#[ignore = "this attack still works"]
 fn name_a_route_that_lists_her_neighbour_does_not_switch_off_her_checks() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -203,7 +198,6 @@ fn name_and_blink(cluster: &Cluster, [gateway, near, middle]: [&Process; 3]) -> 
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn name_nor_does_it_keep_finality_from_her() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -217,7 +211,6 @@ fn name_nor_does_it_keep_finality_from_her() {
 
 /// The cheat takes a restored wallet's queries to a certified node that is behind. Nobody claims a better one.
 #[test]
-#[ignore = "this attack still works"]
 fn name_nor_does_it_make_a_restored_wallet_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -249,7 +242,6 @@ fn name_nor_does_it_make_a_restored_wallet_fork() {
 /// The cheat's blinks keep a hold-down going at `middle`. He changes the path that he tells `near` a little more often than
 /// a route must stand, so the honest route stays held down, and the stall is told of none. No path lists an honest device.
 #[test]
-#[ignore = "this attack still works"]
 fn fidget_a_path_that_keeps_changing_does_not_switch_off_the_checks_beyond() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -274,7 +266,6 @@ fn fidget_a_path_that_keeps_changing_does_not_switch_off_the_checks_beyond() {
 /// The cheat draws the route of `near`, and answers one query of his mule's, which has too few hops to be hedged, after
 /// 20 s. So `near` then waits over 20 s before it hedges. A stall on a new link gives a route only 5 s.
 #[test]
-#[ignore = "this attack still works"]
 fn lull_one_slow_answer_does_not_make_a_relay_more_patient_than_a_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -314,7 +305,6 @@ fn jam(cluster: &Cluster, gateway: &Process, middle: &Process) -> impl FnMut() +
 
 /// He also shows her a payment without its money, so each of her queries wants a proof.
 #[test]
-#[ignore = "this attack still works"]
 fn jam_one_key_s_many_links_do_not_keep_finality_from_those_behind_two_relays() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);

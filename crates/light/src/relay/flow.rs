@@ -9,8 +9,8 @@ use kestrel_sync::{Clock, Peer};
 use crate::{Destination, Message, Query, Router};
 
 /// A query that has gone out on one link goes out on any other with half of the hops that it has left, and only if it has so many.
-/// So a copy can be copied once more, which gets it out of a neighbourhood that one liar has drawn, but it cannot flood the
-/// mesh, however routes change.
+/// Otherwise it is moved: cancelled on the one link, and sent on the other. So its copies cannot flood the mesh, however routes
+/// change, and no asker can pin a query to a liar.
 const HOPS_TO_COPY: u8 = 64;
 /// One link has outrun another if it brings the answer to the same query so many times as fast.
 const OUTRUN: u32 = 4;
@@ -72,6 +72,8 @@ pub(super) struct Attempt {
     pub claimed: Destination,
     /// None once that time has passed, or a worthless answer has come.
     pub due_at: Option<Duration>,
+    /// Whether the query has been moved to another link. A liar who answers only then must not escape being outrun.
+    pub is_cancelled: bool,
 }
 
 impl Asker {
@@ -93,6 +95,10 @@ impl Asker {
 }
 
 impl Held {
+    pub fn may_be_copied(&self) -> bool {
+        self.hops_left >= HOPS_TO_COPY
+    }
+
     /// Whether its report may be large.
     pub fn wants_proofs(&self) -> bool {
         !self.query.question.wants.is_empty()
@@ -137,19 +143,30 @@ impl Flow {
         if self.is_retry { claimed.max(Destination::Certified) } else { claimed }
     }
 
-    /// The message that sends it on a link, unless it is there already.
-    pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Option<(Peer, Message)> {
-        let is_copy = !self.attempts.is_empty();
-        let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return None };
-        if self.attempts.contains_key(&peer) || is_copy && held.hops_left < HOPS_TO_COPY {
-            return None;
+    /// The messages that send it on a link, unless it has been there already.
+    pub fn send(&mut self, clock: &Clock, router: &Router, peer: Peer, label: u32) -> Vec<(Peer, Message)> {
+        let mut messages = Vec::new();
+        let State::Unanswered(Unanswered { held, due_at }) = &mut self.state else { return messages };
+        let Some(route) = router.heard(peer) else { return messages };
+        if self.attempts.contains_key(&peer) {
+            return messages;
         }
-        let (route, hops_left) = (router.heard(peer)?, if is_copy { held.hops_left / 2 } else { held.hops_left });
-        let answer_due_at = clock.now() + router.patience(peer, &held.query);
+        let mut hops_left = held.hops_left;
+        if held.may_be_copied() && !self.attempts.is_empty() {
+            hops_left /= 2;
+        } else {
+            for (other, attempt) in self.attempts.iter_mut().filter(|(_, attempt)| !attempt.is_cancelled) {
+                (attempt.is_cancelled, attempt.due_at) = (true, None);
+                messages.push((*other, Message::Cancel(label)));
+            }
+        }
+        let (sent_at, claimed) = (clock.now(), route.destination);
+        let answer_due_at = sent_at + router.patience(peer, &held.query);
         due_at.get_or_insert(answer_due_at);
-        let attempt = Attempt { sent_at: clock.now(), claimed: route.destination, due_at: Some(answer_due_at) };
-        self.attempts.insert(peer, attempt);
-        Some((peer, Message::Query { label, hops_left: hops_left.saturating_sub(1), query: held.query.clone() }))
+        self.attempts.insert(peer, Attempt { sent_at, claimed, due_at: Some(answer_due_at), is_cancelled: false });
+        let (hops_left, query) = (hops_left.saturating_sub(1), held.query.clone());
+        messages.push((peer, Message::Query { label, hops_left, query }));
+        messages
     }
 
     /// The times at which it may need attention.
@@ -192,13 +209,14 @@ impl Flow {
     }
 
     /// The links that it has not been on, and that claim to lead to as good an answer as can be had. There are none while
-    /// it seems only to be waiting its turn.
+    /// it seems only to be waiting its turn. A query that cannot be copied tries one link at a time.
     ///
     /// A path that lists this device is most likely a loop. But it may be a lie, so the wallet here tries those too.
     pub fn alternatives(&self, clock: &Clock, router: &Router) -> Vec<Peer> {
-        let has_hops = self.unanswered().is_some_and(|unanswered| unanswered.held.hops_left >= HOPS_TO_COPY);
+        let may_be_copied = self.unanswered().is_some_and(|unanswered| unanswered.held.may_be_copied());
+        let is_on_trial = !may_be_copied && self.is_under_way(router);
         let is_queued = self.attempts.iter().any(|(peer, attempt)| router.is_queued(clock, *peer, attempt.sent_at));
-        if !self.may_be_hedged() || !has_hops || is_queued {
+        if !self.may_be_hedged() || is_on_trial || is_queued {
             return Vec::new();
         }
         let Some(best) = self.best_destination(router) else { return Vec::new() };
@@ -211,6 +229,10 @@ impl Flow {
             if is_new && may_lead_on && route.destination <= self.least_answer(best) {
                 alternatives.push(peer);
             }
+        }
+        if !may_be_copied {
+            alternatives.sort_by_key(|peer| router.demoted_until(*peer));
+            alternatives.truncate(1);
         }
         alternatives
     }
@@ -228,6 +250,6 @@ impl Flow {
             State::Answered(answered) => Some(answered.source),
             State::Unanswered(_) => None,
         };
-        self.attempts.keys().copied().chain(source)
+        self.attempts.iter().filter(|(_, attempt)| !attempt.is_cancelled).map(|(peer, _)| *peer).chain(source)
     }
 }

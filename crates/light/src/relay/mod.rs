@@ -131,12 +131,25 @@ impl Relay {
     }
 
     /// Takes a neighbour's query of so many bytes, to pass on in its turn. The label must be free.
+    ///
+    /// If the link's room is full, its oldest queries go. Otherwise some that are never answered could shut out all others.
     pub fn hear_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>, bytes: usize) {
-        let unanswered: usize = self.unanswered_from(peer).map(|(_, it)| it.held.bytes).sum();
         let Some(link) = self.links.get_mut(&peer) else { return };
-        let queued: usize = link.queue.iter().map(|(_, held)| held.bytes).sum();
-        if link.queue.len() < MOST_FLOWS && unanswered + queued + bytes <= MOST_HELD_BYTES {
-            link.queue.push_back((label, Held { query, hops_left, bytes }));
+        if link.queue.len() == MOST_FLOWS {
+            link.queue.pop_front();
+        }
+        link.queue.push_back((label, Held { query, hops_left, bytes }));
+        let queued = Vec::from_iter(link.queue.iter().map(|(label, held)| (*label, held.bytes)));
+        let unanswered: usize = self.unanswered_from(peer).map(|(_, it)| it.held.bytes).sum();
+        let mut held = unanswered + queued.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        if held <= MOST_HELD_BYTES {
+            return;
+        }
+        for (label, bytes) in self.oldest_unanswered(peer).into_iter().chain(queued) {
+            if held > MOST_HELD_BYTES {
+                self.hear_cancel(peer, label);
+                held = held.saturating_sub(bytes);
+            }
         }
     }
 
@@ -173,7 +186,6 @@ impl Relay {
         let Some(destination) = report.verify(network, &flow.digest, minute) else {
             // An honest neighbour checks each report before it passes it on.
             router.note_forgery(clock, peer);
-            flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
             self.hear_closed(peer, label);
             return None;
         };
@@ -390,6 +402,19 @@ impl Relay {
     fn unanswered_from(&self, peer: Peer) -> impl Iterator<Item = (Duration, &Unanswered)> {
         let flows = self.open.iter().map(|label| &self.flows[label]);
         flows.filter(move |flow| flow.is_asked_by(peer)).filter_map(|flow| Some((flow.since, flow.unanswered()?)))
+    }
+
+    /// The labels and sizes of those queries, the oldest first.
+    fn oldest_unanswered(&self, peer: Peer) -> Vec<(u32, usize)> {
+        let mut queries = Vec::new();
+        for asker in self.askers_on(peer) {
+            let flow = &self.flows[&self.labels[&asker]];
+            if let (Asker::Neighbour(_, label), Some(unanswered)) = (asker, flow.unanswered()) {
+                queries.push((flow.since, label, unanswered.held.bytes));
+            }
+        }
+        queries.sort_unstable();
+        queries.into_iter().map(|(_, label, bytes)| (label, bytes)).collect()
     }
 
     /// Forgets a link's queries that are too old, and its oldest if it has too many.

@@ -66,6 +66,7 @@ impl Subscription {
             counter: self.last.as_ref().map_or(1, |last| last.counter + 1),
             destination: node.destination,
             minute: node.prover.root().map_or(0, |root| root.minute),
+            root: node.prover.root().map_or(0, |root| root.number),
             head: head(lattice, &asker),
             blocks: self.standings(node),
             incoming,

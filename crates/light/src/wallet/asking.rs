@@ -114,7 +114,9 @@ impl LightWallet {
 
         let mut asked = Asked { payees: self.payees.unanswered().take(MOST_WANTS).collect(), ..Asked::default() };
         for (id, watch) in watched {
-            let (wants, must_deliver) = (self.wants(clock, &id, &watch), self.must_deliver(&id, &watch));
+            // Queries for proofs have their own queue at each relay, which may be what has held up the last one.
+            let wants = if self.queries.was_lost_with_wants() { Vec::new() } else { self.wants(clock, &id, &watch) };
+            let must_deliver = self.must_deliver(&id, &watch);
             let has_room_for_wants = asked.wants.len() + wants.len() <= MOST_WANTS;
             let has_room_for_blocks = !must_deliver || builder.bytes() < ENOUGH_BYTES;
             if !has_room_for_wants || !has_room_for_blocks {

@@ -27,6 +27,10 @@ pub(super) struct OwnHead {
     /// The best that has answered, and the ledger's clock in the newest state root that any had.
     best_answer: Option<Destination>,
     newest_minute: u32,
+    /// That root's number.
+    answered_root: u64,
+    /// The number of the newest root that the wallet has seen since the first answer, and when it came.
+    seen_root: Option<(u64, Duration)>,
     /// Whether the wallet has been restored in this run.
     was_restored: bool,
     /// Whether it has, and has since heard of a better or fresher node than any that has answered.
@@ -72,6 +76,7 @@ impl LightWallet {
             self.own_head.first_answer_at.get_or_insert(clock.now());
             self.own_head.best_answer = Some(self.own_head.best_answer.map_or(destination, |it| it.min(destination)));
             self.own_head.newest_minute = self.own_head.newest_minute.max(confirmation.minute);
+            self.own_head.answered_root = self.own_head.answered_root.max(confirmation.root);
         }
         if let Some(head) = self.own_head.reported {
             self.watch_if_new(clock, head);
@@ -104,6 +109,10 @@ impl LightWallet {
     /// A wallet that has lost its disk knows its owner's chain once a certified node has nothing more of it.
     pub(super) fn poll_restoring(&mut self, clock: &Clock) {
         let Some((head, since)) = self.own_head.certified.zip(self.own_head.first_answer_at) else { return };
+        let root = self.root.map_or(0, |root| root.number);
+        if self.own_head.seen_root.is_none_or(|(seen, _)| seen != root) {
+            self.own_head.seen_root = Some((root, clock.now()));
+        }
         if self.own_head.was_restored {
             self.own_head.awaits_better_answer = !self.has_best_answer(clock, since);
         }
@@ -122,8 +131,19 @@ impl LightWallet {
     /// A wait can be made good later, and a fork cannot.
     fn has_best_answer(&self, clock: &Clock, since: Duration) -> bool {
         let is_fresh = self.own_head.newest_minute.saturating_add(FRESH_MINUTES) >= self.minute();
-        let is_best = self.reach.claimed.is_none_or(|claimed| self.own_head.best_answer <= Some(claimed));
-        (is_fresh || clock.expired(Timer::FreshRoot, since)) && (is_best || clock.expired(Timer::BetterNode, since))
+        if !is_fresh && !clock.expired(Timer::FreshRoot, since) {
+            return false;
+        }
+        if self.own_head.best_answer == Some(Destination::Ledger) {
+            return true;
+        }
+        // A liar can hide a route from her. But roots reach her along any honest path, and show that the ledger is in reach.
+        if let Some((root, seen_at)) = self.own_head.seen_root
+            && root > self.own_head.answered_root
+        {
+            return clock.expired(Timer::NoNewerRoot, seen_at);
+        }
+        self.reach.claimed != Some(Destination::Ledger) || clock.expired(Timer::BetterNode, since)
     }
 
     fn restore(&mut self) {

@@ -132,6 +132,11 @@ impl Queries {
         self.routed.iter().flat_map(|sent| &sent.asked.wants).any(|want| matches!(want.item, Item::Payment(_)))
     }
 
+    /// Whether the query on the route wants any evidence, and has not been answered.
+    pub fn was_lost_with_wants(&self) -> bool {
+        self.routed.as_ref().is_some_and(|sent| !sent.asked.wants.is_empty())
+    }
+
     /// Sends a query on the route.
     pub fn send(&mut self, clock: &Clock, network: &Network, relay: &mut Relay, query: Query, asked: Asked) {
         let was_lost = self.routed.as_ref().is_some_and(|sent| sent.answered.is_none());
