@@ -21,11 +21,11 @@ impl<D: Disk> Device<D> {
         let outcome = orders.iter().try_for_each(|order| {
             if self.already_paid(order)?.is_none() {
                 last = Some(self.log_signed(self.propose(|owner, view| owner.grant(view, order))?)?);
-                self.place(None);
+                self.insert_own_blocks(None);
             }
             Ok(())
         });
-        self.place(last);
+        self.insert_own_blocks(last);
         outcome
     }
 

@@ -5,7 +5,7 @@
 //!
 //! | Module | Is |
 //! |---|---|
-//! | `paying`, `recall`, `witness` | what the owner does and says, whatever the role |
+//! | `paying`, `own_chain`, `witness` | what the owner does and says, whatever the role |
 //! | `links`, `routing`, `circuits`, `versions` | the neighbours, and what every device does for light wallets |
 //! | `role` | all that those need of a role |
 //! | `full`, `light` | the two roles |
@@ -21,8 +21,8 @@ mod ledger_key;
 mod light;
 mod links;
 mod message;
+mod own_chain;
 mod paying;
-mod recall;
 mod role;
 mod routing;
 mod sleep;
@@ -268,12 +268,12 @@ impl<D: Disk> Device<D> {
         match message {
             kestrel_wallet::Message::Keep(keep) => self.hear_keep(peer, keep),
             kestrel_wallet::Message::Receipt(receipt) => self.hear_receipt(peer, &receipt),
-            kestrel_wallet::Message::Recall(height) => {
-                self.hear_recall(peer, height);
+            kestrel_wallet::Message::HeadRequest(height) => {
+                self.hear_head_request(peer, height);
                 Ok(())
             }
             kestrel_wallet::Message::NoRoom => self.hear_no_room(peer),
-            kestrel_wallet::Message::Recalled(recalled) => self.hear_recalled(peer, recalled),
+            kestrel_wallet::Message::HeadReply(reply) => self.hear_head_reply(peer, reply),
         }
     }
 

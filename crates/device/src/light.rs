@@ -9,7 +9,7 @@ use kestrel_proof::{Builder, Evidence, Prover, StateRoot, Verified};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::session::{self, Health, Output, Sessions};
 use kestrel_sync::{Budgets, Peer, gossip};
-use kestrel_wallet::{Identity, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Identity, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::role::{AnyRole, Role};
 use crate::{Context, Device, Message, Offence, witness};
@@ -208,17 +208,17 @@ impl<D: Disk> Role<D> for Light<D> {
         Box::new(self.wallet.view())
     }
 
-    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool {
+    fn insert_own_run(&mut self, cx: &Context<D>, run: &Run, source: RunSource) -> bool {
         self.gather();
-        let is_placed = self.wallet.place(&cx.clock, run, placement);
-        if placement == Placement::Logged {
+        let is_done = self.wallet.insert_own_run(&cx.clock, run, source);
+        if source == RunSource::WalletLog {
             // A restart would make these records again from the wallet log.
             self.unwritten.extend(self.wallet.take_records());
         }
-        is_placed
+        is_done
     }
 
-    fn finish_placing(&mut self, _: Option<BlockId>) {}
+    fn finish_inserting(&mut self, _: Option<BlockId>) {}
 
     fn take_claimable(&mut self) -> Vec<BlockId> {
         self.wallet.take_claimable()
@@ -263,11 +263,11 @@ impl<D: Disk> Role<D> for Light<D> {
         keeping
     }
 
-    fn can_answer_recall(&self) -> bool {
+    fn can_report_heads(&self) -> bool {
         true
     }
 
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply {
         let (held, account) = (self.wallet.held(), cx.address_of(peer));
         let (base, tip) = (held.newest(&account), held.tips(account).next());
         let head = tip.max(base.as_ref().map(|base| base.head));
@@ -279,7 +279,7 @@ impl<D: Disk> Role<D> for Light<D> {
         if let Some(tip) = tip.filter(|tip| tip.seq >= height && Some(*tip) == head) {
             _ = builder.whole(usize::MAX, |builder| builder.add_tail(&tip, tip.seq + 1 - height));
         }
-        Recalled { is_caught_up: true, head, evidence: builder.finish_message(), checkpoints: Vec::new() }
+        HeadReply { is_caught_up: true, head, evidence: builder.finish_message(), checkpoints: Vec::new() }
     }
 
     fn ability(&mut self, _: &Context<D>) -> Ability {

@@ -8,7 +8,7 @@ use kestrel_store::Disk;
 use kestrel_sync::{Meter, Peer, Timer};
 use kestrel_wallet::Witnessing;
 
-use crate::{Action, Context, Device, recall};
+use crate::{Action, Context, Device, own_chain};
 
 /// Two devices may dial each other, each at two addresses.
 const LINKS_A_CONTACT: u32 = 4;
@@ -26,7 +26,7 @@ pub(crate) struct Neighbour {
     /// Whether it has said that it is a light wallet.
     pub is_light: bool,
     pub heard_at: Option<Duration>,
-    pub recall: recall::Exchange,
+    pub head_exchange: own_chain::HeadExchange,
     pub witnessing: Witnessing,
 }
 
@@ -57,17 +57,17 @@ impl<D: Disk> Device<D> {
         if !self.accepts_link(&key) {
             return self.cx.actions.push(Action::Close(peer));
         }
-        let (recall, witnessing) = Default::default();
+        let (head_exchange, witnessing) = Default::default();
         self.cx
             .neighbours
-            .insert(peer, Neighbour { key, address, is_light: false, heard_at: None, recall, witnessing });
+            .insert(peer, Neighbour { key, address, is_light: false, heard_at: None, head_exchange, witnessing });
         self.tell_ledger_key(peer);
         self.role.link_up(&mut self.cx, peer);
         if !peer.is_circuit() {
             self.cx.router.link_up(peer, address);
             self.cx.relay.link_up(peer, address);
             self.circuits.switch.link_up(peer, address);
-            self.begin_recall(peer);
+            self.request_head(peer);
         } else if let Some(account) = &mut self.account {
             account.owner.circuit_up(peer, address);
         }

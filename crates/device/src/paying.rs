@@ -153,16 +153,16 @@ impl<D: Disk> Device<D> {
             owner.succeed(earlier);
         }
         self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
-        self.place(None);
+        self.insert_own_blocks(None);
         Ok(())
     }
 
     pub(crate) fn poll_owner(&mut self) {
-        self.poll_recall();
+        self.poll_head_requests();
         if self.account.is_none() {
             return;
         }
-        self.place(None);
+        self.insert_own_blocks(None);
         self.claim();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
@@ -193,7 +193,7 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
         let id = self.log_signed(entry)?;
-        self.place(Some(id));
+        self.insert_own_blocks(Some(id));
         Ok(id)
     }
 
@@ -223,10 +223,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// Gives the role the owner's blocks that it lacks. `signed` is a new one that the neighbours should hear of.
-    pub(crate) fn place(&mut self, signed: Option<BlockId>) {
+    pub(crate) fn insert_own_blocks(&mut self, signed: Option<BlockId>) {
         let Some(account) = &mut self.account else { return };
-        account.owner.place(|run, placement| self.role.place(&self.cx, run, placement));
-        self.role.finish_placing(signed);
+        account.owner.insert_own_blocks(|run, source| self.role.insert_own_run(&self.cx, run, source));
+        self.role.finish_inserting(signed);
     }
 
     pub(crate) fn record_saved(&mut self, entry: LogEntry) {

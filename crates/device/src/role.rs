@@ -9,7 +9,7 @@ use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{Evidence, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::full::Full;
 use crate::light::Light;
@@ -75,11 +75,11 @@ pub(crate) trait Role<D: Disk> {
 
     fn view(&self) -> Box<dyn View + '_>;
 
-    /// Holds a run of her blocks, and says whether it is done with it. See [`kestrel_wallet::Owner::place`].
-    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool;
+    /// Holds a run of her blocks, and says whether it is done with it. See [`kestrel_wallet::Owner::insert_own_blocks`].
+    fn insert_own_run(&mut self, cx: &Context<D>, run: &Run, source: RunSource) -> bool;
 
-    /// Follows any calls of [`Role::place`]. `signed` is a new block that the neighbours should hear of.
-    fn finish_placing(&mut self, signed: Option<BlockId>);
+    /// Follows any calls of [`Role::insert_own_run`]. `signed` is a new block that the neighbours should hear of.
+    fn finish_inserting(&mut self, signed: Option<BlockId>);
 
     /// The sends to her that may have become worth claiming since the last call.
     fn take_claimable(&mut self) -> Vec<BlockId>;
@@ -113,10 +113,10 @@ pub(crate) trait Role<D: Disk> {
     fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping;
 
     /// Whether neighbours can take it that what it lacks of their accounts, it was never given.
-    fn can_answer_recall(&self) -> bool;
+    fn can_report_heads(&self) -> bool;
 
     /// What it holds of a neighbour's account, whose owner has a chain this long.
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled;
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply;
 
     // For light wallets.
 

@@ -43,7 +43,7 @@ timers! {
     /// The pause after a large bundle has gone in, so that the device first tells its peers and its owner.
     CompactionAfterMerge = 2_000,
 
-    // Witnesses and recall.
+    // Witnesses and head requests.
 
     /// While a request to be a witness is unanswered, the next one waits this long, and covers more payments.
     WitnessBatch = 100,
@@ -56,15 +56,15 @@ timers! {
     /// A witness waits this long for a session with the payer to bring the sends that her money comes from.
     WitnessSession = 3_000,
     /// After a start a wallet waits this long for links. The peer that knows best may take five seconds to dial it.
-    RecallLinks = 6_000,
+    HeadReplies = 6_000,
     /// It waits this long if its disk is known to have lost something.
-    RecallLinksAfterLoss = 12_000,
+    HeadRepliesAfterLoss = 12_000,
     /// A certified node gets at least this long after the first neighbour has answered.
-    RecallCertified = 3_000,
+    CertifiedHead = 3_000,
     /// Peers then get this long to answer, and to prove what they say. A liar can hold a wallet up no longer.
-    RecallProof = 8_000,
+    HeadProof = 8_000,
     /// A neighbour that claims to have a later block of the wallet's is asked for it this often.
-    RecallRefetch = 10_000,
+    OwnBlockRefetch = 10_000,
     /// The payments that a wallet has not claimed, because they are risky, are traced again at most this often.
     Retrace = 500,
 

@@ -33,9 +33,9 @@ mod witness;
 
 pub use identity::{Credential, Identity};
 pub use log::LogEntry;
-pub use message::{Keep, Message, Recalled, Receipt};
+pub use message::{HeadReply, Keep, Message, Receipt};
 pub use orders::{Order, Refusal};
-pub use owner::{Owner, Placement};
+pub use owner::{Owner, RunSource};
 pub use readiness::Readiness;
 pub use view::{Balance, CertifiedAnswer, Check, Listing, Payment, Trace, View};
 pub use witness::{Answer, KeepRequest, Keeping, Store, Unsaved, Witnessing};

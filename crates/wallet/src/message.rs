@@ -12,9 +12,9 @@ pub enum Message {
     /// It is on my disk.
     Receipt(Receipt),
     /// What do you hold of my account? I hold a chain this long.
-    Recall(u32),
+    HeadRequest(u32),
     /// The answer. If the sender has not caught up, it answers again when it has.
-    Recalled(Recalled),
+    HeadReply(HeadReply),
     /// I have no room to be your witness now.
     NoRoom,
 }
@@ -30,7 +30,7 @@ pub struct Keep {
 
 /// What a neighbour holds of an owner's account.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Recalled {
+pub struct HeadReply {
     /// False if it is a full node that has not caught up since it was last empty. Its not knowing then means nothing.
     pub is_caught_up: bool,
     /// Her highest block there, if it holds any.

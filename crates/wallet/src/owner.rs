@@ -28,7 +28,7 @@ pub struct Owner {
     claims: Claims,
     witnesses: Witnesses,
     /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
-    unplaced: BTreeMap<BlockId, Run>,
+    not_yet_inserted: BTreeMap<BlockId, Run>,
     /// The block in the last [`LogEntry::Signed`].
     last_logged: Option<BlockId>,
     /// The highest of her blocks that a neighbour has given back, until the block before them is held. No disk may have them.
@@ -42,11 +42,11 @@ pub struct Owner {
 
 /// Where a run of the owner's own blocks comes from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Placement {
+pub enum RunSource {
     /// Her wallet log, which has all that she has ever signed on this disk.
-    Logged,
+    WalletLog,
     /// A neighbour.
-    Returned,
+    Neighbour,
 }
 
 /// Starting, and the wallet log.
@@ -60,7 +60,7 @@ impl Owner {
             comparison: Comparison::new(now, !is_caught_up, &[]),
             claims: Claims::new(),
             witnesses: Witnesses::default(),
-            unplaced: BTreeMap::new(),
+            not_yet_inserted: BTreeMap::new(),
             last_logged: None,
             returned: None,
             recovered: BTreeMap::new(),
@@ -86,7 +86,7 @@ impl Owner {
         self.address
     }
 
-    /// Takes in an entry that is on the disk. Returns the payments that it saves. After a block, [`Owner::place`] is due.
+    /// Takes in an entry that is on the disk. Returns the payments that it saves. After a block, [`Owner::insert_own_blocks`] is due.
     pub fn record(&mut self, network: &Network, entry: LogEntry) -> Vec<BlockId> {
         match entry {
             LogEntry::Signed { block, signature, request, recovered } => {
@@ -98,7 +98,7 @@ impl Owner {
                     _ => {}
                 }
                 self.last_logged = Some(id);
-                self.unplaced.insert(id, Run::of_block(block, signature));
+                self.not_yet_inserted.insert(id, Run::of_block(block, signature));
             }
             LogEntry::Saved { id, except, .. } => {
                 self.witnesses.note_saved();
@@ -110,11 +110,11 @@ impl Owner {
     }
 
     /// Offers her store the blocks of hers that it may lack, lowest first. `insert` says whether it has dealt with a run.
-    pub fn place(&mut self, mut insert: impl FnMut(&Run, Placement) -> bool) {
+    pub fn insert_own_blocks(&mut self, mut insert: impl FnMut(&Run, RunSource) -> bool) {
         // The runs of either kind may follow those of the other.
-        self.unplaced.retain(|_, run| !insert(run, Placement::Logged));
-        if self.returned.take_if(|run| insert(run, Placement::Returned)).is_some() {
-            self.unplaced.retain(|_, run| !insert(run, Placement::Logged));
+        self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
+        if self.returned.take_if(|run| insert(run, RunSource::Neighbour)).is_some() {
+            self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
         }
     }
 
@@ -150,7 +150,7 @@ impl Owner {
 
 /// Her neighbours, and what they know of her chain.
 impl Owner {
-    /// A link has come up. The neighbour is to be sent [`crate::Message::Recall`].
+    /// A link has come up. The neighbour is to be sent [`crate::Message::HeadRequest`].
     pub fn link_up(&mut self, peer: Peer, address: Address) {
         self.comparison.link_up(peer, address);
         self.witnesses.link_up(peer, address);
@@ -178,7 +178,7 @@ impl Owner {
     }
 
     /// Takes a neighbour's word for her highest block there. Returns that block if she should fetch it.
-    pub fn hear_recalled(
+    pub fn hear_head_reply(
         &mut self,
         view: &dyn View,
         peer: Peer,
@@ -346,7 +346,7 @@ impl Owner {
     }
 
     fn head(&self, view: &dyn View) -> Option<BlockId> {
-        if self.unplaced.is_empty() { view.head() } else { None }
+        if self.not_yet_inserted.is_empty() { view.head() } else { None }
     }
 
     fn ready_head(&self, view: &dyn View) -> Result<BlockId, Refusal> {

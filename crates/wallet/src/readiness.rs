@@ -131,18 +131,18 @@ impl Comparison {
             self.stage = Stage::Listening(clock.now());
         }
         let Stage::Listening(since) = self.stage else { return };
-        let wait = if self.has_lost_disk { Timer::RecallLinksAfterLoss } else { Timer::RecallLinks };
+        let wait = if self.has_lost_disk { Timer::HeadRepliesAfterLoss } else { Timer::HeadReplies };
         let has_heard_all = self.awaited.as_ref().is_some_and(BTreeSet::is_empty);
         let has_waited = match certified {
             CertifiedAnswer::None | CertifiedAnswer::Agrees => has_heard_all || clock.expired(wait, self.started_at),
             CertifiedAnswer::Pending => {
-                clock.expired(wait, self.started_at) && clock.expired(Timer::RecallCertified, since)
+                clock.expired(wait, self.started_at) && clock.expired(Timer::CertifiedHead, since)
             }
             CertifiedAnswer::Required => false,
         };
         // A neighbour that is silent, or claims a block and does not prove it, can hold her up for only so long.
         let patient_from = since.max(self.started_at + wait.period());
-        if has_waited && (is_unanimous || clock.expired(Timer::RecallProof, patient_from)) {
+        if has_waited && (is_unanimous || clock.expired(Timer::HeadProof, patient_from)) {
             self.stage = Stage::Compared;
         }
     }

@@ -16,7 +16,7 @@ use kestrel_proof::{Base, Evidence};
 use kestrel_store::{Disk, File, MemoryDisk};
 use kestrel_sync::gossip::{self, Answer, Form, Name, Want};
 use kestrel_sync::{Peer, Run};
-use kestrel_wallet::{Identity, Recalled};
+use kestrel_wallet::{HeadReply, Identity};
 
 use crate::cheat::keep;
 use crate::cluster::Member;
@@ -290,8 +290,8 @@ impl Cheat {
         }));
         let run = Run { account: victim, seq: claimed.seq, prev: head.hash, bodies: vec![body], proof };
         let evidence = Evidence { bases, ..Evidence::of_run(run) };
-        let recalled = Recalled { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
-        kestrel_wallet::Message::Recalled(recalled).into()
+        let reply = HeadReply { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
+        kestrel_wallet::Message::HeadReply(reply).into()
     }
 
     /// Other people's shares are public, so anybody can aggregate a block of its own together with 127 of theirs.
@@ -328,7 +328,7 @@ impl Cheat {
             Message::Gossip(gossip::Message::Want(vec![longest; 16])),
             Message::Gossip(have(rumours.collect())),
             Message::Gossip(gossip::Message::Tip { number: u64::MAX, hash: [0; 4] }),
-            kestrel_wallet::Message::Recall(0).into(),
+            kestrel_wallet::Message::HeadRequest(0).into(),
             Message::Gossip(gossip::Message::WantCheckpoints { from: 1, most_heads: u32::MAX }),
         ]
     }

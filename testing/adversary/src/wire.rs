@@ -7,7 +7,7 @@ use kestrel_light::{Destination, Item, Message as Light, Query, Route, Want};
 use kestrel_link::{Event, Events, LinkId, Links};
 use kestrel_node::Message;
 use kestrel_proof::{Base, Evidence};
-use kestrel_wallet::{Message as Owner, Recalled};
+use kestrel_wallet::{HeadReply, Message as Owner};
 use tokio::runtime::Runtime;
 
 use crate::cheat::{hello, keep};
@@ -83,13 +83,13 @@ impl Wire {
 
     /// Waits until the node has handled all that was sent in the urgent lane, or has hung up.
     pub fn await_reading(&mut self) {
-        self.send(Owner::Recall(u32::MAX));
-        self.wait_for(|message| matches!(message, Message::Owner(Owner::Recalled(_))).then_some(()));
+        self.send(Owner::HeadRequest(u32::MAX));
+        self.wait_for(|message| matches!(message, Message::Owner(Owner::HeadReply(_))).then_some(()));
     }
 
     /// Makes the node check any evidence, unasked, by passing it off as an answer about the node's own chain.
     pub fn show(&mut self, evidence: Evidence) {
-        self.send(Owner::Recalled(Recalled { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() }));
+        self.send(Owner::HeadReply(HeadReply { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() }));
         self.await_reading();
     }
 

@@ -26,7 +26,7 @@ impl World {
         match message {
             // The forger gives worthless receipts. With none from a liar, no lost payment can be blamed on one.
             Message::Owner(kestrel_wallet::Message::Receipt(_)) => Ok(()),
-            Message::Owner(kestrel_wallet::Message::Recall(_)) | Message::Light(Hello(_)) => {
+            Message::Owner(kestrel_wallet::Message::HeadRequest(_)) | Message::Light(Hello(_)) => {
                 self.send(host, peer, &message)?;
                 self.announce_false_route(host, peer)
             }

@@ -19,7 +19,7 @@ const EAVESDROPPER: u64 = 200;
 /// A flood asks for this many items at a time, so many times. That is more than one key's budget.
 const FLOOD: (usize, u32) = (16, 600);
 /// A cheat then asks this often for his own blocks, which is more than one link's budget.
-const RECALLS: usize = 4000;
+const HEAD_REQUESTS: usize = 4000;
 
 type MemoryFile = <MemoryDisk as kestrel_store::Disk>::File;
 
@@ -133,8 +133,8 @@ impl World {
             }
             world.part(victim, peer, Duration::from_millis(1) * FLOOD.1);
             if let Some(cheat) = world.cheats.first() {
-                let recalls = vec![kestrel_wallet::Message::Recall(0).into(); RECALLS];
-                world.drop_in(victim, cheat.identity.key.public(), &recalls);
+                let requests = vec![kestrel_wallet::Message::HeadRequest(0).into(); HEAD_REQUESTS];
+                world.drop_in(victim, cheat.identity.key.public(), &requests);
             }
             Ok(())
         });
@@ -177,7 +177,7 @@ fn greeting() -> Message {
 pub fn evidence_in(message: &Message) -> Option<&Evidence> {
     match message {
         Message::Owner(kestrel_wallet::Message::Keep(keep)) => Some(&keep.evidence),
-        Message::Owner(kestrel_wallet::Message::Recalled(recalled)) => Some(&recalled.evidence),
+        Message::Owner(kestrel_wallet::Message::HeadReply(reply)) => Some(&reply.evidence),
         Message::Light(kestrel_light::Message::Supply(_, evidence)) => Some(evidence),
         Message::Light(kestrel_light::Message::Query { query, .. }) => Some(&query.evidence),
         Message::Light(kestrel_light::Message::Report(_, report)) => Some(&report.evidence),
@@ -189,9 +189,9 @@ pub fn evidence_in(message: &Message) -> Option<&Evidence> {
 pub fn describe(network: &Network, message: &Message) -> String {
     let heading = match message {
         Message::Owner(kestrel_wallet::Message::Keep(keep)) => format!("Keep {:?}", keep.id),
-        Message::Owner(kestrel_wallet::Message::Recalled(it)) => {
+        Message::Owner(kestrel_wallet::Message::HeadReply(it)) => {
             let checkpoints = Vec::from_iter(it.checkpoints.iter().map(|checkpoint| checkpoint.number));
-            format!("Recalled {:?}, caught up: {}, checkpoints {checkpoints:?}", it.head, it.is_caught_up)
+            format!("HeadReply {:?}, caught up: {}, checkpoints {checkpoints:?}", it.head, it.is_caught_up)
         }
         Message::Light(kestrel_light::Message::Supply(item, _)) => format!("Supply {item:?}"),
         Message::Light(kestrel_light::Message::Query { label, hops_left, query }) => {

@@ -29,7 +29,7 @@ use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::session::{self, Job, Output, Sessions};
 use kestrel_sync::{Budgets, Peer};
 use kestrel_wallet::full::FullAccount;
-use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Identity, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use self::roots::{FullNeighbour, Roots};
 use self::serving::Source;
@@ -342,23 +342,23 @@ impl<D: Disk> Role<D> for Full<D> {
         Box::new(self.account.as_ref().expect("the ledger has no owner").view(&self.lattice, self.is_caught_up()))
     }
 
-    fn place(&mut self, _: &Context<D>, run: &Run, placement: Placement) -> bool {
+    fn insert_own_run(&mut self, _: &Context<D>, run: &Run, source: RunSource) -> bool {
         let Some(run) = run.clone().trusted(self.lattice.network()) else { return true };
         if run.missing_parent(&self.lattice).is_some() {
             return false;
         }
         let (was_durable, known) = (self.is_durable(), self.lattice.len());
         let last = run.insert(&mut self.lattice);
-        match placement {
-            Placement::Logged if was_durable => self.durable_len = self.lattice.len(),
-            Placement::Returned if last.0 >= known => self.gossip.announce(last, None),
+        match source {
+            RunSource::WalletLog if was_durable => self.durable_len = self.lattice.len(),
+            RunSource::Neighbour if last.0 >= known => self.gossip.announce(last, None),
             _ => {}
         }
-        self.must_sync |= placement == Placement::Logged;
+        self.must_sync |= source == RunSource::WalletLog;
         true
     }
 
-    fn finish_placing(&mut self, signed: Option<BlockId>) {
+    fn finish_inserting(&mut self, signed: Option<BlockId>) {
         self.lattice.update();
         if let Some(id) = signed {
             self.gossip.announce(self.lattice.find(&id).expect("a new block follows a held one"), None);
@@ -428,11 +428,11 @@ impl<D: Disk> Role<D> for Full<D> {
         if self.awaits_sources(cx, peer, id, since) { Keeping::Fetching } else { Keeping::Kept }
     }
 
-    fn can_answer_recall(&self) -> bool {
+    fn can_report_heads(&self) -> bool {
         self.vouches()
     }
 
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply {
         self.held_of(&cx.address_of(peer), height)
     }
 

@@ -8,7 +8,7 @@ use kestrel_proof::{Builder, Evidence, Forged, FullProver};
 use kestrel_store::Disk;
 use kestrel_sync::gossip::{self, MOST_HEADS, missing_funds};
 use kestrel_sync::{Peer, Timer};
-use kestrel_wallet::Recalled;
+use kestrel_wallet::HeadReply;
 
 use super::Full;
 use crate::{Context, Offence};
@@ -71,19 +71,19 @@ impl<D: Disk> Full<D> {
     }
 
     /// The highest block that is held of an account, and what shows that its chain is longer than `height`.
-    pub(super) fn held_of(&self, address: &Address, height: u32) -> Recalled {
+    pub(super) fn held_of(&self, address: &Address, height: u32) -> HeadReply {
         let lattice = &self.lattice;
-        let mut recalled = Recalled {
+        let mut reply = HeadReply {
             is_caught_up: self.vouches(),
             head: None,
             evidence: Evidence::default(),
             checkpoints: Vec::new(),
         };
-        let Some(account) = lattice.account(address) else { return recalled };
+        let Some(account) = lattice.account(address) else { return reply };
         let seq = |at: &Ref| lattice.record(*at).seq;
         let last = [lattice.others(account).next_back(), lattice.winners(account).last()];
-        let Some(head) = last.into_iter().flatten().max_by_key(seq) else { return recalled };
-        recalled.head = Some(lattice.id(head));
+        let Some(head) = last.into_iter().flatten().max_by_key(seq) else { return reply };
+        reply.head = Some(lattice.id(head));
 
         // The head itself has no proof while a large bundle is on its way in.
         let lowest = height.max(1).max(lattice.anchored(account).saturating_sub(1));
@@ -93,14 +93,14 @@ impl<D: Disk> Full<D> {
             let prover = FullProver::new(lattice, None);
             let mut builder = Builder::new(&prover, Evidence::MOST_BYTES);
             _ = builder.whole(usize::MAX, |builder| builder.add_tail(&lattice.id(proved), unsynced as u32));
-            recalled.evidence = builder.finish_message();
+            reply.evidence = builder.finish_message();
         } else if lattice.anchored(account) > height
             && let Some(chain) = lattice.last_anchor(account)
             && chain[0].heads.len() <= MOST_HEADS
         {
             // Settled blocks travel without their signatures.
-            recalled.checkpoints = chain;
+            reply.checkpoints = chain;
         }
-        recalled
+        reply
     }
 }

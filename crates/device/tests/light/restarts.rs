@@ -6,7 +6,7 @@ use kestrel_lattice::{Block, Run, StoredProof, Verdict};
 use kestrel_light::{Destination, Message as Light, Route};
 use kestrel_proof::Evidence;
 use kestrel_sync::{Config, Peer};
-use kestrel_wallet::{Recalled, Refusal};
+use kestrel_wallet::{HeadReply, Refusal};
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -182,10 +182,10 @@ fn a_wallet_that_is_shown_the_end_of_a_dead_branch_of_its_own_fetches_that_branc
         last = Evidence::of_run(Run::of_block(block, signed));
     }
     let (stranger, now) = (Peer(1 << 20), mesh.now);
-    let recalled = Recalled { is_caught_up: true, head: None, evidence: last, checkpoints: Vec::new() };
+    let reply = HeadReply { is_caught_up: true, head: None, evidence: last, checkpoints: Vec::new() };
     let stranger_key = mesh.town.keys[NEIGHBOUR].public();
     mesh[WALLET].link_up(stranger, stranger_key);
-    mesh[WALLET].receive(stranger, &Message::Owner(kestrel_wallet::Message::Recalled(recalled)).encode(), now);
+    mesh[WALLET].receive(stranger, &Message::Owner(kestrel_wallet::Message::HeadReply(reply)).encode(), now);
     assert!(!mesh[WALLET].may_sign());
     mesh.within(5, |mesh| mesh[WALLET].may_sign());
 }

@@ -7,7 +7,7 @@ use kestrel_lattice::{Body, Proof, Run};
 use kestrel_light::{Destination, Item, Message as Light, Query, Question, Want};
 use kestrel_proof::Evidence;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Check, Recalled};
+use kestrel_wallet::{Check, HeadReply};
 
 use crate::rig::{BALANCE, LEDGER, MINUTE, Mesh};
 
@@ -119,8 +119,8 @@ fn crowd_three_mules_do_not_make_a_check_time_out_unasked() {
             last = run.last_id(&mesh.town.fixture.network).unwrap();
             run.proof = Some(Proof::Signed(key.sign_block(&last)));
             let evidence = Evidence { runs: vec![run], ..leaf.clone() };
-            let shown = Recalled { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
-            mesh[STALL].receive(peer, &Message::from(kestrel_wallet::Message::Recalled(shown)).encode(), now);
+            let shown = HeadReply { is_caught_up: true, head: None, evidence, checkpoints: Vec::new() };
+            mesh[STALL].receive(peer, &Message::from(kestrel_wallet::Message::HeadReply(shown)).encode(), now);
         }
         mesh[STALL].link_down(peer);
     }

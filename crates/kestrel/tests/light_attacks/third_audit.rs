@@ -249,12 +249,12 @@ fn pump(wire: &mut Wire, message: impl Fn(u32) -> Message) -> (usize, usize) {
 const MOST_SUPPLIED: usize = 9 << 20;
 
 #[test]
-fn pump_a_wallet_s_answers_to_recalls_have_a_budget() {
+fn pump_a_wallet_s_answers_to_head_requests_have_a_budget() {
     let cluster = cluster();
     let (wallet, cheat) = (light(&cluster, STALL, &[]), Cheat::new(&cluster, CHEAT));
     let mut wire = cheat.wire(&wallet);
     show_pages(&cheat, &mut wire, cheat.sign_pages(&cheat.open(), invented(&cheat, 1024)).1);
-    let (sent, received) = pump(&mut wire, |_| Owner::Recall(1).into());
+    let (sent, received) = pump(&mut wire, |_| Owner::HeadRequest(1).into());
     assert!(received < MOST_SUPPLIED, "{sent} bytes made the wallet send {received}");
 }
 

@@ -10,7 +10,7 @@ use super::{LightWallet, Record};
 impl LightWallet {
     /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it does.
     ///
-    /// The owner's leaf may be void with the old key's last checkpoints. So her blocks must be placed again from her
+    /// The owner's leaf may be void with the old key's last checkpoints. So her blocks must be inserted again from her
     /// wallet log, and she signs nothing more until a certified node has answered for her account.
     pub fn follow_handover(&mut self, clock: &Clock, carrier: &Checkpoint) -> bool {
         let network = self.held().network();

@@ -39,7 +39,7 @@ use kestrel_proof::{
     Base, Builder, Changes, Evidence, Forged, Judgement, PartialLattice, Prover, StateRoot, Terms, Verified,
 };
 use kestrel_sync::{Clock, Config, Meter};
-use kestrel_wallet::{Keeping, Listing, Placement};
+use kestrel_wallet::{Keeping, Listing, RunSource};
 pub use payments::Entry;
 pub use record::Record;
 pub use reports::Received;
@@ -300,12 +300,12 @@ impl LightWallet {
     }
 
     /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
-    pub fn place(&mut self, clock: &Clock, run: &Run, placement: Placement) -> bool {
-        let is_placed = self.hold_own(clock, run, placement);
-        if is_placed && placement == Placement::Logged {
+    pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
+        let is_done = self.hold_own(clock, run, source);
+        if is_done && source == RunSource::WalletLog {
             self.list_logged(clock, run);
         }
-        is_placed
+        is_done
     }
 
     /// Every recent send in the owner's wallet log is in her history, whatever has become of its branch.
@@ -320,11 +320,11 @@ impl LightWallet {
         }
     }
 
-    fn hold_own(&mut self, clock: &Clock, run: &Run, placement: Placement) -> bool {
+    fn hold_own(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
         let held = &self.holdings.held;
         let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
         // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
-        if placement == Placement::Logged
+        if source == RunSource::WalletLog
             && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
             && (last.seq <= anchored.seq || self.dead_tips.remove(&prev))
         {

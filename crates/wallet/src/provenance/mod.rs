@@ -59,7 +59,7 @@ pub trait Chains {
     /// The money that a replay starts with. It has at most `most` late receives.
     fn opening(&self, start: Self::Start, most: usize) -> Opening<Self::Send>;
 
-    /// What the winner at this place does.
+    /// What the winner at this sequence number does.
     fn step(&self, start: Self::Start, seq: u32) -> Step<Self::Send>;
 
     /// [`Funds::proof_date`] for one replayed send, its sources aside.
@@ -83,7 +83,7 @@ pub trait Chains {
 
 /// An account at the start of a replay.
 pub struct Opening<S> {
-    /// The first place to replay.
+    /// The first sequence number to replay.
     pub next_seq: u32,
     /// Its settled balance.
     pub settled: u64,

@@ -60,7 +60,7 @@ impl Wallet {
 
     /// Takes a neighbour's word for her highest block there. Returns the block that she would fetch.
     fn hear(&mut self, town: &Town, peer: Peer, is_caught_up: bool, head: Option<BlockId>) -> Option<BlockId> {
-        let wanted = self.owner.hear_recalled(&self.account.view(&town.lattice, true), peer, is_caught_up, head);
+        let wanted = self.owner.hear_head_reply(&self.account.view(&town.lattice, true), peer, is_caught_up, head);
         self.poll(town);
         wanted
     }
@@ -78,8 +78,8 @@ impl Wallet {
     }
 
     /// Gives the lattice those of her blocks that follow blocks which it holds.
-    fn place(&mut self, town: &mut Town) {
-        self.owner.place(|run, _| {
+    fn insert_own_blocks(&mut self, town: &mut Town) {
+        self.owner.insert_own_blocks(|run, _| {
             let run = run.clone().verify(&town.lattice, |_| false).unwrap();
             if run.missing_parent(&town.lattice).is_some() {
                 return false;
@@ -97,7 +97,7 @@ impl Wallet {
 fn record(town: &mut Town, wallet: &mut Wallet, entry: LogEntry) -> Vec<BlockId> {
     wallet.log.push(entry.clone());
     let saved = wallet.owner.record(&town.fixture.network, entry);
-    wallet.place(town);
+    wallet.insert_own_blocks(town);
     saved
 }
 

@@ -25,7 +25,7 @@ fn give_back(town: &mut Town, wallet: &mut Wallet, run: Run) {
     evidence.insert_into(&mut town.lattice, |_| true);
     town.lattice.update();
     wallet.owner.weigh(&wallet.account.view(&town.lattice, true), &evidence);
-    wallet.place(town);
+    wallet.insert_own_blocks(town);
     wallet.wait(town);
 }
 
@@ -101,7 +101,7 @@ fn a_logged_block_that_her_store_has_lost_is_put_back_before_she_signs() {
     restarted.hear(&town, Peer(1), true, None);
     restarted.wait(&town);
     assert_eq!(restarted.pay(&town, &order(&town, 2, 2, 5)), Err(Refusal::NotReady));
-    restarted.place(&mut town);
+    restarted.insert_own_blocks(&mut town);
     assert_eq!(restarted.owner.already_paid(&first), Ok(Some(town.heads[1])));
     assert_eq!(restarted.owner.already_paid(&order(&town, 1, 2, 6)), Err(Refusal::KeyReused));
     assert_eq!(restarted.pay(&town, &order(&town, 2, 2, 46)), Err(Refusal::TooLittle { balance: 45 }));

@@ -6,7 +6,7 @@ use kestrel_node::Message;
 use kestrel_proof::{Builder, Evidence, FullProver, PartialLattice, Prover, Sources, prove};
 use kestrel_store::{MemoryDisk, RecordLog};
 use kestrel_sync::{Clock, Config};
-use kestrel_wallet::{Recalled, View};
+use kestrel_wallet::{HeadReply, View};
 
 use super::peer::Pair;
 use crate::cheat::keep;
@@ -167,11 +167,11 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         messages.push(kestrel_light::Message::Offer(items.into()).into());
         messages.push(kestrel_light::Message::Supply(Item::Chain(id), evidence.clone()).into());
         messages.push(keep(id, evidence.clone()));
-        messages.push(kestrel_wallet::Message::Recall(id.seq).into());
+        messages.push(kestrel_wallet::Message::HeadRequest(id.seq).into());
         let head = Some(BlockId { account: WORLD.people[VICTIM].address(), ..id });
         let checkpoints = WORLD.checkpoints.iter().map(|(_, it)| it.clone()).collect();
-        let recalled = Recalled { is_caught_up: true, head, evidence: evidence.clone(), checkpoints };
-        messages.push(kestrel_wallet::Message::Recalled(recalled).into());
+        let reply = HeadReply { is_caught_up: true, head, evidence: evidence.clone(), checkpoints };
+        messages.push(kestrel_wallet::Message::HeadReply(reply).into());
     }
     seeds.into_iter().chain(messages.iter().map(Message::encode)).collect()
 }

@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 32 << 10;
 /// The kilobytes that one key may be supplied with: at once, and then in a second. Each answer counts as one at least.
 const SUPPLIED_KB: (u64, u64) = (8 << 10, 16);
 /// A neighbour gets its own blocks until they would fill a message. One answer may overshoot that, and be owed a second.
-const RECALLED_BYTES: usize = 2 * Evidence::MOST_BYTES + HEADER_BYTES;
+const HEAD_REPLY_BYTES: usize = 2 * Evidence::MOST_BYTES + HEADER_BYTES;
 
 impl World {
     /// Invariant 1. A full node takes every block that the wallet holds, from the wallet alone. It is the worst full node
@@ -141,10 +141,10 @@ impl World {
         let name = self.hosts[host].name.clone();
         let fits = evidence.fits_message() && bytes <= Evidence::MOST_BYTES + HEADER_BYTES;
         ensure!(fits, "{name} sends a message of {bytes} bytes");
-        if matches!(message, Message::Owner(kestrel_wallet::Message::Recalled(_))) && !evidence.is_empty() {
-            let recalled = self.hosts[host].process().observed.recalled.entry(peer).or_default();
-            ensure!(*recalled < RECALLED_BYTES, "{name} has sent one neighbour {recalled} bytes of its own blocks");
-            *recalled += bytes;
+        if matches!(message, Message::Owner(kestrel_wallet::Message::HeadReply(_))) && !evidence.is_empty() {
+            let supplied = self.hosts[host].process().observed.head_reply_bytes.entry(peer).or_default();
+            ensure!(*supplied < HEAD_REPLY_BYTES, "{name} has sent one neighbour {supplied} bytes of its own blocks");
+            *supplied += bytes;
         }
         let Message::Light(kestrel_light::Message::Supply(item, _)) = message else { return Ok(()) };
 

@@ -111,7 +111,7 @@ pub struct Observed {
     /// The kilobytes that it has supplied to each key, and when it began to.
     supplied: BTreeMap<Address, (u64, Duration)>,
     /// The bytes of the answers with evidence that it has given on each link, to a neighbour who asks for its own blocks.
-    recalled: BTreeMap<Peer, usize>,
+    head_reply_bytes: BTreeMap<Peer, usize>,
     /// A light wallet has this in place of `held`.
     light: light::Shown,
 }

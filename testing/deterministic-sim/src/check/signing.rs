@@ -15,7 +15,7 @@ use crate::{Checked, Event, Violation};
 pub enum Knowledge {
     None,
     /// A neighbour could prove a chain this long when she asked it.
-    Recalled(u32),
+    HeadReply(u32),
     /// A certified node holds a chain this long, in answer to the query with this digest.
     Reported(Hash, u32),
 }
@@ -23,7 +23,7 @@ pub enum Knowledge {
 impl Observed {
     pub fn hear(&mut self, knowledge: Knowledge) {
         match knowledge {
-            Knowledge::Recalled(height) => self.told = self.told.max(Some(height)),
+            Knowledge::HeadReply(height) => self.told = self.told.max(Some(height)),
             Knowledge::Reported(query, height) if self.light.queries.contains(&query) => {
                 self.light.least_reported = Some(height.min(self.light.least_reported.unwrap_or(u32::MAX)));
             }
@@ -37,7 +37,7 @@ impl World {
     /// report under the host's own key too.
     pub fn note_arrival(&mut self, host: usize, peer: Peer, bytes: &[u8]) {
         match Message::decode(bytes) {
-            Some(Message::Owner(kestrel_wallet::Message::Recall(_))) => {
+            Some(Message::Owner(kestrel_wallet::Message::HeadRequest(_))) => {
                 let known = self.provable_height(host, peer);
                 self.hosts[host].process().observed.asked.entry(peer).or_insert(known);
             }
@@ -52,9 +52,9 @@ impl World {
     /// then answers again once it has, with what it knows by now.
     pub fn knowledge_in(&mut self, message: &Message, from: usize, peer: Peer) -> Knowledge {
         match message {
-            Message::Owner(kestrel_wallet::Message::Recalled(_)) => {
+            Message::Owner(kestrel_wallet::Message::HeadReply(_)) => {
                 let known = self.hosts[from].process().observed.asked.get(&peer).copied();
-                Knowledge::Recalled(known.unwrap_or_else(|| self.provable_height(from, peer)))
+                Knowledge::HeadReply(known.unwrap_or_else(|| self.provable_height(from, peer)))
             }
             Message::Light(kestrel_light::Message::Report(_, report)) => self.oracle.confirmations.knowledge_in(report),
             _ => Knowledge::None,

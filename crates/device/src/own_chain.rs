@@ -7,13 +7,13 @@ use kestrel_lattice::BlockId;
 use kestrel_proof::{Evidence, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::{Peer, Timer};
-use kestrel_wallet::{Message, Recalled};
+use kestrel_wallet::{HeadReply, Message};
 
 use crate::{Device, Offence};
 
 /// The questions and answers on one link.
 #[derive(Default)]
-pub(crate) struct Exchange {
+pub(crate) struct HeadExchange {
     /// Whether the neighbour's last answer said that it has caught up.
     pub is_caught_up: bool,
     /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
@@ -26,16 +26,16 @@ pub(crate) struct Exchange {
 
 /// The owner's side.
 impl<D: Disk> Device<D> {
-    pub(crate) fn begin_recall(&mut self, peer: Peer) {
+    pub(crate) fn request_head(&mut self, peer: Peer) {
         let Some(account) = &mut self.account else { return };
         account.owner.link_up(peer, self.cx.address_of(peer));
         let height = self.role.view().head().map_or(1, |head| head.seq + 1);
-        self.cx.send(peer, Message::Recall(height));
+        self.cx.send(peer, Message::HeadRequest(height));
     }
 
-    pub(crate) fn hear_recalled(&mut self, peer: Peer, recalled: Recalled) -> Result<(), Offence> {
-        let Recalled { is_caught_up, head, evidence, mut checkpoints } = recalled;
-        self.cx.neighbour(peer).recall.is_caught_up = is_caught_up;
+    pub(crate) fn hear_head_reply(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
+        let HeadReply { is_caught_up, head, evidence, mut checkpoints } = reply;
+        self.cx.neighbour(peer).head_exchange.is_caught_up = is_caught_up;
         if checkpoints.first().is_some_and(|first| first.handover.is_some()) {
             self.role.follow_handover(&self.cx, &checkpoints.remove(0));
         }
@@ -45,8 +45,8 @@ impl<D: Disk> Device<D> {
         let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.weigh(&verified));
 
         let owner = &mut self.account.as_mut().expect("it was just read").owner;
-        if let Some(lacking) = owner.hear_recalled(&*self.role.view(), peer, is_caught_up, head) {
-            self.cx.neighbour(peer).recall.lacking = Some((lacking, None));
+        if let Some(lacking) = owner.hear_head_reply(&*self.role.view(), peer, is_caught_up, head) {
+            self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
         }
         admitted
     }
@@ -55,18 +55,18 @@ impl<D: Disk> Device<D> {
     pub(crate) fn weigh(&mut self, evidence: &Verified) {
         if let Some(account) = &mut self.account {
             account.owner.weigh(&*self.role.view(), evidence);
-            self.place(None);
+            self.insert_own_blocks(None);
         }
     }
 
-    pub(crate) fn poll_recall(&mut self) {
-        let is_open = |exchange: &Exchange| exchange.question.is_some() || exchange.lacking.is_some();
-        let peers = self.cx.neighbours.iter().filter(|(_, it)| is_open(&it.recall)).map(|(peer, _)| *peer);
+    pub(crate) fn poll_head_requests(&mut self) {
+        let is_open = |exchange: &HeadExchange| exchange.question.is_some() || exchange.lacking.is_some();
+        let peers = self.cx.neighbours.iter().filter(|(_, it)| is_open(&it.head_exchange)).map(|(peer, _)| *peer);
         for peer in Vec::from_iter(peers) {
-            if let Some(height) = self.cx.neighbours[&peer].recall.question
-                && self.role.can_answer_recall()
+            if let Some(height) = self.cx.neighbours[&peer].head_exchange.question
+                && self.role.can_report_heads()
             {
-                self.answer_recall(peer, height);
+                self.answer_head_request(peer, height);
             }
             self.fetch_lacking(peer);
         }
@@ -74,12 +74,12 @@ impl<D: Disk> Device<D> {
 
     /// She asks again now and then, since the blocks before those that the neighbour has may have come meanwhile.
     fn fetch_lacking(&mut self, peer: Peer) {
-        let Some((id, asked_at)) = self.cx.neighbours[&peer].recall.lacking else { return };
+        let Some((id, asked_at)) = self.cx.neighbours[&peer].head_exchange.lacking else { return };
         if self.role.view().holds(&id) {
-            self.cx.neighbour(peer).recall.lacking = None;
-        } else if asked_at.is_none_or(|at| self.cx.clock.expired(Timer::RecallRefetch, at)) {
-            self.cx.neighbour(peer).recall.lacking = Some((id, Some(self.cx.clock.now())));
-            self.cx.clock.wake_after(Timer::RecallRefetch);
+            self.cx.neighbour(peer).head_exchange.lacking = None;
+        } else if asked_at.is_none_or(|at| self.cx.clock.expired(Timer::OwnBlockRefetch, at)) {
+            self.cx.neighbour(peer).head_exchange.lacking = Some((id, Some(self.cx.clock.now())));
+            self.cx.clock.wake_after(Timer::OwnBlockRefetch);
             self.role.fetch_own(&mut self.cx, peer, id);
         }
     }
@@ -87,34 +87,34 @@ impl<D: Disk> Device<D> {
 
 /// The neighbour's side.
 impl<D: Disk> Device<D> {
-    pub(crate) fn hear_recall(&mut self, peer: Peer, height: u32) {
+    pub(crate) fn hear_head_request(&mut self, peer: Peer, height: u32) {
         // An honest neighbour asks once, and its answer proves what it says even if the question has come twice.
-        let has_budget = self.cx.neighbour(peer).recall.supplied < Evidence::MOST_BYTES;
-        self.answer_recall(peer, if has_budget { height } else { u32::MAX });
+        let has_budget = self.cx.neighbour(peer).head_exchange.supplied < Evidence::MOST_BYTES;
+        self.answer_head_request(peer, if has_budget { height } else { u32::MAX });
     }
 
-    fn answer_recall(&mut self, peer: Peer, height: u32) {
-        let mut recalled = self.role.recalled(&self.cx, peer, height);
+    fn answer_head_request(&mut self, peer: Peer, height: u32) {
+        let mut reply = self.role.head_reply(&self.cx, peer, height);
         // An owner who is ready to sign is stopped only by a proof, and that may be in a later slice of a bundle.
-        let is_news = recalled.head.is_some_and(|head| head.seq >= height);
-        if is_news && recalled.evidence.is_empty() && recalled.checkpoints.is_empty() && self.is_admitting() {
-            self.cx.neighbour(peer).recall.question = Some(height);
+        let is_news = reply.head.is_some_and(|head| head.seq >= height);
+        if is_news && reply.evidence.is_empty() && reply.checkpoints.is_empty() && self.is_admitting() {
+            self.cx.neighbour(peer).head_exchange.question = Some(height);
             return;
         }
         // The owner will wait until she has that block, so a power cut here must not lose the last copy. What cannot be
         // made durable goes with the answer.
-        if !recalled.evidence.is_empty() && !self.role.is_durable() && self.keep_all() {
-            recalled = self.role.recalled(&self.cx, peer, height);
+        if !reply.evidence.is_empty() && !self.role.is_durable() && self.keep_all() {
+            reply = self.role.head_reply(&self.cx, peer, height);
         }
         // An answer brings all that it takes to check it. The new ledger key has been sent, but in a slower lane.
         if let Some(carrier) = self.role.network().handover()
-            && !(recalled.checkpoints.is_empty() && recalled.evidence.roots.is_empty())
+            && !(reply.checkpoints.is_empty() && reply.evidence.roots.is_empty())
         {
-            recalled.checkpoints.insert(0, carrier.clone());
+            reply.checkpoints.insert(0, carrier.clone());
         }
-        let exchange = &mut self.cx.neighbour(peer).recall;
-        exchange.question = if recalled.is_caught_up { None } else { Some(height) };
-        let answer = crate::Message::from(Message::Recalled(recalled));
+        let exchange = &mut self.cx.neighbour(peer).head_exchange;
+        exchange.question = if reply.is_caught_up { None } else { Some(height) };
+        let answer = crate::Message::from(Message::HeadReply(reply));
         exchange.supplied += answer.encode().len();
         self.cx.send(peer, answer);
     }

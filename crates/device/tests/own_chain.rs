@@ -10,7 +10,7 @@ use kestrel_proof::{Base, Evidence};
 use kestrel_store::MemoryDisk;
 use kestrel_sync::Peer;
 use kestrel_wallet::Identity;
-use kestrel_wallet::Message::{Recall, Recalled};
+use kestrel_wallet::Message::{HeadReply, HeadRequest};
 
 const LINK: Peer = Peer(0);
 
@@ -28,15 +28,15 @@ fn start(fixture: &Fixture, who: u64, disk: &MemoryDisk, other: u64) -> Device<M
 
 /// The answer of a neighbour that has caught up, and names no head.
 fn answer(evidence: Evidence, checkpoints: Vec<Checkpoint>) -> Vec<u8> {
-    let recalled = kestrel_wallet::Recalled { is_caught_up: true, head: None, evidence, checkpoints };
-    Message::Owner(Recalled(recalled)).encode()
+    let reply = kestrel_wallet::HeadReply { is_caught_up: true, head: None, evidence, checkpoints };
+    Message::Owner(HeadReply(reply)).encode()
 }
 
 /// Passes on only the questions and answers about a chain.
 fn talk(from: &mut Device<MemoryDisk>, to: &mut Device<MemoryDisk>, seconds: u64) {
     let now = Duration::from_secs(seconds);
     for action in from.flush(now).unwrap() {
-        if let Action::Send(_, message @ Message::Owner(Recall(_) | Recalled(_))) = action {
+        if let Action::Send(_, message @ Message::Owner(HeadRequest(_) | HeadReply(_))) = action {
             to.receive(LINK, &message.encode(), now);
         }
     }
@@ -125,8 +125,8 @@ fn a_question_that_comes_twice_is_answered_with_proof_both_times() {
     let id = fixture.network.id(&block);
     witness.admit(|lattice| lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(1).sign_block(&id)))));
     for _ in 0..2 {
-        witness.receive(LINK, &Message::Owner(Recall(1)).encode(), Duration::ZERO);
-        let is_proof = |action: &Action| matches!(action, Action::Send(_, Message::Owner(Recalled(it))) if !it.evidence.is_empty());
+        witness.receive(LINK, &Message::Owner(HeadRequest(1)).encode(), Duration::ZERO);
+        let is_proof = |action: &Action| matches!(action, Action::Send(_, Message::Owner(HeadReply(it))) if !it.evidence.is_empty());
         assert!(witness.flush(Duration::ZERO).unwrap().iter().any(is_proof));
     }
 }
