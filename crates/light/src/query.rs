@@ -73,7 +73,7 @@ pub struct SignedConfirmation {
     signature: Signature,
 }
 
-/// A full node's word. It holds durably every block that it says it holds, and takes on the duty of delivering them.
+/// A full node's word. It holds durably every block that it says it holds, and undertakes to deliver them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
     /// The [`Query::digest`] of the query.

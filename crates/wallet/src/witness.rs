@@ -190,7 +190,7 @@ pub trait Store {
     /// Asks the neighbour for a block and its chain, unless there would be no room to keep them.
     fn fetch(&mut self, id: BlockId) -> Keeping;
 
-    /// Takes on the duty of keeping a held block. The oldest unanswered request came at `since`.
+    /// Undertakes to keep a held block. The oldest unanswered request came at `since`.
     fn keep(&mut self, id: BlockId, since: Duration) -> Keeping;
 }
 

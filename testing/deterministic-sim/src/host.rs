@@ -32,7 +32,7 @@ pub struct Host {
     /// Blocks that it once held durably, and that were destroyed.
     pub forgotten: BTreeSet<Hash>,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
-    pub duties: BTreeSet<BlockId>,
+    pub witnessed: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
     pub page: LightHistory,
     /// For a light wallet, the payments that a fault has taken from its history.
@@ -83,7 +83,7 @@ impl Host {
             process: None,
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
-            duties: BTreeSet::new(),
+            witnessed: BTreeSet::new(),
             page: LightHistory::default(),
             lost_payments: BTreeSet::new(),
             orders: Vec::new(),

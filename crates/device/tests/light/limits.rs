@@ -200,7 +200,7 @@ fn a_full_node_whose_only_neighbour_has_no_room_gets_a_receipt_over_a_circuit() 
 }
 
 #[test]
-fn a_certified_payer_s_own_word_does_not_end_the_duty_of_her_only_witness() {
+fn a_certified_payer_s_own_word_does_not_release_her_only_witness() {
     let mut mesh = Mesh::new("LGl");
     mesh.configure(WALLET, Config { light_witnessed_bytes: 16 << 10, ..FORGETFUL });
     mesh.join(GATEWAY, WALLET);

@@ -1,4 +1,4 @@
-//! Only a certified node's fresh report passes a check, ends a duty or restores a wallet.
+//! Only a certified node's fresh report passes a check, releases a witnessed block or restores a wallet.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -126,12 +126,12 @@ fn no_forgery_passes_a_check() {
 }
 
 #[test]
-fn no_forgery_ends_a_duty() {
+fn no_forgery_releases_a_witnessed_block() {
     for forgery in FORGERIES {
         let mut mesh = Mesh::new("LGll");
         pay_out_of_range(&mut mesh, GATEWAY);
         forge(&mut mesh, forgery, false);
-        only_when_true(&mut mesh, forgery, |mesh| mesh.duties(WALLET) == 0);
+        only_when_true(&mut mesh, forgery, |mesh| mesh.witnessed(WALLET) == 0);
     }
 }
 

@@ -276,7 +276,7 @@ impl Mesh {
     }
 
     /// How many blocks a light wallet keeps as a witness.
-    pub fn duties(&self, node: usize) -> usize {
+    pub fn witnessed(&self, node: usize) -> usize {
         self[node].light_wallet().unwrap().witnessed().len()
     }
 

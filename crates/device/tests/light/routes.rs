@@ -34,7 +34,7 @@ fn a_payment_forty_wallets_from_the_gateway_is_final_in_seconds_and_no_relay_kee
     assert!(
         (2..20).chain(21..40).all(|relay| mesh[relay].light_wallet().unwrap().held().key_of(&send.account).is_none())
     );
-    assert!((2..42).all(|wallet| mesh.duties(wallet) == 0));
+    assert!((2..42).all(|wallet| mesh.witnessed(wallet) == 0));
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_walker_brings_payments_out_and_finality_back() {
             let is_final = [LEDGER, payer, payee].map(|node| mesh.is_final(node, &send));
             assert_eq!(is_final, [true; 3], "from {payer} to {payee}, with restarts: {restarts}");
         }
-        assert_eq!(VILLAGE.map(|wallet| mesh.duties(wallet)), [0; 5]);
+        assert_eq!(VILLAGE.map(|wallet| mesh.witnessed(wallet)), [0; 5]);
     }
 }
 
@@ -81,7 +81,7 @@ fn a_witness_delivers_a_payment_whose_payer_is_never_seen_again() {
     mesh.cut_power(4);
     mesh.wait(600);
     mesh.join(4, GATEWAY);
-    mesh.within(5, |mesh| mesh.is_final(LEDGER, &send) && mesh.duties(4) == 0);
+    mesh.within(5, |mesh| mesh.is_final(LEDGER, &send) && mesh.witnessed(4) == 0);
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub(super) struct Holdings {
     /// The bytes that each of those payments added.
     proof_bytes: Charges,
     /// The latest block of each branch that it has witnessed, and the bytes of its chain.
-    duties: Charges,
+    witnessed: Charges,
     /// When each account last changed, by a count.
     touched: BTreeMap<Address, u64>,
     changes: u64,
@@ -48,7 +48,7 @@ struct Charges {
 }
 
 /// A payment whose proof is to be kept.
-pub(super) struct Pledge {
+pub(super) struct ProofToKeep {
     pub payee: Address,
     pub send: BlockId,
     /// Whether it takes no room, since the owner signed it or it is final.
@@ -81,13 +81,13 @@ pub struct Usage {
 
 impl Holdings {
     pub fn new(network: Network) -> Self {
-        let (proved, bases, proof_bytes, duties, touched) = Default::default();
+        let (proved, bases, proof_bytes, witnessed, touched) = Default::default();
         Self {
             held: PartialLattice::new(network),
             proved,
             bases,
             proof_bytes,
-            duties,
+            witnessed,
             touched,
             changes: 0,
             kept_heap: 0,
@@ -102,17 +102,17 @@ impl Holdings {
     }
 
     pub fn usage(&self) -> Usage {
-        Usage { proved: self.proof_bytes.total, witnessed: self.duties.total }
+        Usage { proved: self.proof_bytes.total, witnessed: self.witnessed.total }
     }
 
     /// Binds itself to keep these payments' proofs, as far as there is room. Returns those for which there was none.
-    pub fn keep_proofs(&mut self, mut pledges: Vec<Pledge>, config: &Config) -> BTreeSet<BlockId> {
+    pub fn keep_proofs(&mut self, mut proofs: Vec<ProofToKeep>, config: &Config) -> BTreeSet<BlockId> {
         // One payer's latest send comes first, since its proof serves for those before it.
-        pledges.sort_by_key(|pledge| Reverse(pledge.send));
+        proofs.sort_by_key(|proof| Reverse(proof.send));
         let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
         builder.skip_funds(&self.proved, &self.bases);
         let mut refused = BTreeSet::new();
-        for Pledge { payee, send, is_free, was_kept } in pledges {
+        for ProofToKeep { payee, send, is_free, was_kept } in proofs {
             let is_unlimited = is_free || was_kept;
             let room =
                 if is_unlimited { usize::MAX } else { self.proof_bytes.room(&send.account, config.light_proved_bytes) };
@@ -138,22 +138,23 @@ impl Holdings {
     }
 
     /// The blocks that it keeps as a witness.
-    pub fn duties(&self) -> impl ExactSizeIterator<Item = &BlockId> {
-        self.duties.charges.keys()
+    pub fn witnessed(&self) -> impl ExactSizeIterator<Item = &BlockId> {
+        self.witnessed.charges.keys()
     }
 
-    pub fn is_duty(&self, id: &BlockId) -> bool {
-        self.duties.charges.contains_key(id)
+    pub fn is_witnessed(&self, id: &BlockId) -> bool {
+        self.witnessed.charges.contains_key(id)
     }
 
-    pub fn has_duty_for(&self, account: &Address) -> bool {
-        self.duties.by_account.contains_key(account)
+    pub fn is_witness_for(&self, account: &Address) -> bool {
+        self.witnessed.by_account.contains_key(account)
     }
 
     /// The bytes that witnessing a held block would be charged, if there is room. They replace those of its ancestors.
-    pub fn price_of_duty(&self, id: &BlockId, config: &Config) -> Option<usize> {
-        let inherited: usize = self.duties_before(id).iter().map(|duty| self.duties.charges[duty]).sum();
-        let room = self.duties.room(&id.account, config.light_witnessed_bytes) + inherited;
+    pub fn bytes_to_witness(&self, id: &BlockId, config: &Config) -> Option<usize> {
+        let inherited: usize =
+            self.witnessed_ancestors(id).iter().map(|ancestor| self.witnessed.charges[ancestor]).sum();
+        let room = self.witnessed.room(&id.account, config.light_witnessed_bytes) + inherited;
         let price = |inherited: usize, is_kept: &dyn Fn(&BlockId) -> bool| {
             let mut builder = Builder::new(&self.held, room.checked_sub(inherited)?).keeping_signatures();
             builder.skip(is_kept);
@@ -161,22 +162,22 @@ impl Holdings {
             Some(inherited + builder.bytes())
         };
         // What it inherits may have been anchored since, so if that does not fit, the chain is counted afresh.
-        price(inherited, &|id| self.is_duty(id) || self.proved.contains(id))
+        price(inherited, &|id| self.is_witnessed(id) || self.proved.contains(id))
             .or_else(|| price(0, &|id| self.proved.contains(id)))
     }
 
-    pub fn is_too_long_for_duty(&self, id: &BlockId, config: &Config) -> bool {
+    pub fn is_too_long_to_witness(&self, id: &BlockId, config: &Config) -> bool {
         let blocks = self.held.newest(&id.account).map_or(0, |base| id.seq.saturating_sub(base.head.seq));
         blocks as usize * BLOCK_BYTES > config.light_witnessed_bytes / SHARE
     }
 
-    pub fn add_duty(&mut self, id: BlockId, bytes: usize) {
-        self.duties_before(&id).iter().for_each(|duty| self.duties.remove(duty));
-        self.duties.add(id, bytes);
+    pub fn add_witnessed(&mut self, id: BlockId, bytes: usize) {
+        self.witnessed_ancestors(&id).iter().for_each(|ancestor| self.witnessed.remove(ancestor));
+        self.witnessed.add(id, bytes);
     }
 
-    pub fn release_duty(&mut self, id: &BlockId) {
-        self.duties.remove(id);
+    pub fn release_witnessed(&mut self, id: &BlockId) {
+        self.witnessed.remove(id);
     }
 
     /// Whether it is time to compact.
@@ -190,16 +191,16 @@ impl Holdings {
         let mut builder = Builder::new(&self.held, usize::MAX).keeping_signatures();
         self.add_owned(&mut builder, owned);
         let (proved, bases) = (builder.proved().clone(), builder.bases().collect());
-        for duty in self.duties() {
-            _ = builder.add_chain(duty);
+        for witnessed in self.witnessed() {
+            _ = builder.add_chain(witnessed);
         }
         self.add_carried(&mut builder, owned, config.light_carried_bytes);
         let evidence = builder.finish();
 
         (self.proved, self.bases) = (proved, bases);
         self.rebuild(&evidence);
-        let duties = self.duties.charges.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
-        Record::of_evidence(evidence).into_iter().chain(duties).collect()
+        let witnessed = self.witnessed.charges.iter().map(|(id, bytes)| Record::Witnessed(*id, *bytes));
+        Record::of_evidence(evidence).into_iter().chain(witnessed).collect()
     }
 
     /// None of these can run out of room. One fails only if a new ledger key has voided the leaf that it rested on.
@@ -256,9 +257,9 @@ impl Holdings {
         self.kept_heap = self.held.heap();
     }
 
-    fn duties_before(&self, id: &BlockId) -> Vec<BlockId> {
-        let earlier = self.duties.charges.range(BlockId { seq: 0, hash: Hash::default(), ..*id }..=*id);
-        earlier.map(|(duty, _)| *duty).filter(|duty| self.held.leads_to(duty, id)).collect()
+    fn witnessed_ancestors(&self, id: &BlockId) -> Vec<BlockId> {
+        let earlier = self.witnessed.charges.range(BlockId { seq: 0, hash: Hash::default(), ..*id }..=*id);
+        earlier.map(|(block, _)| *block).filter(|block| self.held.leads_to(block, id)).collect()
     }
 }
 

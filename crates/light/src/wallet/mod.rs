@@ -210,8 +210,8 @@ impl LightWallet {
             Record::Memory(read_to, since) => {
                 (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
             }
-            Record::Witnessed(id, bytes) => self.holdings.add_duty(id, bytes),
-            Record::Released(id) => self.holdings.release_duty(&id),
+            Record::Witnessed(id, bytes) => self.holdings.add_witnessed(id, bytes),
+            Record::Released(id) => self.holdings.release_witnessed(&id),
             Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
             Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
             Record::Root(root) => self.root = Some(root),
@@ -246,7 +246,7 @@ impl LightWallet {
 
     /// The latest block of each branch for which it has signed a receipt, and that it still keeps as a witness.
     pub fn witnessed(&self) -> impl ExactSizeIterator<Item = &BlockId> {
-        self.holdings.duties()
+        self.holdings.witnessed()
     }
 
     /// How much of its room is in use.
@@ -351,23 +351,23 @@ impl LightWallet {
 
     /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
     pub fn is_too_long_to_keep(&self, id: &BlockId) -> bool {
-        self.holdings.is_too_long_for_duty(id, &self.config)
+        self.holdings.is_too_long_to_witness(id, &self.config)
     }
 
     /// Binds itself to keep a held block and its chain as a witness, if there is room.
     pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
-        // The duty to keep a block that a certified node has called final would be over at once, so it needs no room.
-        if self.held().is_anchored(&id) || self.watches.is_called_final(&id) || self.holdings.is_duty(&id) {
+        // A block that a certified node has called final would be released at once, so it needs no room.
+        if self.held().is_anchored(&id) || self.watches.is_called_final(&id) || self.holdings.is_witnessed(&id) {
             return Keeping::Kept;
         }
-        let mut price = self.holdings.price_of_duty(&id, &self.config);
+        let mut price = self.holdings.bytes_to_witness(&id, &self.config);
         if price.is_none() {
             // A certified node has taken these on. Until now they were kept as a further copy.
-            self.release_duties(|wallet, duty| wallet.watches.is_confirmed(duty));
-            price = self.holdings.price_of_duty(&id, &self.config);
+            self.release_witnessed_if(|wallet, id| wallet.watches.is_confirmed(id));
+            price = self.holdings.bytes_to_witness(&id, &self.config);
         }
         let Some(bytes) = price else { return Keeping::Full };
-        self.holdings.add_duty(id, bytes);
+        self.holdings.add_witnessed(id, bytes);
         self.records.push(Record::Witnessed(id, bytes));
         self.watch(clock, id);
         self.spreading.note_unconfirmed(clock, id.account);
@@ -390,7 +390,7 @@ impl LightWallet {
         for account in &changes.accounts {
             self.note_cheating(*account);
         }
-        self.payments.mark_changes(&self.holdings.held, &changes);
+        self.payments.invalidate_changed(&self.holdings.held, &changes);
         self.review(clock, false);
         if changes.revised.contains(&self.me) {
             self.ask_about_covered_payments();
@@ -404,8 +404,8 @@ impl LightWallet {
                 self.spreading.note_unconfirmed(clock, id.account);
             }
         }
-        if changes.revised.iter().any(|account| self.holdings.has_duty_for(account)) {
-            self.release_duties(|wallet, duty| wallet.held().is_anchored(duty));
+        if changes.revised.iter().any(|account| self.holdings.is_witness_for(account)) {
+            self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
         }
         self.spreading.note_changes(&self.holdings.held, &changes);
         changes
@@ -413,15 +413,15 @@ impl LightWallet {
 
     /// Looks at every payment and account, after the evidence has been read back or rebuilt.
     fn look_at_all(&mut self, clock: &Clock, is_starting: bool) {
-        self.payments.mark_all(&self.holdings.held);
+        self.payments.invalidate_all(&self.holdings.held);
         self.review(clock, is_starting);
         for account in Vec::from_iter(self.held().addresses()) {
             self.note_cheating(account);
             self.watch_tips(clock, account);
         }
-        self.release_duties(|wallet, duty| wallet.held().is_anchored(duty) || !wallet.held().holds(duty));
+        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id) || !wallet.held().holds(id));
         let open = self.payments.open_entries().map(|(send, _)| *send);
-        for id in Vec::from_iter(open.chain(self.holdings.duties().copied())) {
+        for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
             self.note_payment(&id);
             self.watch(clock, id);
         }
@@ -469,10 +469,10 @@ impl LightWallet {
         }
     }
 
-    fn release_duties(&mut self, is_over: impl Fn(&Self, &BlockId) -> bool) {
-        for duty in Vec::from_iter(self.holdings.duties().copied().filter(|duty| is_over(self, duty))) {
-            self.holdings.release_duty(&duty);
-            self.records.push(Record::Released(duty));
+    fn release_witnessed_if(&mut self, is_over: impl Fn(&Self, &BlockId) -> bool) {
+        for id in Vec::from_iter(self.holdings.witnessed().copied().filter(|id| is_over(self, id))) {
+            self.holdings.release_witnessed(&id);
+            self.records.push(Record::Released(id));
         }
     }
 }

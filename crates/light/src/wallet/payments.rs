@@ -10,7 +10,7 @@ use kestrel_wallet::Listing;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
-use super::holdings::{Holdings, Pledge};
+use super::holdings::{Holdings, ProofToKeep};
 use super::memory::{Memory, RETURNED_BLOCKS};
 
 /// So many payments that bring the owner nothing may be listed: of one payer, and in all.
@@ -136,27 +136,27 @@ impl Payments {
         }
         let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
         self.store(send, entry);
-        self.mark(send);
+        self.invalidate(send);
         Some(Record::Entry(send, entry))
     }
 
     /// Has the next review look at a send.
-    pub fn mark(&mut self, send: BlockId) {
+    pub fn invalidate(&mut self, send: BlockId) {
         self.stale.insert(send);
     }
 
     /// Has it look at all that may concern her.
-    pub fn mark_all(&mut self, held: &PartialLattice) {
+    pub fn invalidate_all(&mut self, held: &PartialLattice) {
         let listed = held.leaves(&self.owner).take(1).flat_map(|proof| proof.leaf.unclaimed.items());
         self.stale.extend(self.open.iter().copied().chain(held.sends_to(self.owner)).chain(listed.map(|it| it.send)));
     }
 
     /// Has it look at what these changes bear on.
-    pub fn mark_changes(&mut self, held: &PartialLattice, changes: &Changes) {
+    pub fn invalidate_changed(&mut self, held: &PartialLattice, changes: &Changes) {
         for id in &changes.blocks {
             match held.block(id).map(|block| block.body) {
-                Some(Body::Send { to, .. }) if to == self.owner || id.account == self.owner => self.mark(*id),
-                Some(Body::Receive { source }) if self.open.contains(&source) => self.mark(source),
+                Some(Body::Send { to, .. }) if to == self.owner || id.account == self.owner => self.invalidate(*id),
+                Some(Body::Receive { source }) if self.open.contains(&source) => self.invalidate(source),
                 _ => {}
             }
         }
@@ -165,7 +165,7 @@ impl Payments {
             self.stale.extend(of_payer.take_while(|send| send.account == *account));
         }
         if changes.revised.contains(&self.owner) {
-            self.mark_all(held);
+            self.invalidate_all(held);
         }
     }
 
@@ -188,7 +188,7 @@ impl Payments {
         let mut changed = self.read_own_chain(&holdings.held);
 
         let mut reviewed = self.judge_stale(&holdings.held);
-        let refused = holdings.keep_proofs(self.pledges(&holdings.held, &reviewed, is_starting), config);
+        let refused = holdings.keep_proofs(self.proofs_to_keep(&holdings.held, &reviewed, is_starting), config);
         for (send, entry) in &mut reviewed {
             let old = self.get(send).map_or(Judgement::WAITING, |old| old.judgement);
             let promises_more = old == Judgement::WAITING || entry.judgement.moved > old.moved;
@@ -225,21 +225,26 @@ impl Payments {
     }
 
     /// The proofs that must be kept for these entries to have their verdicts.
-    fn pledges(&self, held: &PartialLattice, reviewed: &[(BlockId, Entry)], is_starting: bool) -> Vec<Pledge> {
+    fn proofs_to_keep(
+        &self,
+        held: &PartialLattice,
+        reviewed: &[(BlockId, Entry)],
+        is_starting: bool,
+    ) -> Vec<ProofToKeep> {
         // The owner's own sends rest on the payments that she has claimed, and those usually have their own proofs kept.
         // That is not so for a send with a sequence number that her leaf covers, since the claims before it are closed.
         let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
-        let mut pledges = Vec::new();
+        let mut proofs = Vec::new();
         for (send, entry) in reviewed {
             let payee = entry.terms.map_or(self.owner, |terms| terms.to);
             let is_decided = entry.closed_at.is_none() && entry.judgement != Judgement::WAITING;
             if is_decided && (payee == self.owner || has_unproved_claim || held.covered_since(send).is_some()) {
                 let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
                 let is_free = send.account == self.owner || entry.judgement.is_final;
-                pledges.push(Pledge { payee, send: *send, is_free, was_kept });
+                proofs.push(ProofToKeep { payee, send: *send, is_free, was_kept });
             }
         }
-        pledges
+        proofs
     }
 
     /// Whether this is an open payment to the owner that is waiting or has moved nothing, and that she has not claimed.
@@ -291,7 +296,7 @@ impl Payments {
             }
         }
         if was_missing && self.memory.missing.is_none() {
-            self.mark_all(held);
+            self.invalidate_all(held);
         }
         for id in reading.blocks {
             let (send, claim) = match held.block(&id).map(|block| block.body) {

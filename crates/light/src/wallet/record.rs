@@ -22,7 +22,7 @@ pub enum Record {
     Memory(BlockId, u64),
     /// It has signed a receipt for this block, whose chain takes so many bytes.
     Witnessed(BlockId, usize),
-    /// That duty is over.
+    /// It no longer keeps that block as a witness.
     Released(BlockId),
     /// The proof of a cheat, whose two blocks need not be rooted. It is empty if there was no room for it.
     Cheat(Address, Evidence),

@@ -1,5 +1,6 @@
 //! What a light wallet makes of a full node's report. Its evidence is taken from anybody. Its word saves a payment, passes
-//! a check, ends a duty or restores a wallet only if the node is certified, and is otherwise a hint of what to ask for next.
+//! a check, releases a witnessed block or restores a wallet only if the node is certified, and is otherwise a hint of
+//! what to ask for next.
 
 use kestrel_lattice::{Address, BlockId, Verdict};
 use kestrel_proof::{Base, Evidence, Forged, Judgement, Verified};
@@ -93,7 +94,7 @@ impl LightWallet {
         }
     }
 
-    /// A certified node that holds a watched block has taken on the duty of delivering it.
+    /// A certified node that holds a watched block has undertaken to deliver it.
     fn note_confirmed(&mut self, clock: &Clock, standing: &Standing) {
         let id = standing.id;
         let Some((mut watch, theirs)) = self.watches.get(&id).copied().zip(standing.judgement) else { return };
@@ -102,7 +103,7 @@ impl LightWallet {
             self.watches.update(id, watch);
             self.spreading.note_confirmed(clock, id.account);
         }
-        if theirs.is_final && (self.held().is_tip(&id) || self.holdings.is_duty(&id)) {
+        if theirs.is_final && (self.held().is_tip(&id) || self.holdings.is_witnessed(&id)) {
             self.watches.called_final.insert(id);
         }
     }
@@ -150,17 +151,17 @@ impl LightWallet {
         }
     }
 
-    /// Ends the duties and the checks that a certified node's word ends.
+    /// Releases the witnessed blocks, and ends the checks, that a certified node's word settles.
     fn hear_certified(&mut self, clock: &Clock, signed: &SignedConfirmation) {
         for standing in &signed.confirmation.blocks {
-            // A payer's word that she holds her own block is no second copy, so it must not end a witness's duty.
+            // A payer's word that she holds her own block is no second copy, so it must not release a witnessed block.
             let is_final = standing.judgement.is_some_and(|it| it.is_final);
             if is_final || standing.id.account != signed.key.address() {
                 self.note_confirmed(clock, standing);
             }
         }
         self.checks.note_report(clock);
-        self.release_duties(|wallet, duty| wallet.watches.is_called_final(duty));
+        self.release_witnessed_if(|wallet, id| wallet.watches.is_called_final(id));
         let is_checked = |send: &BlockId| {
             send.account != self.me && self.payments.get(send).is_some_and(|entry| !entry.judgement.is_final)
         };

@@ -242,7 +242,7 @@ impl LightWallet {
 
     /// Whether it has signed or witnessed blocks of this account, and does not only carry them.
     fn is_answerable_for(&self, account: &Address) -> bool {
-        *account == self.me || self.holdings.has_duty_for(account)
+        *account == self.me || self.holdings.is_witness_for(account)
     }
 
     fn is_cut_off(&mut self, clock: &Clock, router: &Router) -> bool {
@@ -347,7 +347,7 @@ impl Host for Carrier<'_> {
                     return anchored <= Some(head.seq);
                 }
                 let is_unsettled = !wallet.unsettled_tips(head.account).is_empty();
-                let has_budget = wallet.holdings.has_duty_for(&head.account) || may_carry(&head.account);
+                let has_budget = wallet.holdings.is_witness_for(&head.account) || may_carry(&head.account);
                 is_unsettled && anchored < Some(head.seq) && has_budget
             }
         }

@@ -1,4 +1,4 @@
-//! The five invariants of a light wallet: one admission, rooted, accepted means kept, a duty ends on proof, and everything
+//! The five invariants of a light wallet: one admission, rooted, accepted means kept, released only on proof, and everything
 //! is bounded. The first three are checked after every flush that has changed its evidence, and the others after all.
 
 use std::collections::BTreeSet;
@@ -76,7 +76,7 @@ impl World {
     }
 
     /// Invariant 3, for payments. Of each that has a provisional verdict, the wallet can show a stranger a proof that gives
-    /// the same. [`World::check_receipt`] and [`World::check_duties`] have the part on receipts.
+    /// the same. [`World::check_receipt`] and [`World::check_witnessed`] have the part on receipts.
     pub(super) fn check_proofs_are_kept(&mut self, host: usize) -> Checked {
         let wallet = wallet(&self.hosts[host]);
         let (held, owner) = (wallet.held(), self.hosts[host].address);
@@ -101,15 +101,15 @@ impl World {
 
     /// Invariant 4. It goes on as the witness of a block until the ledger has decided that, or a certified node has
     /// taken it over.
-    pub(super) fn check_duties(&mut self, host: usize) -> Checked {
+    pub(super) fn check_witnessed(&mut self, host: usize) -> Checked {
         let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
         let kept: BTreeSet<&BlockId> = wallet.witnessed().flat_map(|id| self.oracle.chain(id)).map(|it| it.0).collect();
-        let ended = self.hosts[host].duties.iter().filter(|duty| duty.account != owner && !kept.contains(duty));
-        for duty in Vec::from_iter(ended.copied()) {
-            if !self.oracle.is_anchored(&duty) && !self.oracle.is_dead(&duty) {
-                ensure!(self.is_taken_over(host, &duty), "the duty to keep {duty:?} has ended with no proof");
-                self.coverage.note(Event::DutyConfirmed);
-                self.hosts[host].duties.remove(&duty);
+        let ended = self.hosts[host].witnessed.iter().filter(|block| block.account != owner && !kept.contains(block));
+        for block in Vec::from_iter(ended.copied()) {
+            if !self.oracle.is_anchored(&block) && !self.oracle.is_dead(&block) {
+                ensure!(self.is_taken_over(host, &block), "the witnessed block {block:?} was released with no proof");
+                self.coverage.note(Event::WitnessedReleased);
+                self.hosts[host].witnessed.remove(&block);
             }
         }
         Ok(())
