@@ -28,8 +28,8 @@ impl<D: Disk> Device<D> {
 
     /// Begins every link, so that a peer knows the new key before it meets anything that the key has signed.
     pub(crate) fn tell_ledger_key(&mut self, peer: Peer) {
-        if let Some(carrier) = self.role.network().handover().cloned() {
-            self.cx.send(peer, gossip::Message::Checkpoints(vec![carrier]));
+        if let Some(checkpoint) = self.role.network().handover().cloned() {
+            self.cx.send(peer, gossip::Message::Checkpoints(vec![checkpoint]));
         }
     }
 

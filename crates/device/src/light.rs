@@ -22,11 +22,11 @@ pub(crate) struct Light<D: Disk> {
     /// Whether any record since the last sync says more than the wallet log does.
     needs_sync: bool,
     ledger_keys: u32,
-    carrier: Carrier<D>,
+    bundle_relay: BundleRelay<D>,
 }
 
 /// A light wallet's part in sessions. It has no lattice of its own, so they are given an empty one.
-struct Carrier<D: Disk> {
+struct BundleRelay<D: Disk> {
     sessions: Sessions<D::Pieces>,
     lattice: Lattice<MemoryStore>,
 }
@@ -54,8 +54,8 @@ impl<D: Disk> Light<D> {
         let lattice = Lattice::new(network.clone(), MemoryStore::default());
         let mut sessions = Sessions::open(&lattice, disk.pieces(), identity.key.clone(), Some(enrolment), &seed);
         sessions.become_carrier();
-        let carrier = Carrier { sessions, lattice };
-        Ok(Self { wallet, log, unwritten: Vec::new(), needs_sync: true, ledger_keys: 0, carrier })
+        let bundle_relay = BundleRelay { sessions, lattice };
+        Ok(Self { wallet, log, unwritten: Vec::new(), needs_sync: true, ledger_keys: 0, bundle_relay })
     }
 
     /// Moves the wallet's new records to those that are to be written.
@@ -75,7 +75,7 @@ impl<D: Disk> Light<D> {
     }
 }
 
-impl<D: Disk> Carrier<D> {
+impl<D: Disk> BundleRelay<D> {
     fn work(
         &mut self,
         cx: &mut Context<D>,
@@ -118,8 +118,8 @@ impl<D: Disk> Role<D> for Light<D> {
         self.ledger_keys
     }
 
-    fn follow_handover(&mut self, cx: &Context<D>, carrier: &Checkpoint) -> bool {
-        let is_news = self.wallet.follow_handover(&cx.clock, carrier);
+    fn follow_key_rotation(&mut self, cx: &Context<D>, checkpoint: &Checkpoint) -> bool {
+        let is_news = self.wallet.follow_key_rotation(&cx.clock, checkpoint);
         self.ledger_keys += u32::from(is_news);
         is_news
     }
@@ -155,7 +155,7 @@ impl<D: Disk> Role<D> for Light<D> {
     }
 
     fn link_down(&mut self, cx: &mut Context<D>, peer: Peer) {
-        self.carrier.sessions.link_down(&cx.clock, peer);
+        self.bundle_relay.sessions.link_down(&cx.clock, peer);
     }
 
     fn receive(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence> {
@@ -163,13 +163,14 @@ impl<D: Disk> Role<D> for Light<D> {
             Message::Session(message) => {
                 // An advertisement shows that the neighbour has had our hello, and may overtake its own.
                 if let session::Message::Advert(..) = message {
-                    self.carrier.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
+                    self.bundle_relay.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
                 }
-                self.carrier.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
+                self.bundle_relay.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
             }
             Message::Gossip(gossip::Message::Checkpoints(checkpoints)) => {
-                let is_handover = checkpoints.first().is_some_and(|carrier| self.follow_handover(cx, carrier));
-                if !is_handover {
+                let is_key_rotation =
+                    checkpoints.first().is_some_and(|checkpoint| self.follow_key_rotation(cx, checkpoint));
+                if !is_key_rotation {
                     self.wallet.note_equivocation(&checkpoints);
                 }
             }
@@ -193,7 +194,7 @@ impl<D: Disk> Role<D> for Light<D> {
         }
         let messages = self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange);
         cx.send_all(messages);
-        self.carrier.work(cx, |sessions, cx| sessions.poll_carrier(cx));
+        self.bundle_relay.work(cx, |sessions, cx| sessions.poll_carrier(cx));
         if cx.failure.is_none() {
             self.compact(cx);
         }
@@ -288,7 +289,7 @@ impl<D: Disk> Role<D> for Light<D> {
 
     fn greet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello) {
         let address = cx.address_of(peer);
-        self.carrier.sessions.light_link_up(&cx.clock, peer, address);
+        self.bundle_relay.sessions.light_link_up(&cx.clock, peer, address);
         self.wallet.greet(&mut cx.exchange, peer, address, theirs);
     }
 

@@ -37,12 +37,12 @@ impl<D: Disk> Device<D> {
         let HeadReply { is_caught_up, head, evidence, mut checkpoints } = reply;
         self.cx.neighbour(peer).head_exchange.is_caught_up = is_caught_up;
         if checkpoints.first().is_some_and(|first| first.handover.is_some()) {
-            self.role.follow_handover(&self.cx, &checkpoints.remove(0));
+            self.role.follow_key_rotation(&self.cx, &checkpoints.remove(0));
         }
         let Some(account) = &mut self.account else { return Ok(()) };
-        account.owner.weigh_checkpoints(self.role.network(), &checkpoints);
+        account.owner.note_own_anchors(self.role.network(), &checkpoints);
         // The answer counts even if its evidence cannot be checked here.
-        let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.weigh(&verified));
+        let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
 
         let owner = &mut self.account.as_mut().expect("it was just read").owner;
         if let Some(lacking) = owner.hear_head_reply(&*self.role.view(), peer, is_caught_up, head) {
@@ -52,9 +52,9 @@ impl<D: Disk> Device<D> {
     }
 
     /// Shows the owner some evidence that her role has taken. It may have blocks of hers that she has forgotten.
-    pub(crate) fn weigh(&mut self, evidence: &Verified) {
+    pub(crate) fn note_own_blocks(&mut self, evidence: &Verified) {
         if let Some(account) = &mut self.account {
-            account.owner.weigh(&*self.role.view(), evidence);
+            account.owner.note_own_blocks(&*self.role.view(), evidence);
             self.insert_own_blocks(None);
         }
     }
@@ -107,10 +107,10 @@ impl<D: Disk> Device<D> {
             reply = self.role.head_reply(&self.cx, peer, height);
         }
         // An answer brings all that it takes to check it. The new ledger key has been sent, but in a slower lane.
-        if let Some(carrier) = self.role.network().handover()
+        if let Some(checkpoint) = self.role.network().handover()
             && !(reply.checkpoints.is_empty() && reply.evidence.roots.is_empty())
         {
-            reply.checkpoints.insert(0, carrier.clone());
+            reply.checkpoints.insert(0, checkpoint.clone());
         }
         let exchange = &mut self.cx.neighbour(peer).head_exchange;
         exchange.question = if reply.is_caught_up { None } else { Some(height) };

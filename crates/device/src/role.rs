@@ -35,7 +35,7 @@ pub(crate) trait Role<D: Disk> {
     fn ledger_keys(&self) -> u32;
 
     /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it does.
-    fn follow_handover(&mut self, cx: &Context<D>, carrier: &Checkpoint) -> bool;
+    fn follow_key_rotation(&mut self, cx: &Context<D>, checkpoint: &Checkpoint) -> bool;
 
     /// The number that the ledger is known to have signed twice.
     fn equivocation(&self) -> Option<u64>;

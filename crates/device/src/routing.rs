@@ -111,7 +111,7 @@ impl<D: Disk> Device<D> {
         let answer = cx.relay.hear_report(&cx.clock, network, &mut cx.router, (peer, label), report, minute);
         let (Some(answer), AnyRole::Light(light)) = (answer, &mut self.role) else { return };
         let received = light.wallet.hear_report(&cx.clock, (peer, cx.address_of(peer)), answer);
-        self.weigh(&received.evidence);
+        self.note_own_blocks(&received.evidence);
         for (id, node) in received.confirmed {
             self.note_confirmed(id, node);
         }
@@ -122,7 +122,7 @@ impl<D: Disk> Device<D> {
         let page_end = last_run.and_then(|run| run.last_id(self.role.network()).ok());
         let Some(is_needed) = self.cx.exchange.hear_supply(peer, item, page_end) else { return Ok(()) };
         let verified = self.role.hear_supply(&mut self.cx, peer, item, is_needed, evidence)?;
-        self.weigh(&verified);
+        self.note_own_blocks(&verified);
         Ok(())
     }
 }

@@ -75,7 +75,7 @@ impl Owner {
     }
 
     /// Keeps what the same owner had seen proved of her chain, before she was started afresh in the same run.
-    pub fn succeed(&mut self, earlier: &Self) {
+    pub fn inherit_proven_block(&mut self, earlier: &Self) {
         if let Some(id) = earlier.comparison.proven() {
             self.comparison.prove(id);
         }
@@ -198,7 +198,7 @@ impl Owner {
     }
 
     /// Takes note of what evidence proves of her own chain. Call it after her store has taken what it can of that.
-    pub fn weigh(&mut self, view: &dyn View, evidence: &Verified) {
+    pub fn note_own_blocks(&mut self, view: &dyn View, evidence: &Verified) {
         for base in evidence.bases() {
             if let Base::Leaf(_, proof) = base
                 && proof.account() == self.address
@@ -218,7 +218,7 @@ impl Owner {
     }
 
     /// The same for a checkpoint that names a block of hers, and those after it as far as one that is signed.
-    pub fn weigh_checkpoints(&mut self, network: &Network, chain: &[Checkpoint]) {
+    pub fn note_own_anchors(&mut self, network: &Network, chain: &[Checkpoint]) {
         let Some(head) = chain.first().and_then(|first| first.heads.iter().find(|head| head.account == self.address))
         else {
             return;

@@ -256,11 +256,12 @@ impl<D: Disk> Role<D> for Full<D> {
         self.lattice.resets()
     }
 
-    fn follow_handover(&mut self, _: &Context<D>, carrier: &Checkpoint) -> bool {
+    fn follow_key_rotation(&mut self, _: &Context<D>, checkpoint: &Checkpoint) -> bool {
         let network = self.lattice.network();
-        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        let is_news =
+            checkpoint.handover.as_ref().is_some_and(|it| it.replaces(network)) && checkpoint.is_authentic(network);
         if is_news {
-            self.lattice.insert_checkpoint(carrier);
+            self.lattice.insert_checkpoint(checkpoint);
             self.lattice.update();
         }
         is_news
@@ -429,7 +430,7 @@ impl<D: Disk> Role<D> for Full<D> {
     }
 
     fn can_report_heads(&self) -> bool {
-        self.vouches()
+        self.can_claim_caught_up()
     }
 
     fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply {

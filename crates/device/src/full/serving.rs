@@ -122,7 +122,7 @@ impl<D: Disk> Full<D> {
         // Once it has built its state tree, moving that on takes too little time to tell the neighbours of.
         let has_tree = self.serving.destination.is_some() || !self.roots.is_busy(&self.lattice);
         let minute = self.roots.newest().map_or(0, |root| root.minute);
-        self.serving.destination = if !self.vouches() || !has_tree || cx.storage_full {
+        self.serving.destination = if !self.can_claim_caught_up() || !has_tree || cx.storage_full {
             None
         } else if cx.identity.key.public() == *self.lattice.network().ledger() {
             Some(Destination::Ledger)

@@ -121,7 +121,7 @@ impl<D: Disk> Full<D> {
             || self.counted.1.is_some_and(|at| !cx.clock.reached(at + 2 * Timer::LongestBatch.period()));
         Health {
             caught_up: self.lattice.store().is_caught_up(),
-            vouches: self.vouches(),
+            vouches: self.can_claim_caught_up(),
             has_room: !cx.storage_full,
             is_fed,
             is_settling: is_fed || has_circuit && reaches_ledger && has_counted_lately(),

@@ -103,7 +103,7 @@ impl<D: Disk> Device<D> {
 
 impl<D: Disk> Full<D> {
     /// Whether peers may take it that what this device lacks, nobody had when it last caught up.
-    pub(super) fn vouches(&self) -> bool {
+    pub(super) fn can_claim_caught_up(&self) -> bool {
         self.lattice.store().is_caught_up() && self.ledger.as_ref().is_none_or(|ledger| ledger.has_read_database)
     }
 }

@@ -12,13 +12,14 @@ impl LightWallet {
     ///
     /// The owner's leaf may be void with the old key's last checkpoints. So her blocks must be inserted again from her
     /// wallet log, and she signs nothing more until a certified node has answered for her account.
-    pub fn follow_handover(&mut self, clock: &Clock, carrier: &Checkpoint) -> bool {
+    pub fn follow_key_rotation(&mut self, clock: &Clock, checkpoint: &Checkpoint) -> bool {
         let network = self.held().network();
-        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        let is_news =
+            checkpoint.handover.as_ref().is_some_and(|it| it.replaces(network)) && checkpoint.is_authentic(network);
         if is_news {
-            self.records.push(Record::Handover(carrier.clone()));
-            self.switch_ledger_key(carrier);
-            self.look_at_all(clock, false);
+            self.records.push(Record::Handover(checkpoint.clone()));
+            self.switch_ledger_key(checkpoint);
+            self.review_all(clock, false);
         }
         is_news
     }
@@ -31,7 +32,7 @@ impl LightWallet {
             return;
         }
         // A checkpoint also says what the one before it was. A key that has been replaced can raise no alarm.
-        let first = network.handover().map_or(1, |carrier| carrier.number);
+        let first = network.handover().map_or(1, |checkpoint| checkpoint.number);
         let mut said = Vec::from_iter(checkpoints.iter().map(|it| (it.number, it.hash(network))));
         said.extend(checkpoints.iter().map(|it| (it.number - 1, it.prev)));
         said.sort();
@@ -51,11 +52,11 @@ impl LightWallet {
         self.equivocation.as_ref()
     }
 
-    pub(super) fn switch_ledger_key(&mut self, carrier: &Checkpoint) {
-        let network = self.held().network().with_handover(Some(carrier));
+    pub(super) fn switch_ledger_key(&mut self, checkpoint: &Checkpoint) {
+        let network = self.held().network().with_handover(Some(checkpoint));
         // Nothing rests on a void checkpoint unless the wallet has seen the root of one.
-        if self.root.take_if(|root| root.number >= carrier.number).is_some() {
-            self.payments.reopen_after(carrier.number.saturating_sub(1), network.open_id(self.me));
+        if self.root.take_if(|root| root.number >= checkpoint.number).is_some() {
+            self.payments.reopen_after(checkpoint.number.saturating_sub(1), network.open_id(self.me));
         }
         self.holdings.held.follow(network);
         self.queries.start_again();

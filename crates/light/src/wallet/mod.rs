@@ -137,7 +137,7 @@ impl LightWallet {
         for record in log {
             wallet.replay(record, &mut evidence);
         }
-        wallet.look_at_all(&Clock::default(), true);
+        wallet.review_all(&Clock::default(), true);
         wallet
     }
 
@@ -178,7 +178,7 @@ impl LightWallet {
         let held = self.holdings.compact(&owned, &self.config);
         self.spreading.retain(&self.holdings.held);
         self.forget_watches();
-        self.look_at_all(clock, false);
+        self.review_all(clock, false);
 
         let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
         let mut log = vec![Record::of_network(network)];
@@ -216,7 +216,7 @@ impl LightWallet {
             Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
             Record::Root(root) => self.root = Some(root),
             Record::Restored => self.is_restored = true,
-            Record::Handover(carrier) => self.switch_ledger_key(&carrier),
+            Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
             Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
         }
     }
@@ -295,7 +295,7 @@ impl LightWallet {
         let verified = self.held().verify(evidence)?;
         let new = verified.runs().iter().filter(|run| run.last().account == from && !self.held().holds(&run.last()));
         self.own_blocks.spend(clock.now(), from, new.map(|run| run.run().bodies.len() as u64).sum());
-        self.take(clock, &verified);
+        self.insert_verified(clock, &verified);
         Ok(verified)
     }
 
@@ -335,7 +335,7 @@ impl LightWallet {
         }
         if !held.holds(&last) && held.is_rooted(&prev) {
             let verified = Evidence::of_run(run.clone()).trusted(held.network());
-            self.take(clock, &verified);
+            self.insert_verified(clock, &verified);
         }
         self.held().holds(&last) || self.held().covered_since(&last).is_some()
     }
@@ -375,7 +375,7 @@ impl LightWallet {
     }
 
     /// Holds what is rooted of some authentic evidence, and brings up to date all that this bears on.
-    fn take(&mut self, clock: &Clock, verified: &Verified) -> Changes {
+    fn insert_verified(&mut self, clock: &Clock, verified: &Verified) -> Changes {
         let changes = self.holdings.insert(verified);
         verified.roots().iter().for_each(|root| self.hear_root(*root));
         self.note_unrooted_own(clock, verified);
@@ -412,7 +412,7 @@ impl LightWallet {
     }
 
     /// Looks at every payment and account, after the evidence has been read back or rebuilt.
-    fn look_at_all(&mut self, clock: &Clock, is_starting: bool) {
+    fn review_all(&mut self, clock: &Clock, is_starting: bool) {
         self.payments.invalidate_all(&self.holdings.held);
         self.review(clock, is_starting);
         for account in Vec::from_iter(self.held().addresses()) {

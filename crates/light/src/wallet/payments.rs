@@ -123,7 +123,7 @@ impl Payments {
 
     /// Whether she can be sure that a receive of this send would be her first.
     pub fn is_sure(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
-        self.memory.missing.is_none() && (entry.is_first_claim || self.is_listed(held, send))
+        self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))
     }
 
     /// Lists one of the latest sends in the owner's wallet log, if it has no entry. Older ones may have been forgotten on purpose.
@@ -348,10 +348,10 @@ impl Payments {
 
     /// A send's entry if that is open, or a new one if it should get one.
     fn entry_to_judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
-        let is_listed = self.is_listed(held, send);
+        let is_unclaimed_in_leaf = self.is_unclaimed_in_leaf(held, send);
         if let Some(old) = self.get(send) {
             // Her claim of a closed one may have been on a branch that has lost since. Her leaf then lists it again.
-            return if old.closed_at.is_none() || is_listed { Some(*old) } else { None };
+            return if old.closed_at.is_none() || is_unclaimed_in_leaf { Some(*old) } else { None };
         }
         let terms = held.terms(&self.owner, send)?;
         if send.account == self.owner {
@@ -359,7 +359,7 @@ impl Payments {
             if held.has_lost(send) {
                 return Some(self.new_entry(send.seq));
             }
-            if !is_listed {
+            if !is_unclaimed_in_leaf {
                 return None;
             }
         }
@@ -368,7 +368,7 @@ impl Payments {
         }
         // An old payment that is shown to her again must not look new.
         let is_anchored_or_dead = held.covered_since(send).is_some();
-        if is_anchored_or_dead && !is_listed && !self.memory.would_remember(held, send) {
+        if is_anchored_or_dead && !is_unclaimed_in_leaf && !self.memory.would_remember(held, send) {
             return None;
         }
         // Nor must one that comes with her claim of it. Her claims get their entries when her chain is read.
@@ -380,15 +380,15 @@ impl Payments {
 
     /// Whether it is sure that she has not claimed a send in some block that is not held.
     fn cannot_have_claimed(&self, held: &PartialLattice, send: &BlockId) -> bool {
-        self.memory.would_remember(held, send) || self.is_listed(held, send) && self.memory.missing.is_none()
+        self.memory.would_remember(held, send) || self.is_unclaimed_in_leaf(held, send) && self.memory.missing.is_none()
     }
 
     /// The payee's receive of a send, unless it has lost. `known` may no longer be held.
     fn claim(&self, held: &PartialLattice, payee: &Address, send: &BlockId, known: Option<BlockId>) -> Option<BlockId> {
         let anchored_head = held.newest(payee).map_or(0, |base| base.head.seq);
         // A leaf that covers a claim's sequence number, and still lists the send, shows that a rival was anchored there.
-        let is_listed = *payee == self.owner && self.is_listed(held, send);
-        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_listed && claim.seq <= anchored_head);
+        let is_unclaimed_in_leaf = *payee == self.owner && self.is_unclaimed_in_leaf(held, send);
+        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_unclaimed_in_leaf && claim.seq <= anchored_head);
         held.claims(*payee, *send).chain(known).find(|claim| !is_void(claim))
     }
 
@@ -412,7 +412,7 @@ impl Payments {
         }
     }
 
-    fn is_listed(&self, held: &PartialLattice, send: &BlockId) -> bool {
+    fn is_unclaimed_in_leaf(&self, held: &PartialLattice, send: &BlockId) -> bool {
         let newest = held.leaves(&self.owner).next();
         newest.is_some_and(|proof| matches!(proof.leaf.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_)))
     }

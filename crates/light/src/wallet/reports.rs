@@ -65,7 +65,7 @@ impl LightWallet {
     /// The wallet asked for this, and no relay can have added to it, so nobody's budget pays for it.
     fn admit_certified(&mut self, clock: &Clock, evidence: Evidence) -> Result<Verified, Forged> {
         let verified = self.held().verify(evidence)?;
-        self.take(clock, &verified);
+        self.insert_verified(clock, &verified);
         Ok(verified)
     }
 

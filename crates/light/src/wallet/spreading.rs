@@ -57,7 +57,7 @@ struct News {
 }
 
 /// A light wallet as its [`Exchange`] sees it.
-struct Carrier<'a> {
+struct ExchangeHost<'a> {
     wallet: &'a LightWallet,
     now: Duration,
 }
@@ -229,7 +229,7 @@ impl LightWallet {
             let revised = news.revised.iter().filter(|it| **it == address || self.spreading.overdue.contains(it));
             exchange.offer(peer, revised.filter_map(|account| self.leaf_offer(account)));
         }
-        exchange.poll(clock, &Carrier { wallet: self, now: clock.now() }, self.root)
+        exchange.poll(clock, &ExchangeHost { wallet: self, now: clock.now() }, self.root)
     }
 
     /// The wallet keeps offering the blocks that it has signed or witnessed. It offers those that it only carries once.
@@ -311,13 +311,13 @@ impl LightWallet {
         self.add_cheat(account, proof.to_evidence());
         // One of the two blocks may beat a payment that is held here.
         if self.held().key_of(&account).is_some() {
-            self.take(clock, &proof);
+            self.insert_verified(clock, &proof);
         }
         Ok(proof)
     }
 }
 
-impl Host for Carrier<'_> {
+impl Host for ExchangeHost<'_> {
     fn wants(&self, from: &Address, item: &Item, is_needed: bool) -> bool {
         let (wallet, held, now) = (self.wallet, self.wallet.held(), self.now);
         let meters = &wallet.spreading;

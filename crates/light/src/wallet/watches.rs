@@ -41,7 +41,7 @@ pub(super) struct Watch {
     /// When a certified node first said that it holds it.
     pub confirmed_at: Option<Duration>,
     /// Whether it is handed over with the first question, before any node has said that it lacks it.
-    pub is_news: bool,
+    pub is_sent_unasked: bool,
     /// The last block of the page of its chain that was delivered last, if more pages are to follow.
     pub page_end: Option<BlockId>,
     /// How many answers in a row have changed nothing.
@@ -75,11 +75,21 @@ impl Watches {
     }
 
     /// Watches a block, and asks about it by `due_at` at the latest.
-    pub fn add(&mut self, id: BlockId, due_at: Duration, is_news: bool) {
+    pub fn add(&mut self, id: BlockId, due_at: Duration, is_sent_unasked: bool) {
         let watch = self.get(&id).copied();
-        let watch =
-            watch.unwrap_or(Watch { standing: None, confirmed_at: None, is_news, page_end: None, repeats: 0, due_at });
-        self.set(id, Watch { is_news: watch.is_news || is_news, ..watch }, due_at.min(watch.due_at));
+        let watch = watch.unwrap_or(Watch {
+            standing: None,
+            confirmed_at: None,
+            is_sent_unasked,
+            page_end: None,
+            repeats: 0,
+            due_at,
+        });
+        self.set(
+            id,
+            Watch { is_sent_unasked: watch.is_sent_unasked || is_sent_unasked, ..watch },
+            due_at.min(watch.due_at),
+        );
     }
 
     pub fn set(&mut self, id: BlockId, watch: Watch, due_at: Duration) {

@@ -145,7 +145,7 @@ impl LightWallet {
 impl LightWallet {
     /// Whether the node is thought to lack a block that the wallet can give it.
     pub(super) fn must_deliver(&self, id: &BlockId, watch: &Watch) -> bool {
-        let is_lacking = watch.standing.map_or(watch.is_news, |standing| standing.judgement.is_none());
+        let is_lacking = watch.standing.map_or(watch.is_sent_unasked, |standing| standing.judgement.is_none());
         let is_held = self.held().holds(id) || self.held().is_tip(id);
         is_lacking && is_held && !self.held().is_anchored(id) && !self.is_being_delivered(watch)
     }

@@ -24,7 +24,7 @@ fn give_back(town: &mut Town, wallet: &mut Wallet, run: Run) {
     let evidence = Evidence::of_run(run).verify(&town.lattice, |_| false).unwrap();
     evidence.insert_into(&mut town.lattice, |_| true);
     town.lattice.update();
-    wallet.owner.weigh(&wallet.account.view(&town.lattice, true), &evidence);
+    wallet.owner.note_own_blocks(&wallet.account.view(&town.lattice, true), &evidence);
     wallet.insert_own_blocks(town);
     wallet.wait(town);
 }
