@@ -70,16 +70,18 @@ impl Credential {
     pub fn check(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
         let key = match &self.bearer {
             Bearer::Ledger => *network.ledger(),
-            Bearer::Enrolled(enrolment) => network.enrols(enrolment).then_some(enrolment.key)?,
-            Bearer::Returning(_) => return None,
+            Bearer::Enrolled(enrolment) if network.enrols(enrolment) => enrolment.key,
+            Bearer::Enrolled(_) | Bearer::Returning(_) => return None,
         };
-        key.signed(Domain::Handshake, &network.subject(link_key), &self.signature).then_some(key)
+        let is_signed = key.signed(Domain::Handshake, &network.subject(link_key), &self.signature);
+        if is_signed { Some(key) } else { None }
     }
 
     /// The key that vouches for `link_key` and says that it is enrolled. Whether it is, the caller must find out.
     pub fn check_returning(&self, network: &Network, link_key: &[u8]) -> Option<PublicKey> {
         let Bearer::Returning(key) = self.bearer else { return None };
-        key.signed(Domain::Handshake, &network.subject(link_key), &self.signature).then_some(key)
+        let is_signed = key.signed(Domain::Handshake, &network.subject(link_key), &self.signature);
+        if is_signed { Some(key) } else { None }
     }
 }
 

@@ -138,7 +138,7 @@ impl Orders {
                 except.push(payment);
             }
         }
-        covered.map(|_| except)
+        if covered.is_some() { Some(except) } else { None }
     }
 
     /// Returns the payments that become saved.

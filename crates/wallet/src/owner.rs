@@ -113,7 +113,10 @@ impl Owner {
     pub fn insert_own_blocks(&mut self, mut insert: impl FnMut(&Run, RunSource) -> bool) {
         // The runs of either kind may follow those of the other.
         self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
-        if self.returned.take_if(|run| insert(run, RunSource::Neighbour)).is_some() {
+        let Some(run) = &self.returned else { return };
+        let is_done = insert(run, RunSource::Neighbour);
+        if is_done {
+            self.returned = None;
             self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
         }
     }

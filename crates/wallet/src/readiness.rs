@@ -110,7 +110,9 @@ impl Comparison {
     /// Moves on, if the answers and the time allow.
     pub fn poll(&mut self, clock: &Clock, view: &dyn View) {
         // She has that block back. If its branch has lost, a light wallet will drop it again, and must not wait for it then.
-        self.proven.take_if(|proven| view.holds(proven));
+        if self.proven.is_some_and(|proven| view.holds(&proven)) {
+            self.proven = None;
+        }
         if matches!(self.stage, Stage::Compared) {
             return;
         }
@@ -123,7 +125,9 @@ impl Comparison {
             };
             if answer.is_caught_up {
                 is_confirmed = true;
-                self.awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&address.prefix()));
+                if let Some(awaited) = &mut self.awaited {
+                    awaited.remove(&address.prefix());
+                }
             }
         }
 

@@ -260,7 +260,10 @@ impl Witnessing {
         match keeping {
             Keeping::Kept => {
                 (self.fetched_at, self.full_at) = (None, None);
-                self.requests.drain(..=held?).next_back().map(|(id, _)| Answer::Receipt(id))
+                let index = held?;
+                let (id, _) = self.requests[index];
+                self.requests.drain(..=index);
+                Some(Answer::Receipt(id))
             }
             Keeping::Fetching => None,
             Keeping::Full => {

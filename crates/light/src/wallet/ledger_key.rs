@@ -55,7 +55,8 @@ impl LightWallet {
     pub(super) fn switch_ledger_key(&mut self, checkpoint: &Checkpoint) {
         let network = self.held().network().with_handover(Some(checkpoint));
         // Nothing rests on a void checkpoint unless the wallet has seen the root of one.
-        if self.root.take_if(|root| root.number >= checkpoint.number).is_some() {
+        if self.root.is_some_and(|root| root.number >= checkpoint.number) {
+            self.root = None;
             self.payments.reopen_after(checkpoint.number.saturating_sub(1), network.open_id(self.me));
         }
         self.holdings.held.follow(network);

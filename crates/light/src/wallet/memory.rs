@@ -68,7 +68,10 @@ impl Memory {
             let read: BTreeSet<BlockId> =
                 held.lineage(self.read_to).take(if is_extension { 1 } else { usize::MAX }).collect();
             reading.blocks = held.lineage(head).take_while(|id| id.seq > 0 && !read.contains(id)).collect();
-            if let Some(lacking) = reading.blocks.pop_if(|id| !held.holds(id)) {
+            if let Some(&lacking) = reading.blocks.last()
+                && !held.holds(&lacking)
+            {
+                reading.blocks.pop();
                 if lacking.seq + u32::from(RETURNED_BLOCKS) > held.newest(&me).map_or(0, |base| base.head.seq) {
                     self.missing = Some(lacking);
                     return Reading::default();

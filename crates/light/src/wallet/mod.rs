@@ -326,12 +326,18 @@ impl LightWallet {
         // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
         if source == RunSource::WalletLog
             && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
-            && (last.seq <= anchored.seq || self.dead_tips.remove(&prev))
         {
-            if last.seq >= anchored.seq && last != anchored {
-                self.dead_tips.insert(last);
+            if last.seq <= anchored.seq {
+                if last.seq == anchored.seq && last != anchored {
+                    self.dead_tips.insert(last);
+                }
+                return true;
             }
-            return true;
+            if self.dead_tips.contains(&prev) {
+                self.dead_tips.remove(&prev);
+                self.dead_tips.insert(last);
+                return true;
+            }
         }
         if !held.holds(&last) && held.is_rooted(&prev) {
             let verified = Evidence::of_run(run.clone()).trusted(held.network());

@@ -184,7 +184,9 @@ impl<C: Chains> Search<C> {
         });
         match self.chains.step(start, replay.next_seq) {
             Step::Pay(send, moved) => {
-                if let Some(&(cents, _, source)) = replay.spare.peek().filter(|_| replay.clean < moved) {
+                if replay.clean < moved
+                    && let Some(&(cents, _, source)) = replay.spare.peek()
+                {
                     let Ok(funds) = self.known(source) else { return Some(source) };
                     let (_, sent) = self.chains.terms(source);
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds, sent.saturating_sub(cents)));
