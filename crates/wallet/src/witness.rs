@@ -126,10 +126,15 @@ impl Witnesses {
         unsaved: &BTreeMap<BlockId, Address>,
         next_hop: Option<Peer>,
     ) -> Vec<KeepRequest> {
-        let is_first_choice = |peer: Peer, it: &Witness| match it.is_light {
-            _ if it.has_no_room || peer.is_circuit() => false,
-            true => Some(peer) == next_hop || unsaved.get(&newest) == Some(&it.address),
-            false => it.is_current,
+        let is_first_choice = |peer: Peer, witness: &Witness| {
+            if witness.has_no_room || peer.is_circuit() {
+                return false;
+            }
+            if !witness.is_light {
+                return witness.is_current;
+            }
+            let is_payee = unsaved.get(&newest) == Some(&witness.address);
+            is_payee || Some(peer) == next_hop
         };
         let has_choice = self.0.iter().any(|(peer, witness)| is_first_choice(*peer, witness));
         let mut requests = Vec::new();

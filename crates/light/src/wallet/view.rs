@@ -83,8 +83,10 @@ impl View for LightView<'_> {
     }
 
     fn certified_answer(&self) -> CertifiedAnswer {
+        if self.wallet.own_head.awaits_better_answer {
+            return CertifiedAnswer::Required;
+        }
         match self.wallet.own_head.certified {
-            _ if self.wallet.own_head.awaits_better_answer => CertifiedAnswer::Required,
             Some(head) if self.holds(&head) => CertifiedAnswer::Agrees,
             None if !self.wallet.reach.is_working => CertifiedAnswer::None,
             _ => CertifiedAnswer::Pending,

@@ -37,18 +37,31 @@ pub struct AdviceContext {
 impl AdviceContext {
     /// `origin` is that of the payment's money. The answer is never [`Advice::Accept`] for want of knowing better.
     pub fn advise(&self, payment: &State, origin: Origin, check: Check) -> Advice {
-        match payment.stage() {
-            Stage::Rejected => Advice::Refuse,
-            _ if self.equivocation || check == Check::MaybeClaimed => Advice::Risky,
-            Stage::Final if self.may_have_claimed => Advice::Wait,
-            Stage::Final => Advice::Accept,
-            _ if payment.payer_cheated || origin == Origin::Cheat || check == Check::Failed => Advice::Risky,
-            Stage::Sending => Advice::Wait,
-            _ if payment.status.verdict == Verdict::Waiting || !self.caught_up => Advice::Wait,
-            _ if self.at_risk > self.limit => Advice::Risky,
-            _ if check == Check::Pending || self.may_have_claimed => Advice::Wait,
-            _ if origin == Origin::Untraced || check == Check::Outdated => Advice::Risky,
-            Stage::Saved | Stage::Provisional => Advice::Accept,
+        let stage = payment.stage();
+        if stage == Stage::Rejected {
+            return Advice::Refuse;
         }
+        if self.equivocation || check == Check::MaybeClaimed {
+            return Advice::Risky;
+        }
+        if stage == Stage::Final {
+            return if self.may_have_claimed { Advice::Wait } else { Advice::Accept };
+        }
+        if payment.payer_cheated || origin == Origin::Cheat || check == Check::Failed {
+            return Advice::Risky;
+        }
+        if stage == Stage::Sending || payment.status.verdict == Verdict::Waiting || !self.caught_up {
+            return Advice::Wait;
+        }
+        if self.at_risk > self.limit {
+            return Advice::Risky;
+        }
+        if check == Check::Pending || self.may_have_claimed {
+            return Advice::Wait;
+        }
+        if origin == Origin::Untraced || check == Check::Outdated {
+            return Advice::Risky;
+        }
+        Advice::Accept
     }
 }

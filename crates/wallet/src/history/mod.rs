@@ -213,15 +213,23 @@ impl Money {
     /// Adds a payment that can still change. `is_due` says whether the wallet is about to claim it.
     fn count(&mut self, entry: &Entry, is_due: bool) {
         let State { status, moved, claimed, .. } = entry.state;
-        let add = |sum: &mut u64, cents: u64, counts: bool| *sum = sum.saturating_add(if counts { cents } else { 0 });
-        match entry.direction {
-            Direction::Out => add(&mut self.provisional, entry.cents - moved, !status.is_final),
-            Direction::In | Direction::Mint => add(&mut self.provisional, moved, claimed && !status.is_final),
+        let is_provisional = !status.is_final;
+        if is_provisional && entry.direction == Direction::Out {
+            self.provisional = self.provisional.saturating_add(entry.cents - moved);
+        } else if is_provisional && claimed {
+            self.provisional = self.provisional.saturating_add(moved);
         }
-        add(&mut self.unclaimed, moved, is_due);
-        add(&mut self.at_risk, moved, (is_due || entry.relied_on > 0 && !claimed) && !status.is_final);
-        add(&mut self.lost, entry.lost(), true);
-        add(&mut self.lost_for_good, entry.lost(), status.is_final);
+        if is_due {
+            self.unclaimed = self.unclaimed.saturating_add(moved);
+        }
+        let is_relied_on_unclaimed = entry.relied_on > 0 && !claimed;
+        if is_provisional && (is_due || is_relied_on_unclaimed) {
+            self.at_risk = self.at_risk.saturating_add(moved);
+        }
+        self.lost = self.lost.saturating_add(entry.lost());
+        if status.is_final {
+            self.lost_for_good = self.lost_for_good.saturating_add(entry.lost());
+        }
     }
 
     fn complete(self, balance: u64, lost_in_closed: u64) -> Self {

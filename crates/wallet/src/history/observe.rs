@@ -11,13 +11,21 @@ pub(crate) fn observe(owner: &Owner, view: &dyn View, number: u32, entry: &Entry
     let payment = view.listed(number).expect("a forgotten payment is dropped from the history first");
     let Payment { judgement: Judgement { verdict, moved, is_final }, claimed_at, payer_cheated, .. } = payment;
     let claimed = moved > 0 && (entry.direction == Direction::Mint || claimed_at.is_some());
-    let saved = match entry.direction {
+    let saved = if entry.direction == Direction::In {
         // A block is on its payer's disk before it leaves there.
-        Direction::In => Some(is_durable || entry.state.saved == Some(true) && entry.state.moved == moved),
+        let was_saved = entry.state.saved == Some(true) && entry.state.moved == moved;
+        Some(is_durable || was_saved)
+    } else {
         // The ledger, or a payee that claims, first makes the send durable.
-        _ if is_final && verdict != Verdict::Lost || claimed && payment.payee != owner.address() => Some(true),
-        _ if entry.state.saved == Some(false) => owner.is_saved(&view.id_of(number)),
-        _ => entry.state.saved,
+        let is_anchored = is_final && verdict != Verdict::Lost;
+        let is_claimed_by_other = claimed && payment.payee != owner.address();
+        if is_anchored || is_claimed_by_other {
+            Some(true)
+        } else if entry.state.saved == Some(false) {
+            owner.is_saved(&view.id_of(number))
+        } else {
+            entry.state.saved
+        }
     };
     let state = State { status: BlockStatus { verdict, is_final }, moved, saved, claimed, payer_cheated };
     let mut observation = Observation { state, turn: entry.turn, relied_on: 0, is_due: false };
