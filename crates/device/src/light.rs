@@ -9,9 +9,9 @@ use kestrel_proof::{Builder, Evidence, Prover, StateRoot, Verified};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::session::{self, Health, Output, Sessions};
 use kestrel_sync::{Budgets, Peer, gossip};
-use kestrel_wallet::{HeadReply, Identity, KeepRequest, Keeping, Listing, RunSource, View};
+use kestrel_wallet::{HeadReply, Identity, KeepRequest, Keeping, RunSource, View};
 
-use crate::role::{AnyRole, Role};
+use crate::role::{AnyRole, NewPayments, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
 pub(crate) struct Light<D: Disk> {
@@ -225,11 +225,11 @@ impl<D: Disk> Role<D> for Light<D> {
         self.wallet.take_claimable()
     }
 
-    fn list(&mut self) -> (Listing, bool) {
+    fn list(&mut self) -> NewPayments {
         // A restart would find her own payments again in the wallet log, but might number them otherwise than the page has.
         let listing = self.wallet.list();
         self.needs_sync |= !listing.payments.is_empty();
-        (listing, !self.is_durable())
+        NewPayments { listing, needs_sync: !self.is_durable() }
     }
 
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {

@@ -9,7 +9,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
-use crate::role::AnyRole;
+use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
@@ -121,7 +121,7 @@ impl<D: Disk> Device<D> {
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
     pub fn review_history(&mut self) -> bool {
-        let (listing, needs_sync) = self.role.list();
+        let NewPayments { listing, needs_sync } = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();
         let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;

@@ -20,6 +20,13 @@ pub(crate) enum AnyRole<D: Disk> {
     Light(Box<Light<D>>),
 }
 
+/// The payments that the owner's history has not been told of.
+pub(crate) struct NewPayments {
+    pub listing: Listing,
+    /// Whether the role's log must be synced before they are shown.
+    pub needs_sync: bool,
+}
+
 /// What a device stores, and how it replicates that.
 pub(crate) trait Role<D: Disk> {
     // What it knows.
@@ -84,8 +91,8 @@ pub(crate) trait Role<D: Disk> {
     /// The sends to her that may have become worth claiming since the last call.
     fn take_claimable(&mut self) -> Vec<BlockId>;
 
-    /// The payments for her history that are new since the last call, and whether they need a sync before they are shown.
-    fn list(&mut self) -> (Listing, bool);
+    /// The payments for her history that are new since the last call.
+    fn list(&mut self) -> NewPayments;
 
     /// Asks a neighbour for the chain up to a block of hers, which that neighbour claims to have.
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);

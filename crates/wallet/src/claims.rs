@@ -33,13 +33,12 @@ pub(crate) struct Claims {
 
 impl Claims {
     pub fn new() -> Self {
-        let (untraced, due, withheld, due_as_of, withheld_as_of) = Default::default();
         Self {
-            untraced,
-            due,
-            withheld,
-            due_as_of,
-            withheld_as_of,
+            untraced: BTreeSet::new(),
+            due: BTreeSet::new(),
+            withheld: BTreeSet::new(),
+            due_as_of: 0,
+            withheld_as_of: (0, Duration::ZERO),
             rate: Meter::new(BURST, Timer::ClaimRefill.period()),
         }
     }

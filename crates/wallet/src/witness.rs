@@ -69,8 +69,17 @@ struct Witness {
 
 impl Witnesses {
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        let (is_light, height, is_current, has_no_room, spared_since, asked, paid) = Default::default();
-        self.0.insert(peer, Witness { address, is_light, height, is_current, has_no_room, spared_since, asked, paid });
+        let witness = Witness {
+            address,
+            is_light: false,
+            height: 0,
+            is_current: false,
+            has_no_room: false,
+            spared_since: None,
+            asked: None,
+            paid: None,
+        };
+        self.0.insert(peer, witness);
     }
 
     pub fn link_down(&mut self, peer: Peer) {

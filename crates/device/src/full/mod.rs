@@ -29,12 +29,12 @@ use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::session::{self, Job, Output, Sessions};
 use kestrel_sync::{Budgets, Peer};
 use kestrel_wallet::full::FullAccount;
-use kestrel_wallet::{HeadReply, Identity, Keep, KeepRequest, Keeping, Listing, RunSource, View};
+use kestrel_wallet::{HeadReply, Identity, Keep, KeepRequest, Keeping, RunSource, View};
 
 use self::roots::{FullNeighbour, Roots};
 use self::serving::Source;
 use self::settlement::SettlementState;
-use crate::role::{AnyRole, Role};
+use crate::role::{AnyRole, NewPayments, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
 /// The blocks that one look at the owner's page may read through, so that payments and links get their turns too.
@@ -373,14 +373,14 @@ impl<D: Disk> Role<D> for Full<D> {
 
     /// What came by gossip has been written, but not synced. That may be a new payment, or the money that an old one was
     /// waiting for, and the page must not rely on either before it is on the disk.
-    fn list(&mut self) -> (Listing, bool) {
+    fn list(&mut self) -> NewPayments {
         let (account, lattice) = self.account();
         let (listing, newest) = (account.list(lattice, HISTORY_SLICE), account.newest_listed());
         if self.is_durable() {
             self.shown_revisions = self.lattice.revisions();
         }
         let has_new_payment = newest.is_some_and(|at| at.0 >= self.durable_len);
-        (listing, has_new_payment || self.shown_revisions != self.lattice.revisions())
+        NewPayments { listing, needs_sync: has_new_payment || self.shown_revisions != self.lattice.revisions() }
     }
 
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {

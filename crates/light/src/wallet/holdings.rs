@@ -81,14 +81,13 @@ pub struct Usage {
 
 impl Holdings {
     pub fn new(network: Network) -> Self {
-        let (proved, bases, proof_bytes, witnessed, touched) = Default::default();
         Self {
             held: PartialLattice::new(network),
-            proved,
-            bases,
-            proof_bytes,
-            witnessed,
-            touched,
+            proved: BTreeSet::new(),
+            bases: BTreeSet::new(),
+            proof_bytes: Charges::default(),
+            witnessed: Charges::default(),
+            touched: BTreeMap::new(),
             changes: 0,
             kept_heap: 0,
         }

@@ -66,20 +66,18 @@ impl Entry {
 
 impl Payments {
     pub fn new(open: BlockId) -> Self {
-        let (entries, by_number, opened, forgettable, worthless, unproved_claims, stale, unlisted) = Default::default();
-        let (owner, memory) = (open.account, Memory::new(open));
         Self {
-            owner,
-            memory,
-            entries,
-            by_number,
-            open: opened,
-            forgettable,
-            worthless,
-            unproved_claims,
+            owner: open.account,
+            memory: Memory::new(open),
+            entries: BTreeMap::new(),
+            by_number: BTreeMap::new(),
+            open: BTreeSet::new(),
+            forgettable: BTreeSet::new(),
+            worthless: BTreeSet::new(),
+            unproved_claims: BTreeSet::new(),
             next_number: 0,
-            stale,
-            unlisted,
+            stale: BTreeSet::new(),
+            unlisted: BTreeSet::new(),
             is_reset: false,
         }
     }

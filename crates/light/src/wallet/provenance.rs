@@ -2,7 +2,7 @@
 
 use kestrel_lattice::{Address, BlockId, Body, Keyring, Verdict};
 use kestrel_proof::{BaseId, PartialLattice, Prover};
-use kestrel_wallet::provenance::{Chains, Funds, Opening, Origin, Step};
+use kestrel_wallet::provenance::{Chains, Funds, Lookup, Opening, Origin, Step};
 
 use super::LightWallet;
 
@@ -43,23 +43,26 @@ impl Chains for LightChains<'_> {
     type Send = BlockId;
     type Start = BaseId;
 
-    fn look_up(&self, send: BlockId) -> Result<Funds, BaseId> {
+    fn look_up(&self, send: BlockId) -> Lookup<BaseId> {
         let (held, judged) = (self.held(), self.held().judge_block(&send));
         if judged.verdict == Verdict::Waiting {
-            return Ok(Funds::none(Origin::Untraced));
+            return Lookup::Known(Funds::none(Origin::Untraced));
         }
         if judged.moved == 0 || judged.is_final {
-            return Ok(Funds::settled(judged.moved));
+            return Lookup::Known(Funds::settled(judged.moved));
         }
         if self.0.cheats.contains(&send.account) || held.cheating(&send.account).is_some() {
-            return Ok(Funds::none(Origin::Cheat));
+            return Lookup::Known(Funds::none(Origin::Cheat));
         }
         if send.account == held.network().agency().address() {
             // The agency's clock is trusted too, so a grant has its own date.
             let proof_date = held.terms(&send.account, &send).map(|terms| terms.minute);
-            return Ok(Funds { proof_date, ..Funds::granted(judged.moved) });
+            return Lookup::Known(Funds { proof_date, ..Funds::granted(judged.moved) });
         }
-        held.start_before(&send).map_or(Ok(Funds::none(Origin::Untraced)), |start| Err(start.id()))
+        match held.start_before(&send) {
+            Some(start) => Lookup::ReplayFrom(start.id()),
+            None => Lookup::Known(Funds::none(Origin::Untraced)),
+        }
     }
 
     fn opening(&self, (account, number): BaseId, most: usize) -> Opening<BlockId> {

@@ -77,8 +77,16 @@ impl Queries {
     /// `seed` is secret, and is used only once.
     pub fn new(seed: [u8; 32]) -> Self {
         let seed = blake3::derive_key("kestrel 2027 query challenge", &seed);
-        let (challenges, routed, retries, recent, destination, losses, round_trip) = Default::default();
-        Self { seed, challenges, routed, retries, recent, destination, losses, round_trip }
+        Self {
+            seed,
+            challenges: 0,
+            routed: None,
+            retries: BTreeMap::new(),
+            recent: VecDeque::new(),
+            destination: None,
+            losses: 0,
+            round_trip: Duration::ZERO,
+        }
     }
 
     /// Forgets all that it has asked.

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use kestrel_lattice::{Acct, BlockStore, Lattice, LocalBody, Ref, Verdict};
 
-use super::{Chains, Funds, Opening, Origin, Search, Step};
+use super::{Chains, Funds, Lookup, Opening, Origin, Search, Step};
 
 /// How far back money is followed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,20 +38,20 @@ impl<S: BlockStore> Chains for FullChains<'_, S> {
     type Send = Ref;
     type Start = Acct;
 
-    fn look_up(&self, send: Ref) -> Result<Funds, Acct> {
+    fn look_up(&self, send: Ref) -> Lookup<Acct> {
         let (lattice, payer, moved) = (self.lattice, self.lattice.fields(send).account, self.lattice.moved(send));
         let is_final = lattice.status(send).is_final;
         // Should the agency ever fork by accident, its final grants are still where all money starts.
         if moved == 0 || is_final && (self.horizon == Horizon::Checkpoint || Some(payer) == self.agency) {
-            Ok(Funds::settled(moved))
+            Lookup::Known(Funds::settled(moved))
         } else if lattice.is_cheat(payer) {
-            Ok(Funds::none(Origin::Cheat))
+            Lookup::Known(Funds::none(Origin::Cheat))
         } else if !is_final && !can_pass_on(lattice, payer) {
-            Ok(Funds::none(Origin::Untraced))
+            Lookup::Known(Funds::none(Origin::Untraced))
         } else if Some(payer) == self.agency {
-            Ok(Funds::granted(moved))
+            Lookup::Known(Funds::granted(moved))
         } else {
-            Err(payer)
+            Lookup::ReplayFrom(payer)
         }
     }
 

@@ -54,7 +54,7 @@ pub trait Chains {
     type Start: Copy + Ord;
 
     /// What is known of a send with no replay, or else where its replay starts.
-    fn look_up(&self, send: Self::Send) -> Result<Funds, Self::Start>;
+    fn look_up(&self, send: Self::Send) -> Lookup<Self::Start>;
 
     /// The money that a replay starts with. It has at most `most` late receives.
     fn opening(&self, start: Self::Start, most: usize) -> Opening<Self::Send>;
@@ -79,6 +79,14 @@ pub trait Chains {
 
     /// A send's sequence number, and the cents that it moved.
     fn terms(&self, send: Self::Send) -> (u32, u64);
+}
+
+/// What looking up a send finds.
+pub enum Lookup<S> {
+    /// Its money is known.
+    Known(Funds),
+    /// Its payer's chain must be replayed from this start.
+    ReplayFrom(S),
 }
 
 /// An account at the start of a replay.
@@ -146,15 +154,18 @@ impl<C: Chains> Search<C> {
         let mut needed = vec![send];
         while let Some(&top) = needed.last() {
             match self.known(top) {
-                Ok(_) => _ = needed.pop(),
-                Err(_) if self.budget == 0 => break,
-                Err(start) => {
+                Lookup::Known(_) => _ = needed.pop(),
+                Lookup::ReplayFrom(_) if self.budget == 0 => break,
+                Lookup::ReplayFrom(start) => {
                     self.budget -= 1;
                     needed.extend(self.advance(start));
                 }
             }
         }
-        self.known(send).unwrap_or_else(|start| self.give_up(send, start))
+        match self.known(send) {
+            Lookup::Known(funds) => funds,
+            Lookup::ReplayFrom(start) => self.give_up(send, start),
+        }
     }
 
     /// What can still be said of a send when the budget has run out.
@@ -168,11 +179,13 @@ impl<C: Chains> Search<C> {
         }
     }
 
-    fn known(&self, send: C::Send) -> Result<Funds, C::Start> {
-        self.chains.look_up(send).or_else(|start| {
-            let funds = self.sends.get(&send).ok_or(start)?;
-            Ok(Funds { proof_date: oldest(funds.proof_date, self.chains.proof_date(send, start)), ..*funds })
-        })
+    fn known(&self, send: C::Send) -> Lookup<C::Start> {
+        let start = match self.chains.look_up(send) {
+            Lookup::Known(funds) => return Lookup::Known(funds),
+            Lookup::ReplayFrom(start) => start,
+        };
+        let Some(funds) = self.sends.get(&send) else { return Lookup::ReplayFrom(start) };
+        Lookup::Known(Funds { proof_date: oldest(funds.proof_date, self.chains.proof_date(send, start)), ..*funds })
     }
 
     /// Takes one step in an account. Returns a send that must be traced first, if there is one.
@@ -187,7 +200,7 @@ impl<C: Chains> Search<C> {
                 if replay.clean < moved
                     && let Some(&(cents, _, source)) = replay.spare.peek()
                 {
-                    let Ok(funds) = self.known(source) else { return Some(source) };
+                    let Lookup::Known(funds) = self.known(source) else { return Some(source) };
                     let (_, sent) = self.chains.terms(source);
                     self.replays.entry(start).and_modify(|replay| replay.draw_on(funds, sent.saturating_sub(cents)));
                     return None;
