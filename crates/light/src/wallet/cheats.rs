@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 
 use kestrel_lattice::{Address, BlockId, Hash, Network};
-use kestrel_proof::{Evidence, Forged, PartialLattice, Verified};
+use kestrel_proof::{Builder, Evidence, Forged, PartialLattice, Prover, Verified};
 
-use super::Record;
+use super::{LightWallet, Record};
 use crate::cheats_digest;
 
 /// The most cheats that are remembered.
@@ -89,4 +89,31 @@ pub(super) fn proves_cheating(
         }
     }
     Ok(if is_proved { Some(verified) } else { None })
+}
+
+impl LightWallet {
+    /// Makes a proof that stands alone, if the held blocks of an account show cheating.
+    pub(super) fn note_cheating(&mut self, account: Address) {
+        let Some(blocks) = self.held().cheating(&account) else { return };
+        if !self.cheats.contains(&account) {
+            self.add_cheat(account, cheat_evidence(self.held(), &blocks));
+        }
+    }
+
+    pub(super) fn add_cheat(&mut self, account: Address, proof: Evidence) {
+        if let Some(record) = self.cheats.add(account, proof) {
+            self.records.push(record);
+            self.spreading.note_cheat(account);
+            self.revision += 1;
+        }
+    }
+}
+
+/// Shows two blocks that prove cheating, and no more of their past than that takes. It is empty if they do not fit.
+pub fn cheat_evidence(prover: &impl Prover, blocks: &[BlockId; 2]) -> Evidence {
+    let mut builder = Builder::new(prover, Evidence::MOST_BYTES);
+    match blocks.iter().try_for_each(|id| builder.add_alone(id)) {
+        Ok(()) => builder.finish_message(),
+        Err(_) => Evidence::default(),
+    }
 }

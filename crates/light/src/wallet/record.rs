@@ -1,10 +1,14 @@
 //! A light wallet's log.
 
-use kestrel_lattice::{Address, BlockId, Checkpoint, Network, PublicKey};
-use kestrel_proof::{Evidence, StateRoot};
+use std::collections::BTreeSet;
+
+use kestrel_lattice::{Address, BlockId, Checkpoint, Keyring, Network, PublicKey};
+use kestrel_proof::{Evidence, Judgement, StateRoot};
+use kestrel_sync::Clock;
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
+use super::holdings::Owned;
+use super::{Entry, LightWallet};
 use crate::SignedConfirmation;
 
 /// One entry of a light wallet's log. Whatever a record rests on comes before it, so any prefix of the log is sound.
@@ -53,5 +57,72 @@ impl Record {
         let mut parts = evidence.into_parts();
         let last = parts.pop().map(Self::Evidence);
         parts.into_iter().map(Self::EvidencePart).chain(last).collect()
+    }
+}
+
+impl LightWallet {
+    /// If it has grown enough, or `written` bytes are enough, forgets what it need not keep. Returns its whole log.
+    pub fn compact(&mut self, clock: &Clock, written: usize) -> Option<Vec<Record>> {
+        if !self.holdings.is_overgrown(written, &self.config) {
+            return None;
+        }
+        let mut owned = Owned {
+            owner: self.me,
+            decided: Vec::new(),
+            open: Vec::new(),
+            linked: BTreeSet::from([self.payments.memory.read_to]),
+            is_called_final: &|id| self.watches.is_called_final(id),
+        };
+        for (send, entry) in self.payments.open_entries() {
+            owned.open.push(*send);
+            owned.linked.extend([*send].into_iter().chain(entry.claim).filter(|id| id.account == self.me));
+            if entry.judgement != Judgement::WAITING {
+                owned.decided.push((entry.terms.map_or(self.me, |terms| terms.to), *send));
+            }
+        }
+        let held = self.holdings.compact(&owned, &self.config);
+        self.spreading.retain(&self.holdings.held);
+        self.forget_watches();
+        self.review_all(clock, false);
+
+        let (network, memory) = (self.holdings.held.network(), &self.payments.memory);
+        let mut log = vec![Record::of_network(network)];
+        log.extend(network.handover().cloned().map(Record::Handover));
+        log.extend(held);
+        log.extend(self.cheats.records());
+        log.extend(self.payments.entries().map(|(send, entry)| Record::Entry(*send, *entry)));
+        log.push(Record::Memory(memory.read_to, memory.since));
+        log.extend(self.checks.compact(|send| self.payments.get(send).is_some_and(Entry::is_disputable)));
+        log.extend(self.root.map(Record::Root));
+        log.extend(self.equivocation.clone().map(|(number, proof)| Record::Equivocation(number, proof)));
+        if self.is_restored {
+            log.push(Record::Restored);
+        }
+        self.records.clear();
+        Some(log)
+    }
+
+    /// `evidence` gathers the parts of one piece of evidence.
+    pub(super) fn replay(&mut self, record: Record, evidence: &mut Evidence) {
+        match record {
+            Record::Network(_) => {}
+            Record::EvidencePart(part) => evidence.append(part),
+            Record::Evidence(last) => {
+                evidence.append(last);
+                self.holdings.insert(&std::mem::take(evidence).trusted(self.held().network()));
+            }
+            Record::Entry(send, entry) => self.payments.store(send, entry),
+            Record::Memory(read_to, since) => {
+                (self.payments.memory.read_to, self.payments.memory.since) = (read_to, since)
+            }
+            Record::Witnessed(id, bytes) => self.holdings.add_witnessed(id, bytes),
+            Record::Released(id) => self.holdings.release_witnessed(&id),
+            Record::Cheat(account, proof) => _ = self.cheats.add(account, proof),
+            Record::Confirmation(signed) => _ = self.checks.hear(&signed, |_| true),
+            Record::Root(root) => self.root = Some(root),
+            Record::Restored => self.is_restored = true,
+            Record::Handover(checkpoint) => self.switch_ledger_key(&checkpoint),
+            Record::Equivocation(number, proof) => self.equivocation = Some((number, proof)),
+        }
     }
 }

@@ -1,0 +1,163 @@
+//! How a light wallet takes evidence in, and brings up to date all that this bears on.
+
+use kestrel_lattice::{Address, BlockId, Body, Keyring, Run};
+use kestrel_proof::{Changes, Evidence, Forged, StateRoot, Terms, Verified};
+use kestrel_sync::Clock;
+use kestrel_wallet::RunSource;
+
+use super::{LightWallet, Record};
+use crate::relay::kilobytes;
+
+impl LightWallet {
+    /// Checks and holds a neighbour's evidence, unless that neighbour has used up its budget. Returns what was authentic.
+    pub fn admit(&mut self, clock: &Clock, from: Address, mut evidence: Evidence) -> Result<Verified, Forged> {
+        if evidence.is_empty() || self.heard.left(clock.now(), &from) == 0 {
+            return Ok(Verified::default());
+        }
+        self.heard.spend(clock.now(), from, kilobytes(evidence.bytes()));
+        // The wallet delivers whatever it holds, so it must not lift the budget that a full node gives the neighbour.
+        if self.own_blocks.left(clock.now(), &from) == 0 {
+            evidence.runs.retain(|run| run.account != from);
+        }
+        let verified = self.held().verify(evidence)?;
+        let new = verified.runs().iter().filter(|run| run.last().account == from && !self.held().holds(&run.last()));
+        self.own_blocks.spend(clock.now(), from, new.map(|run| run.run().bodies.len() as u64).sum());
+        self.insert_verified(clock, &verified);
+        Ok(verified)
+    }
+
+    /// Holds a run of the owner's own blocks. Returns false if it must be offered again, when more of her chain is held.
+    pub fn insert_own_run(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
+        let is_done = self.hold_own(clock, run, source);
+        if is_done && source == RunSource::WalletLog {
+            self.list_logged(clock, run);
+        }
+        is_done
+    }
+
+    /// Every recent send in the owner's wallet log is in her history, whatever has become of its branch.
+    fn list_logged(&mut self, clock: &Clock, run: &Run) {
+        for (send, block) in Vec::from_iter(run.blocks(self.held().network())) {
+            let Body::Send { to, amount, minute } = block.body else { continue };
+            if let Some(record) = self.payments.list_logged(&self.holdings.held, send, Terms { to, amount, minute }) {
+                self.records.push(record);
+                self.review(clock, false);
+                self.watch(clock, send);
+            }
+        }
+    }
+
+    fn hold_own(&mut self, clock: &Clock, run: &Run, source: RunSource) -> bool {
+        let held = &self.holdings.held;
+        let (Ok(last), Some(prev)) = (run.last_id(held.network()), run.prev_id()) else { return true };
+        // Her wallet log has every block that she has ever signed, and a leaf stands for those up to its head.
+        if source == RunSource::WalletLog
+            && let Some(anchored) = held.leaves(&self.me).next().map(|proof| proof.leaf.head)
+        {
+            if last.seq <= anchored.seq {
+                if last.seq == anchored.seq && last != anchored {
+                    self.dead_tips.insert(last);
+                }
+                return true;
+            }
+            if self.dead_tips.contains(&prev) {
+                self.dead_tips.remove(&prev);
+                self.dead_tips.insert(last);
+                return true;
+            }
+        }
+        if !held.holds(&last) && held.is_rooted(&prev) {
+            let verified = Evidence::of_run(run.clone()).trusted(held.network());
+            self.insert_verified(clock, &verified);
+        }
+        self.held().holds(&last) || self.held().covered_since(&last).is_some()
+    }
+
+    /// Takes a state root from any neighbour.
+    pub fn hear_root(&mut self, root: StateRoot) {
+        if self.root.is_none_or(|known| root.number > known.number) && root.is_authentic(self.held().network()) {
+            self.root = Some(root);
+            self.records.push(Record::Root(root));
+            self.revision += 1;
+        }
+    }
+
+    /// Holds what is rooted of some authentic evidence, and brings up to date all that this bears on.
+    pub(super) fn insert_verified(&mut self, clock: &Clock, verified: &Verified) -> Changes {
+        let changes = self.holdings.insert(verified);
+        verified.roots().iter().for_each(|root| self.hear_root(*root));
+        self.note_unrooted_own(clock, verified);
+        if changes.accounts.is_empty() {
+            return changes;
+        }
+        let mut evidence = verified.to_evidence();
+        let mut lasts = verified.runs().iter().map(|run| run.last());
+        evidence.runs.retain(|_| lasts.next().is_some_and(|last| self.held().holds(&last)));
+        self.records.extend(Record::of_evidence(evidence));
+
+        for account in &changes.accounts {
+            self.note_cheating(*account);
+        }
+        self.payments.invalidate_changed(&self.holdings.held, &changes);
+        self.review(clock, false);
+        if changes.revised.contains(&self.me) {
+            self.ask_about_covered_payments();
+        }
+        for account in &changes.accounts {
+            self.watch_tips(clock, *account);
+        }
+        // A payment from or to the owner was watched by the review already, so `watch_tips` took it for old.
+        for id in &changes.blocks {
+            if self.is_unsettled_tip(id) {
+                self.spreading.note_unconfirmed(clock, id.account);
+            }
+        }
+        if changes.revised.iter().any(|account| self.holdings.is_witness_for(account)) {
+            self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id));
+        }
+        self.spreading.note_changes(&self.holdings.held, &changes);
+        changes
+    }
+
+    /// Looks at every payment and account, after the evidence has been read back or rebuilt.
+    pub(super) fn review_all(&mut self, clock: &Clock, is_starting: bool) {
+        self.payments.invalidate_all(&self.holdings.held);
+        self.review(clock, is_starting);
+        for account in Vec::from_iter(self.held().addresses()) {
+            self.note_cheating(account);
+            self.watch_tips(clock, account);
+        }
+        self.release_witnessed_if(|wallet, id| wallet.held().is_anchored(id) || !wallet.held().holds(id));
+        let open = self.payments.open_entries().map(|(send, _)| *send);
+        for id in Vec::from_iter(open.chain(self.holdings.witnessed().copied())) {
+            self.note_payment(&id);
+            self.watch(clock, id);
+        }
+    }
+
+    /// Brings the owner's payments up to date with the evidence.
+    pub(super) fn review(&mut self, clock: &Clock, is_starting: bool) {
+        self.revision += 1;
+        for record in self.payments.review(&mut self.holdings, &self.config, is_starting) {
+            if let Record::Entry(send, entry) = &record {
+                let is_provisional = entry.judgement.moved > 0 && !entry.judgement.is_final;
+                if is_provisional && send.account != self.me && self.reach.claimed.is_some() {
+                    self.checks.begin(clock, *send, self.queries.congestion());
+                }
+                self.note_payment(send);
+                self.watch(clock, *send);
+            }
+            self.records.push(record);
+        }
+        if let Some(missing) = self.payments.memory.missing {
+            self.watch(clock, missing);
+        }
+    }
+
+    fn note_payment(&mut self, send: &BlockId) {
+        let Some(entry) = self.payments.get(send) else { return };
+        if entry.terms.is_some_and(|terms| terms.to == self.me) && entry.claim.is_none() && entry.judgement.moved > 0 {
+            self.claimable.insert(*send);
+        }
+    }
+}

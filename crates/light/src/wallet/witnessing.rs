@@ -1,0 +1,41 @@
+//! The blocks that a light wallet keeps as a witness: when it takes one on, and when it releases one.
+
+use kestrel_lattice::BlockId;
+use kestrel_sync::Clock;
+use kestrel_wallet::Keeping;
+
+use super::{LightWallet, Record};
+
+impl LightWallet {
+    /// Whether the chain from its newest base up to this block could never fit, so that fetching it would be in vain.
+    pub fn is_too_long_to_keep(&self, id: &BlockId) -> bool {
+        self.holdings.is_too_long_to_witness(id, &self.config)
+    }
+
+    /// Binds itself to keep a held block and its chain as a witness, if there is room.
+    pub fn keep(&mut self, clock: &Clock, id: BlockId) -> Keeping {
+        // A block that a certified node has called final would be released at once, so it needs no room.
+        if self.held().is_anchored(&id) || self.watches.is_called_final(&id) || self.holdings.is_witnessed(&id) {
+            return Keeping::Kept;
+        }
+        let mut price = self.holdings.bytes_to_witness(&id, &self.config);
+        if price.is_none() {
+            // A certified node has taken these on. Until now they were kept as a further copy.
+            self.release_witnessed_if(|wallet, id| wallet.watches.is_confirmed(id));
+            price = self.holdings.bytes_to_witness(&id, &self.config);
+        }
+        let Some(bytes) = price else { return Keeping::Full };
+        self.holdings.add_witnessed(id, bytes);
+        self.records.push(Record::Witnessed(id, bytes));
+        self.watch(clock, id);
+        self.spreading.note_unconfirmed(clock, id.account);
+        Keeping::Kept
+    }
+
+    pub(super) fn release_witnessed_if(&mut self, is_over: impl Fn(&Self, &BlockId) -> bool) {
+        for id in Vec::from_iter(self.holdings.witnessed().copied().filter(|id| is_over(self, id))) {
+            self.holdings.release_witnessed(&id);
+            self.records.push(Record::Released(id));
+        }
+    }
+}

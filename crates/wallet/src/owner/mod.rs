@@ -1,0 +1,186 @@
+//! One account's owner: what she has signed, and what she would sign next.
+
+mod neighbours;
+mod signing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, Block, BlockId, Body, Domain, Network, Run, SecretKey, Signed};
+
+use crate::claims::Claims;
+use crate::history::{History, observe};
+use crate::orders::Orders;
+use crate::readiness::Comparison;
+use crate::witness::Witnesses;
+use crate::{Listing, LogEntry, View};
+
+/// The most neighbours that she remembers across a restart. With more in range, she remembers none.
+const MOST_NEIGHBOURS: usize = 32;
+
+/// One account's signing and history.
+pub struct Owner {
+    key: SecretKey,
+    address: Address,
+    orders: Orders,
+    comparison: Comparison,
+    claims: Claims,
+    witnesses: Witnesses,
+    /// The blocks in her wallet log that her store does not hold yet. She signs nothing until it does.
+    not_yet_inserted: BTreeMap<BlockId, Run>,
+    /// The block in the last [`LogEntry::Signed`].
+    last_logged: Option<BlockId>,
+    /// The highest of her blocks that a neighbour has given back, until the block before them is held. No disk may have them.
+    returned: Option<Run>,
+    /// The sends that were already rejected when she claimed them, and what each recovered then.
+    recovered: BTreeMap<BlockId, u64>,
+    /// As in the last [`LogEntry::Neighbours`].
+    known_neighbours: Vec<u64>,
+    history: History,
+}
+
+/// Where a run of the owner's own blocks comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum RunSource {
+    /// Her wallet log, which has all that she has ever signed on this disk.
+    WalletLog,
+    /// A neighbour.
+    Neighbour,
+}
+
+/// Starting, and the wallet log.
+impl Owner {
+    /// The owner that a wallet log describes. `is_caught_up` is [`View::is_caught_up`], and `now` the device's clock.
+    pub fn open(key: SecretKey, network: &Network, entries: Vec<LogEntry>, is_caught_up: bool, now: Duration) -> Self {
+        let mut owner = Self {
+            address: key.public().address(),
+            key,
+            orders: Orders::default(),
+            comparison: Comparison::new(now, !is_caught_up, &[]),
+            claims: Claims::new(),
+            witnesses: Witnesses::default(),
+            not_yet_inserted: BTreeMap::new(),
+            last_logged: None,
+            returned: None,
+            recovered: BTreeMap::new(),
+            known_neighbours: Vec::new(),
+            history: History::default(),
+        };
+        for entry in entries {
+            owner.record(network, entry);
+        }
+        owner.comparison = Comparison::new(now, !is_caught_up, &owner.known_neighbours);
+        owner
+    }
+
+    /// Keeps what the same owner had seen proved of her chain, before she was started afresh in the same run.
+    pub fn inherit_proven_block(&mut self, earlier: &Self) {
+        if let Some(id) = earlier.comparison.proven() {
+            self.comparison.prove(id);
+        }
+    }
+
+    /// Her address.
+    pub fn address(&self) -> Address {
+        self.address
+    }
+
+    /// Takes in an entry that is on the disk. Returns the payments that it saves. After a block, [`Owner::insert_own_blocks`] is due.
+    pub fn record(&mut self, network: &Network, entry: LogEntry) -> Vec<BlockId> {
+        match entry {
+            LogEntry::Signed { block, signature, request, recovered } => {
+                let id = network.id(&block);
+                self.recovered.extend(block.source_id().zip(recovered));
+                match (request, &block.body) {
+                    (Some(request), &Body::Send { to, amount, .. }) => self.orders.add(request, id, to, amount),
+                    (Some(request), &Body::Mint { amount }) => self.orders.add(request, id, id.account, amount),
+                    _ => {}
+                }
+                self.last_logged = Some(id);
+                self.not_yet_inserted.insert(id, Run::of_block(block, signature));
+            }
+            LogEntry::Saved { id, except, .. } => {
+                self.witnesses.note_saved();
+                return self.orders.save(&id, &except);
+            }
+            LogEntry::Neighbours(neighbours) => self.known_neighbours = neighbours,
+        }
+        Vec::new()
+    }
+
+    /// Offers her store the blocks of hers that it may lack, lowest first. `insert` says whether it has dealt with a run.
+    pub fn insert_own_blocks(&mut self, mut insert: impl FnMut(&Run, RunSource) -> bool) {
+        // The runs of either kind may follow those of the other.
+        self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
+        let Some(run) = &self.returned else { return };
+        let is_done = insert(run, RunSource::Neighbour);
+        if is_done {
+            self.returned = None;
+            self.not_yet_inserted.retain(|_, run| !insert(run, RunSource::WalletLog));
+        }
+    }
+
+    /// The entries to write before that of a new block, for the blocks before it that she did not sign on this disk.
+    ///
+    /// Her wallet log must lead back to an anchored block by itself. If it had a gap, and faults destroyed the other copies
+    /// of the missing block, she would wait for that after every start, and never sign again.
+    pub fn entries_before(&self, view: &dyn View, block: &Block) -> Vec<LogEntry> {
+        let (mut entries, mut prev) = (Vec::new(), block.prev_id());
+        while let Some(id) = prev
+            && id.seq > 0
+            && prev != self.last_logged
+            && let Some(block) = view.unanchored(&id)
+        {
+            prev = block.prev_id();
+            let signature = Signed { signature: self.key.sign(Domain::Block, &id.hash), bls: None };
+            entries.push(LogEntry::Signed { block, signature, request: None, recovered: None });
+        }
+        entries.reverse();
+        entries
+    }
+
+    /// The entry to write before she next signs, if other neighbours are in range than her log says.
+    pub fn neighbours_entry(&self) -> Option<LogEntry> {
+        let present: BTreeSet<u64> = self.witnesses.addresses().map(|address| address.prefix()).collect();
+        if present.is_empty() {
+            return None;
+        }
+        let remembered = if present.len() <= MOST_NEIGHBOURS { Vec::from_iter(present) } else { Vec::new() };
+        if remembered == self.known_neighbours { None } else { Some(LogEntry::Neighbours(remembered)) }
+    }
+
+    fn head(&self, view: &dyn View) -> Option<BlockId> {
+        if self.not_yet_inserted.is_empty() { view.head() } else { None }
+    }
+}
+
+/// Her history, which is built only when somebody looks at it.
+impl Owner {
+    /// Her payments, as of the last review.
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// Brings her history up to date. `is_durable` says whether all that the store knows of her payments is on its disk.
+    pub fn review_history(&mut self, view: &dyn View, listing: Listing, is_durable: bool) {
+        let mut history = std::mem::take(&mut self.history);
+        history.list(view, self.address, listing);
+        history.review(view.balance().cents, |number, entry| observe(self, view, number, entry, is_durable));
+        self.history = history;
+    }
+
+    /// Whether she is about to claim this send.
+    pub(crate) fn is_due(&self, send: &BlockId) -> bool {
+        self.claims.is_due(send)
+    }
+
+    /// Whether she has left this send unclaimed because it is risky.
+    pub(crate) fn is_withheld(&self, send: &BlockId) -> bool {
+        self.claims.is_withheld(send)
+    }
+
+    /// What a send recovered when she claimed it, if it was already rejected then.
+    pub(crate) fn recovered_when_claimed(&self, send: &BlockId) -> Option<u64> {
+        self.recovered.get(send).copied()
+    }
+}

@@ -1,0 +1,119 @@
+//! Paying and claiming: the blocks that the owner proposes.
+
+use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Signed, Verdict};
+use kestrel_sync::Clock;
+
+use super::Owner;
+use crate::{Check, LogEntry, Order, Readiness, Refusal, View, claims};
+
+impl Owner {
+    /// The block that was signed for this order before, if one was.
+    pub fn already_paid(&self, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        self.orders.already_paid(order)
+    }
+
+    /// The latest payment that an order with an unknown key could be a retry of: one in her chain, with the same payee
+    /// and amount, that her wallet log has no entry for. That means nothing until she has her chain back.
+    pub fn maybe_paid(&mut self, view: &dyn View, order: &Order) -> Result<Option<BlockId>, Refusal> {
+        Ok(self.orders.maybe_paid(view, self.ready_head(view)?, order))
+    }
+
+    /// All the cents that were signed for the requests that start with these bytes.
+    pub fn paid_under(&self, prefix: &[u8]) -> u64 {
+        self.orders.paid_under(prefix)
+    }
+
+    /// Whether another device has this payment, if she remembers making it.
+    pub fn is_saved(&self, id: &BlockId) -> Option<bool> {
+        self.orders.is_saved(id)
+    }
+
+    /// Her payments that no other device is known to have, oldest first.
+    pub fn unsaved(&self) -> impl ExactSizeIterator<Item = &BlockId> {
+        self.orders.unsaved().keys()
+    }
+
+    /// Proposes the send for an order that is not paid already.
+    pub fn pay(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
+        Ok(self.sign(view, self.send(view, order)?, Some(order.request), None))
+    }
+
+    /// [`Owner::pay`] without the BLS signature, which is most of the work. That saves bytes only where many
+    /// accounts have a head to prove, and all grants are in one.
+    pub fn grant(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
+        let block = self.send(view, order)?;
+        let signature = Signed { signature: self.key.sign(Domain::Block, &view.network().id(&block).hash), bls: None };
+        Ok(LogEntry::Signed { block, signature, request: Some(order.request), recovered: None })
+    }
+
+    /// Proposes a mint, which is remembered and saved as a payment from the agency to itself would be.
+    pub fn mint(&self, view: &dyn View, order: &Order) -> Result<LogEntry, Refusal> {
+        assert_eq!(self.already_paid(order), Ok(None), "one request never signs two blocks");
+        let block = Block::after(&self.ready_head(view)?, Body::Mint { amount: order.amount });
+        assert!(order.to == block.account && view.network().admits(&block).is_ok(), "only the agency mints");
+        if order.amount.cents() > view.balance().mintable {
+            return Err(Refusal::TooMuch);
+        }
+        Ok(self.sign(view, block, Some(order.request), None))
+    }
+
+    /// Does what is due of comparing her chain and of tracing payments. `claimable` are the sends to her that may have
+    /// become worth claiming since the last call.
+    pub fn poll(&mut self, clock: &Clock, view: &dyn View, claimable: Vec<BlockId>) {
+        self.comparison.poll(clock, view);
+        self.claims.review(clock, view, claimable);
+    }
+
+    /// Proposes a receive of the next send that she should claim.
+    pub fn claim_next(&mut self, clock: &Clock, view: &dyn View) -> Option<LogEntry> {
+        let head = self.ready_head(view).ok()?;
+        let send = self.claims.next(clock, view)?;
+        self.receive(view, head, send)
+    }
+
+    /// Proposes a receive of a send that she would not claim by herself until it is final.
+    pub fn claim_anyway(&self, view: &dyn View, send: BlockId) -> Result<LogEntry, Refusal> {
+        let head = self.ready_head(view)?;
+        let is_hers = view.payment(&send).is_some_and(|it| it.payee == self.address && it.minute.is_some());
+        if !is_hers || !claims::is_claimable(view, &send) || view.trace(&send).check == Check::MaybeClaimed {
+            return Err(Refusal::NotClaimable);
+        }
+        self.receive(view, head, send).ok_or(Refusal::NotClaimable)
+    }
+
+    fn ready_head(&self, view: &dyn View) -> Result<BlockId, Refusal> {
+        match (self.readiness(view), self.head(view)) {
+            (Readiness::Ready, Some(head)) => Ok(head),
+            _ => Err(Refusal::NotReady),
+        }
+    }
+
+    fn send(&self, view: &dyn View, order: &Order) -> Result<Block, Refusal> {
+        assert_eq!(self.already_paid(order), Ok(None), "one request never signs two blocks");
+        let (head, balance) = (self.ready_head(view)?, view.balance());
+        if !view.is_enrolled(&order.to).ok_or(Refusal::Checking)? {
+            return Err(Refusal::UnknownPayee);
+        }
+        let is_short = order.amount.cents() > balance.cents;
+        if (is_short || balance.has_waiting_send) && view.is_proving_balance() {
+            return Err(Refusal::Checking);
+        }
+        if balance.has_waiting_send {
+            return Err(Refusal::Waiting);
+        }
+        if is_short {
+            return Err(Refusal::TooLittle { balance: balance.cents });
+        }
+        Ok(Block::after(&head, Body::Send { to: order.to, amount: order.amount, minute: order.minute }))
+    }
+
+    fn receive(&self, view: &dyn View, head: BlockId, source: BlockId) -> Option<LogEntry> {
+        let judgement = view.payment(&source)?.judgement;
+        let recovered = if judgement.verdict == Verdict::Applied { None } else { Some(judgement.moved) };
+        Some(self.sign(view, Block::after(&head, Body::Receive { source }), None, recovered))
+    }
+
+    fn sign(&self, view: &dyn View, block: Block, request: Option<Hash>, recovered: Option<u64>) -> LogEntry {
+        LogEntry::Signed { signature: self.key.sign_block(&view.network().id(&block)), block, request, recovered }
+    }
+}
