@@ -55,17 +55,7 @@ impl<D: Disk> Device<D> {
             Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
             _ => {}
         }
-        let is_neighbour = self.cx.neighbours.values().any(|neighbour| neighbour.address == order.to);
-        // From further away, the answer would hold up every payment to a stranger for too long.
-        let next_hop = self.cx.router.next_hop().and_then(|peer| self.cx.neighbours.get(&peer));
-        let is_next_to_full_node = next_hop.is_some_and(|neighbour| !neighbour.is_light);
-        if let AnyRole::Light(light) = &mut self.role
-            && !is_neighbour
-            && is_next_to_full_node
-        {
-            light.wallet.look_up_payee(&self.cx.clock, &self.cx.router, order.to);
-            self.sleep.has_news = true;
-        }
+        self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         self.sign(self.propose(|owner, view| owner.pay(view, order))?)
     }
 

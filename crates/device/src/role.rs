@@ -4,7 +4,7 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Checkpoint, Network, Run};
+use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
 use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{Evidence, StateRoot, Verified};
 use kestrel_store::Disk;
@@ -87,6 +87,12 @@ pub(crate) trait Role<D: Disk> {
 
     /// Follows any calls of [`Role::insert_own_run`]. `signed` is a new block that the neighbours should hear of.
     fn finish_inserting(&mut self, signed: Option<BlockId>);
+
+    /// Begins to ask whether a payee is enrolled, if this role cannot know that by itself. Says whether it may have a
+    /// query to send.
+    fn look_up_payee(&mut self, _cx: &Context<D>, _payee: Address) -> bool {
+        false
+    }
 
     /// The sends to her that may have become worth claiming since the last call.
     fn take_claimable(&mut self) -> Vec<BlockId>;
