@@ -9,7 +9,7 @@ use kestrel_sync::Timer;
 use kestrel_wallet::page::{Limit, Page};
 use kestrel_wallet::{KeepRequest, LogEntry, Order, Owner, Readiness, Refusal, View};
 
-use crate::role::AnyRole;
+use crate::role::{AnyRole, NewPayments};
 use crate::{Action, Device};
 
 /// The most receives signed in one flush, so that a heap of small payments cannot hold up the rest.
@@ -55,17 +55,7 @@ impl<D: Disk> Device<D> {
             Some(id) if Some(id) != earlier => return Err(Refusal::MaybePaid(id)),
             _ => {}
         }
-        let is_neighbour = self.cx.neighbours.values().any(|neighbour| neighbour.address == order.to);
-        // From further away, the answer would hold up every payment to a stranger for too long.
-        let next_hop = self.cx.router.next_hop().and_then(|peer| self.cx.neighbours.get(&peer));
-        let is_next_to_full_node = next_hop.is_some_and(|neighbour| !neighbour.is_light);
-        if let AnyRole::Light(light) = &mut self.role
-            && !is_neighbour
-            && is_next_to_full_node
-        {
-            light.wallet.look_up_payee(&self.cx.clock, &self.cx.router, order.to);
-            self.sleep.has_news = true;
-        }
+        self.sleep.has_news |= self.role.look_up_payee(&self.cx, order.to);
         self.sign(self.propose(|owner, view| owner.pay(view, order))?)
     }
 
@@ -121,7 +111,7 @@ impl<D: Disk> Device<D> {
     /// Does one slice of the work of bringing the owner's history up to date, and makes durable what that shows. Says
     /// whether no work is left. The device must have an owner.
     pub fn review_history(&mut self) -> bool {
-        let (listing, needs_sync) = self.role.list();
+        let NewPayments { listing, needs_sync } = self.role.list();
         let (is_complete, is_durable) = (listing.is_complete, !needs_sync || self.keep_all());
         self.sleep.has_news |= self.cx.failure.is_some();
         let owner = &mut self.account.as_mut().expect("only an owner has a history").owner;
@@ -150,19 +140,19 @@ impl<D: Disk> Device<D> {
         let (key, now) = (self.cx.identity.key.clone(), self.cx.clock.now());
         let mut owner = Owner::open(key, self.role.network(), entries, self.role.is_caught_up(), now);
         if let Some(earlier) = &earlier {
-            owner.succeed(earlier);
+            owner.inherit_proven_block(earlier);
         }
         self.account = Some(Account { owner, log, last_signed: None, has_signed: false, unsent: Vec::new() });
-        self.place(None);
+        self.insert_own_blocks(None);
         Ok(())
     }
 
     pub(crate) fn poll_owner(&mut self) {
-        self.poll_recall();
+        self.poll_head_requests();
         if self.account.is_none() {
             return;
         }
-        self.place(None);
+        self.insert_own_blocks(None);
         self.claim();
         while let Some(entry) = self.owner().and_then(|owner| owner.anchored_entry(&*self.role.view())) {
             self.record_saved(entry);
@@ -193,7 +183,7 @@ impl<D: Disk> Device<D> {
 
     pub(crate) fn sign(&mut self, entry: LogEntry) -> Result<BlockId, Refusal> {
         let id = self.log_signed(entry)?;
-        self.place(Some(id));
+        self.insert_own_blocks(Some(id));
         Ok(id)
     }
 
@@ -223,10 +213,10 @@ impl<D: Disk> Device<D> {
     }
 
     /// Gives the role the owner's blocks that it lacks. `signed` is a new one that the neighbours should hear of.
-    pub(crate) fn place(&mut self, signed: Option<BlockId>) {
+    pub(crate) fn insert_own_blocks(&mut self, signed: Option<BlockId>) {
         let Some(account) = &mut self.account else { return };
-        account.owner.place(|run, placement| self.role.place(&self.cx, run, placement));
-        self.role.finish_placing(signed);
+        account.owner.insert_own_blocks(|run, source| self.role.insert_own_run(&self.cx, run, source));
+        self.role.finish_inserting(signed);
     }
 
     pub(crate) fn record_saved(&mut self, entry: LogEntry) {

@@ -4,12 +4,12 @@ use std::io;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Checkpoint, Network, Run};
+use kestrel_lattice::{Address, BlockId, Checkpoint, Network, Run};
 use kestrel_light::{Ability, Arrival, Hello, Item, Query};
 use kestrel_proof::{Evidence, StateRoot, Verified};
 use kestrel_store::Disk;
 use kestrel_sync::Peer;
-use kestrel_wallet::{Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Keep, KeepRequest, Keeping, Listing, RunSource, View};
 
 use crate::full::Full;
 use crate::light::Light;
@@ -18,6 +18,13 @@ use crate::{Context, Message, Offence};
 pub(crate) enum AnyRole<D: Disk> {
     Full(Box<Full<D>>),
     Light(Box<Light<D>>),
+}
+
+/// The payments that the owner's history has not been told of.
+pub(crate) struct NewPayments {
+    pub listing: Listing,
+    /// Whether the role's log must be synced before they are shown.
+    pub needs_sync: bool,
 }
 
 /// What a device stores, and how it replicates that.
@@ -35,7 +42,7 @@ pub(crate) trait Role<D: Disk> {
     fn ledger_keys(&self) -> u32;
 
     /// Follows the agency to a new ledger key, if this checkpoint names one, and says whether it does.
-    fn follow_handover(&mut self, cx: &Context<D>, carrier: &Checkpoint) -> bool;
+    fn follow_key_rotation(&mut self, cx: &Context<D>, checkpoint: &Checkpoint) -> bool;
 
     /// The number that the ledger is known to have signed twice.
     fn equivocation(&self) -> Option<u64>;
@@ -75,17 +82,23 @@ pub(crate) trait Role<D: Disk> {
 
     fn view(&self) -> Box<dyn View + '_>;
 
-    /// Holds a run of her blocks, and says whether it is done with it. See [`kestrel_wallet::Owner::place`].
-    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool;
+    /// Holds a run of her blocks, and says whether it is done with it. See [`kestrel_wallet::Owner::insert_own_blocks`].
+    fn insert_own_run(&mut self, cx: &Context<D>, run: &Run, source: RunSource) -> bool;
 
-    /// Follows any calls of [`Role::place`]. `signed` is a new block that the neighbours should hear of.
-    fn finish_placing(&mut self, signed: Option<BlockId>);
+    /// Follows any calls of [`Role::insert_own_run`]. `signed` is a new block that the neighbours should hear of.
+    fn finish_inserting(&mut self, signed: Option<BlockId>);
+
+    /// Begins to ask whether a payee is enrolled, if this role cannot know that by itself. Says whether it may have a
+    /// query to send.
+    fn look_up_payee(&mut self, _cx: &Context<D>, _payee: Address) -> bool {
+        false
+    }
 
     /// The sends to her that may have become worth claiming since the last call.
     fn take_claimable(&mut self) -> Vec<BlockId>;
 
-    /// The payments for her history that are new since the last call, and whether they need a sync before they are shown.
-    fn list(&mut self) -> (Listing, bool);
+    /// The payments for her history that are new since the last call.
+    fn list(&mut self) -> NewPayments;
 
     /// Asks a neighbour for the chain up to a block of hers, which that neighbour claims to have.
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId);
@@ -113,10 +126,10 @@ pub(crate) trait Role<D: Disk> {
     fn keep(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId, since: Duration) -> Keeping;
 
     /// Whether neighbours can take it that what it lacks of their accounts, it was never given.
-    fn can_answer_recall(&self) -> bool;
+    fn can_report_heads(&self) -> bool;
 
     /// What it holds of a neighbour's account, whose owner has a chain this long.
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled;
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply;
 
     // For light wallets.
 

@@ -110,7 +110,9 @@ impl Comparison {
     /// Moves on, if the answers and the time allow.
     pub fn poll(&mut self, clock: &Clock, view: &dyn View) {
         // She has that block back. If its branch has lost, a light wallet will drop it again, and must not wait for it then.
-        self.proven.take_if(|proven| view.holds(proven));
+        if self.proven.is_some_and(|proven| view.holds(&proven)) {
+            self.proven = None;
+        }
         if matches!(self.stage, Stage::Compared) {
             return;
         }
@@ -123,7 +125,9 @@ impl Comparison {
             };
             if answer.is_caught_up {
                 is_confirmed = true;
-                self.awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&address.prefix()));
+                if let Some(awaited) = &mut self.awaited {
+                    awaited.remove(&address.prefix());
+                }
             }
         }
 
@@ -131,18 +135,18 @@ impl Comparison {
             self.stage = Stage::Listening(clock.now());
         }
         let Stage::Listening(since) = self.stage else { return };
-        let wait = if self.has_lost_disk { Timer::RecallLinksAfterLoss } else { Timer::RecallLinks };
+        let wait = if self.has_lost_disk { Timer::HeadRepliesAfterLoss } else { Timer::HeadReplies };
         let has_heard_all = self.awaited.as_ref().is_some_and(BTreeSet::is_empty);
         let has_waited = match certified {
             CertifiedAnswer::None | CertifiedAnswer::Agrees => has_heard_all || clock.expired(wait, self.started_at),
             CertifiedAnswer::Pending => {
-                clock.expired(wait, self.started_at) && clock.expired(Timer::RecallCertified, since)
+                clock.expired(wait, self.started_at) && clock.expired(Timer::CertifiedHead, since)
             }
             CertifiedAnswer::Required => false,
         };
         // A neighbour that is silent, or claims a block and does not prove it, can hold her up for only so long.
         let patient_from = since.max(self.started_at + wait.period());
-        if has_waited && (is_unanimous || clock.expired(Timer::RecallProof, patient_from)) {
+        if has_waited && (is_unanimous || clock.expired(Timer::HeadProof, patient_from)) {
             self.stage = Stage::Compared;
         }
     }

@@ -1,4 +1,4 @@
-//! The five invariants of a light wallet: one admission, rooted, accepted means kept, a duty ends on proof, and everything
+//! The five invariants of a light wallet: one admission, rooted, accepted means kept, released only on proof, and everything
 //! is bounded. The first three are checked after every flush that has changed its evidence, and the others after all.
 
 use std::collections::BTreeSet;
@@ -19,7 +19,7 @@ const HEADER_BYTES: usize = 32 << 10;
 /// The kilobytes that one key may be supplied with: at once, and then in a second. Each answer counts as one at least.
 const SUPPLIED_KB: (u64, u64) = (8 << 10, 16);
 /// A neighbour gets its own blocks until they would fill a message. One answer may overshoot that, and be owed a second.
-const RECALLED_BYTES: usize = 2 * Evidence::MOST_BYTES + HEADER_BYTES;
+const HEAD_REPLY_BYTES: usize = 2 * Evidence::MOST_BYTES + HEADER_BYTES;
 
 impl World {
     /// Invariant 1. A full node takes every block that the wallet holds, from the wallet alone. It is the worst full node
@@ -76,7 +76,7 @@ impl World {
     }
 
     /// Invariant 3, for payments. Of each that has a provisional verdict, the wallet can show a stranger a proof that gives
-    /// the same. [`World::check_receipt`] and [`World::check_duties`] have the part on receipts.
+    /// the same. [`World::check_receipt`] and [`World::check_witnessed`] have the part on receipts.
     pub(super) fn check_proofs_are_kept(&mut self, host: usize) -> Checked {
         let wallet = wallet(&self.hosts[host]);
         let (held, owner) = (wallet.held(), self.hosts[host].address);
@@ -101,15 +101,15 @@ impl World {
 
     /// Invariant 4. It goes on as the witness of a block until the ledger has decided that, or a certified node has
     /// taken it over.
-    pub(super) fn check_duties(&mut self, host: usize) -> Checked {
+    pub(super) fn check_witnessed(&mut self, host: usize) -> Checked {
         let (wallet, owner) = (wallet(&self.hosts[host]), self.hosts[host].address);
         let kept: BTreeSet<&BlockId> = wallet.witnessed().flat_map(|id| self.oracle.chain(id)).map(|it| it.0).collect();
-        let ended = self.hosts[host].duties.iter().filter(|duty| duty.account != owner && !kept.contains(duty));
-        for duty in Vec::from_iter(ended.copied()) {
-            if !self.oracle.is_anchored(&duty) && !self.oracle.is_dead(&duty) {
-                ensure!(self.is_taken_over(host, &duty), "the duty to keep {duty:?} has ended with no proof");
-                self.coverage.note(Event::DutyConfirmed);
-                self.hosts[host].duties.remove(&duty);
+        let ended = self.hosts[host].witnessed.iter().filter(|block| block.account != owner && !kept.contains(block));
+        for block in Vec::from_iter(ended.copied()) {
+            if !self.oracle.is_anchored(&block) && !self.oracle.is_dead(&block) {
+                ensure!(self.is_taken_over(host, &block), "the witnessed block {block:?} was released with no proof");
+                self.coverage.note(Event::WitnessedReleased);
+                self.hosts[host].witnessed.remove(&block);
             }
         }
         Ok(())
@@ -141,10 +141,10 @@ impl World {
         let name = self.hosts[host].name.clone();
         let fits = evidence.fits_message() && bytes <= Evidence::MOST_BYTES + HEADER_BYTES;
         ensure!(fits, "{name} sends a message of {bytes} bytes");
-        if matches!(message, Message::Owner(kestrel_wallet::Message::Recalled(_))) && !evidence.is_empty() {
-            let recalled = self.hosts[host].process().observed.recalled.entry(peer).or_default();
-            ensure!(*recalled < RECALLED_BYTES, "{name} has sent one neighbour {recalled} bytes of its own blocks");
-            *recalled += bytes;
+        if matches!(message, Message::Owner(kestrel_wallet::Message::HeadReply(_))) && !evidence.is_empty() {
+            let supplied = self.hosts[host].process().observed.head_reply_bytes.entry(peer).or_default();
+            ensure!(*supplied < HEAD_REPLY_BYTES, "{name} has sent one neighbour {supplied} bytes of its own blocks");
+            *supplied += bytes;
         }
         let Message::Light(kestrel_light::Message::Supply(item, _)) = message else { return Ok(()) };
 
