@@ -8,7 +8,7 @@
 //! - A neighbour is *demoted* when it is given up, brings such a lesser answer, or is outrun by another. Its
 //!   route then comes after the others to the same kind of node, however short it claims to be. Only time or the others'
 //!   demotion undoes that, so a liar cannot keep its place by letting some answers through.
-//! - The routes of a neighbour that has forged a report are ignored.
+//! - A neighbour that has forged a report is used only if there is no other route of any kind.
 //!
 //! None of this is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
 
@@ -59,7 +59,7 @@ impl Penalties {
     }
 
     pub fn is_given_up(&self, address: &Address) -> bool {
-        self.failures.get(address).is_some_and(|failure| failure.stage == Stage::GivenUp)
+        self.is_forger(address) || self.failures.get(address).is_some_and(|failure| failure.stage == Stage::GivenUp)
     }
 
     /// This happens to an honest neighbour too when a liar has drawn its route, so the first demotion is short.

@@ -135,7 +135,7 @@ struct Selected {
     /// None if this device is the end of the route.
     next_hop: Option<Peer>,
     route: Route,
-    /// Whether every route to its kind of destination has failed.
+    /// Whether it is a last resort: it is a forger's, or every route to its kind of destination has been given up.
     is_avoided: bool,
     /// See [`Penalties::demoted_until`].
     demoted_until: Option<Duration>,
@@ -235,7 +235,7 @@ impl Router {
     /// A neighbour has announced or withdrawn its route.
     pub fn hear(&mut self, clock: &Clock, peer: Peer, route: Option<Route>) {
         if let Some(link) = self.links.get_mut(&peer) {
-            let route = route.filter(|route| !route.path.is_empty() && !self.penalties.is_forger(&link.address));
+            let route = route.filter(|route| !route.path.is_empty());
             if let Some(old) = link.claimed(clock)
                 && link.heard.as_ref().is_some_and(|heard| heard.destination == old)
             {
@@ -328,9 +328,9 @@ impl Router {
         link.heard.as_ref().is_some_and(|heard| heard.path.contains(&self.me)) && link.path_is_false_until.is_none()
     }
 
-    /// See [`Penalties::demoted_until`].
-    pub(crate) fn demoted_until(&self, peer: Peer) -> Option<Duration> {
-        self.penalties.demoted_until(&self.links[&peer].address)
+    /// How good a neighbour's route is, if it has one. The lower, the better.
+    pub(crate) fn rank(&self, peer: Peer) -> Option<impl Ord + use<>> {
+        Some(self.via(peer, self.heard(peer)?).rank())
     }
 
     /// Whether its route has failed, and it has no other that has not.
@@ -402,7 +402,6 @@ impl Router {
     pub(crate) fn note_forgery(&mut self, clock: &Clock, peer: Peer) {
         if let Some(link) = self.links.get(&peer) {
             self.penalties.note_forgery(clock, link.address);
-            self.hear(clock, peer, None);
         }
     }
 
@@ -522,8 +521,10 @@ impl Router {
         }
         let route = Route { destination: heard.destination, path };
         let mut alike = self.loop_free().filter(|(_, other)| other.destination == heard.destination);
-        let is_avoided = alike.all(|(other, _)| self.penalties.is_given_up(&self.links[&other].address));
-        Selected { next_hop: Some(peer), route, is_avoided, demoted_until: self.demoted_until(peer) }
+        let is_avoided = self.penalties.is_forger(&self.links[&peer].address)
+            || alike.all(|(other, _)| self.penalties.is_given_up(&self.links[&other].address));
+        let demoted_until = self.penalties.demoted_until(&self.links[&peer].address);
+        Selected { next_hop: Some(peer), route, is_avoided, demoted_until }
     }
 
     /// Says whether every neighbour has been told all.

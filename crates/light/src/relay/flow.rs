@@ -231,7 +231,7 @@ impl Flow {
             }
         }
         if !may_be_copied {
-            alternatives.sort_by_key(|peer| router.demoted_until(*peer));
+            alternatives.sort_by_key(|peer| router.rank(*peer));
             alternatives.truncate(1);
         }
         alternatives

@@ -186,6 +186,7 @@ impl Relay {
         let Some(destination) = report.verify(network, &flow.digest, minute) else {
             // An honest neighbour checks each report before it passes it on.
             router.note_forgery(clock, peer);
+            flow.attempts.entry(peer).and_modify(|attempt| attempt.due_at = None);
             self.hear_closed(peer, label);
             return None;
         };
