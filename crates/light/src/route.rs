@@ -479,7 +479,10 @@ impl Router {
         if candidate.route.metric() <= hold_down.lost {
             return None;
         }
-        Some(hold_down.until.min(hold_down.since.max(link.claimed_since) + Timer::RouteHoldDown.period()))
+        let path_stands_at = hold_down.since.max(link.claimed_since) + Timer::RouteHoldDown.period();
+        // A liar further on can keep changing the path.
+        let destination_stands_at = hold_down.since.max(link.destination_since) + 3 * Timer::RouteHoldDown.period();
+        Some(hold_down.until.min(path_stands_at).min(destination_stands_at))
     }
 
     /// The route through each neighbour that has one and no loop, and the one that ends here.
