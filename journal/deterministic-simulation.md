@@ -238,6 +238,7 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   - A wiped ledger, killed while it restores after a new key, starts with a block that it could not pass on.
   - A gateway with several links to one honest neighbour hangs up on it.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
+  No old ledger disk with a later checkpoint outlasts that restore. `ledger/tests/settlement.rs` tests [that case](../docs/ledger.md#backing-up-and-restoring) directly.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
   four starts in five skip.

@@ -145,6 +145,88 @@ fn a_ledger_shown_checkpoints_that_it_forgot_signs_nothing_until_they_are_in_its
     }
 }
 
+/// A backup has been restored. Its last checkpoint is also the gateway's last, and only an old disk has later ones.
+struct Forgotten {
+    economy: Economy,
+    database: Sqlite,
+    /// The number of the backup's last checkpoint.
+    shared: u64,
+    old_disk: MemoryStore,
+}
+
+impl Forgotten {
+    fn new(seed: u64, lost_checkpoints: u64) -> Self {
+        let mut economy = Economy::new(seed);
+        let (mut whole, mut database) = (in_memory(&economy.fixture.network), in_memory(&economy.fixture.network));
+        let old_disk = settled(&mut economy, &mut whole).lattice.store().clone();
+        let shared = whole.tip().expect("the database answers").number - lost_checkpoints;
+        for number in 1..=shared {
+            database.append(&whole.entry(number).expect("it has the entry")).expect("it is the next");
+        }
+        restore(&mut database, None, &[economy.fixture.address(0)]).expect("a gateway is named");
+        Self { economy, database, shared, old_disk }
+    }
+
+    /// Runs a ledger process on this disk until it rests.
+    fn run(&mut self, disk: MemoryStore) -> Process {
+        let fixture = &self.economy.fixture;
+        let mut process = Process { lattice: Lattice::new(fixture.network.clone(), disk), ..Process::new(fixture) };
+        process.settlement.hear([(fixture.address(0), self.shared)]);
+        process.finish(&mut self.database);
+        process
+    }
+}
+
+#[test]
+fn a_ledger_adopts_checkpoints_that_only_its_old_disk_has() {
+    for (seed, lost_checkpoints) in [(0, 1), (1, 1), (2, 3), (3, 3)] {
+        let mut case = Forgotten::new(seed, lost_checkpoints);
+        assert_eq!(case.run(MemoryStore::default()).settlement.state(), State::Signing);
+        assert_eq!(case.database.tip().unwrap().number, case.shared);
+
+        let mut process = case.run(case.old_disk.clone());
+        assert_eq!(case.database.tip().unwrap().number, case.shared + lost_checkpoints);
+        for old in (0..case.old_disk.checkpoints()).map(|index| case.old_disk.checkpoint(index)) {
+            assert_eq!(case.database.entry(old.number).unwrap().checkpoint(), &old);
+        }
+        case.economy.grow(10);
+        case.economy.show(&mut process.lattice);
+        process.finish(&mut case.database);
+        assert_eq!((process.settlement.state(), process.lattice.provisional()), (State::Signing, 0));
+        audit(&mut case.database, &process.lattice);
+    }
+}
+
+/// The database may by then be behind the old disk, level with it, or ahead of it.
+#[test]
+fn a_ledger_that_has_signed_its_old_disks_number_again_reports_the_equivocation_and_stops() {
+    for (lost_checkpoints, signed_again) in [(1, 1), (3, 1), (3, 2), (3, 3), (1, 2), (1, 8), (3, 8)] {
+        let mut case = Forgotten::new(0, lost_checkpoints);
+        let (fixture, mut process) = (case.economy.fixture.clone(), case.run(MemoryStore::default()));
+        let mut head = None;
+        for cents in 1..=signed_again {
+            let block =
+                head.map_or(fixture.open(ACCOUNTS), |head| Block::after(&head, send(fixture.address(1), cents)));
+            let id = fixture.network.id(&block);
+            process.lattice.insert(&id, &block, Some(&StoredProof::Signed(fixture.key(ACCOUNTS).sign_block(&id))));
+            process.lattice.update();
+            process.finish(&mut case.database);
+            head = Some(id);
+        }
+        let tip = case.database.tip().unwrap();
+        assert_eq!(tip.number, case.shared + signed_again);
+
+        let mut process = case.run(case.old_disk.clone());
+        case.economy.grow(10);
+        case.economy.show(&mut process.lattice);
+        process.finish(&mut case.database);
+        let (state, twice) = (process.settlement.state(), case.shared + 1..=case.shared + lost_checkpoints);
+        let is_reported = matches!(state, State::Equivocation(number) if twice.contains(&number));
+        assert!(is_reported, "{state:?}, with {lost_checkpoints} lost and {signed_again} signed again");
+        assert_eq!(case.database.tip(), Ok(tip));
+    }
+}
+
 #[test]
 fn a_ledger_listens_before_it_first_signs() {
     let economy = Economy::new(0);
