@@ -113,7 +113,7 @@ fn refetch_what_one_key_gives_a_gateway_costs_a_wallet_little_radio() {
     }
 }
 
-/// The stall is cut off. The cheat has her witness 40 sends while they are cheap, and then shows her a source of 400 blocks of each.
+/// The stall is cut off. The cheat has her witness 40 sends while they are cheap, and then shows her a long source of each.
 /// A witness no longer keeps sources, so he then takes all the room that he is given for the proofs of payments to her.
 /// An honest customer's payment must still be accepted, and witnessed.
 #[test]
@@ -127,7 +127,7 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
     let (me, hers) = (cheat.head.account, cluster.addresses[STALL]);
     await_signing(&stall);
 
-    let sources = Vec::from_iter((0..40).map(|n| cheat.sign(&cheat.open(), vec![send(me, 1, n); 400])));
+    let sources = Vec::from_iter((0..40).map(|n| cheat.sign(&cheat.open(), vec![send(me, 1, n); 1000])));
     // This block beats all his later branches, so that their proofs need no long rival and can be as small as he likes.
     let winner = (1000..).map(|n| send(me, 1, n)).find(|body| cheat.id(&cheat.head, body).hash.0[..2] == [0; 2]);
     let (mut head, run) = cheat.sign(&cheat.head, vec![winner.unwrap()]);
@@ -138,21 +138,25 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
         wire.keep(head, after(&leaf, [run]));
         wire.await_receipt(head);
     }
-    sources.chunks(14).for_each(|sources| wire.show(cheat.bare(sources.iter().map(|(_, run)| run.clone()))));
-
-    // Ever shorter branches, so that they fill whatever room is left. A mule shows them, since the cheat may bring only so
-    // many blocks of his own.
+    // A mule shows the rest, since the cheat may bring only so many blocks of his own. The sources alone reach the bound below.
     let mut mule = Cheat::new(&cluster, MULE).wire(&stall);
+    for sources in sources.chunks(6) {
+        mule.show(cheat.bare(sources.iter().map(|(_, run)| run.clone())));
+    }
+
+    // Ever shorter branches, so that they fill whatever room is left.
     for (batch, length) in (1u32..).zip([1000; 9].into_iter().chain([200, 30, 4, 0])) {
         let branch = |n| [vec![send(me, 1, 8 * batch + n); length], vec![send(hers, 1, 8 * batch + n)]].concat();
         let (ids, runs): (Vec<_>, Vec<_>) = (0..6).map(|n| cheat.sign(&cheat.head, branch(n))).unzip();
         mule.show(after(&leaf, runs));
         wire.keep(ids[0], Evidence::default());
     }
-    // His evidence is still read, so it is not his budget for checking that has held him back.
-    let (last, run) = cheat.sign(&cheat.open(), vec![send(me, 1, u32::MAX)]);
-    wire.show(cheat.bare([run]));
-    assert_ne!(wire.ask(Item::Tail(last, 1)), Evidence::default());
+    // The evidence of both is still read, so it is not a budget for checking that has held them back.
+    for (wire, minute) in [(&mut wire, u32::MAX), (&mut mule, u32::MAX - 1)] {
+        let (last, run) = cheat.sign(&cheat.open(), vec![send(me, 1, minute)]);
+        wire.show(cheat.bare([run]));
+        assert_ne!(wire.ask(Item::Tail(last, 1)), Evidence::default());
+    }
     drop((wire, mule));
 
     let (id, run) = customer.sign(&customer.head, vec![send(hers, 100, minute())]);
