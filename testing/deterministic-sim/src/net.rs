@@ -202,6 +202,7 @@ impl World {
             let now = world.hosts[to].clock(world.now);
             world.note_arrival(to, peer, &bytes);
             if world.hosts[to].process().links.contains_key(&peer) && !world.swallows(to, peer, &bytes)? {
+                world.note_false_report(to, &bytes);
                 let process = world.hosts[to].process();
                 process.observed.hear(knows);
                 process.device.receive(peer, &bytes, now);

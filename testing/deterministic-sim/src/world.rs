@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kestrel_lattice::fixture::{Fixture, mint, send};
-use kestrel_lattice::{Block, BlockId, Body, StoredProof};
+use kestrel_lattice::{Address, Block, BlockId, Body, StoredProof};
+use kestrel_light::Report;
 use kestrel_wallet::Identity;
 
 use crate::cheat::Cheat;
@@ -37,6 +38,8 @@ pub struct World {
     /// The gateway whose checkpoints the last restore of a backup relied on.
     pub last_copy: Option<usize>,
     pub overheard: Overheard,
+    /// The reports that a lying full node has made up, each after the address of its asker.
+    pub false_reports: Vec<(Address, Report)>,
     pub oracle: Oracle,
     pub coverage: Coverage,
     pub fingerprint: blake3::Hasher,
@@ -72,6 +75,7 @@ impl World {
             is_healed: false,
             last_copy: None,
             overheard: Overheard::default(),
+            false_reports: Vec::new(),
             oracle: Oracle::default(),
             coverage: Coverage::default(),
             fingerprint: blake3::Hasher::new(),
