@@ -33,6 +33,8 @@ pub struct Host {
     pub forgotten: BTreeSet<Hash>,
     /// For a light wallet, the blocks that it has signed or given a receipt for, unless a fault has destroyed them.
     pub duties: BTreeSet<BlockId>,
+    /// The duties that a fault has destroyed.
+    pub lost_duties: BTreeSet<BlockId>,
     /// For a light wallet, the verdicts that its page last showed, unless a fault has destroyed them.
     pub page: LightHistory,
     /// For a light wallet, the payments that a fault has taken from its history.
@@ -84,6 +86,7 @@ impl Host {
             durable: BTreeSet::new(),
             forgotten: BTreeSet::new(),
             duties: BTreeSet::new(),
+            lost_duties: BTreeSet::new(),
             page: LightHistory::default(),
             lost_payments: BTreeSet::new(),
             orders: Vec::new(),
