@@ -138,11 +138,12 @@ fn hoard_one_key_leaves_a_stall_room_for_honest_payments() {
         wire.keep(head, after(&leaf, [run]));
         wire.await_receipt(head);
     }
-    // A mule shows the rest, since the cheat may bring only so many blocks of his own. The sources alone reach the bound below.
+    // A mule shows the rest, since the cheat may bring only so many blocks of his own.
     let mut mule = Cheat::new(&cluster, MULE).wire(&stall);
     for sources in sources.chunks(6) {
         mule.show(cheat.bare(sources.iter().map(|(_, run)| run.clone())));
     }
+    assert!(blocks(&stall) < 40_000, "she keeps the sources, and holds {} blocks", blocks(&stall));
 
     // Ever shorter branches, so that they fill whatever room is left.
     for (batch, length) in (1u32..).zip([1000; 9].into_iter().chain([200, 30, 4, 0])) {
