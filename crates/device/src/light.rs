@@ -3,15 +3,15 @@
 use std::io;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockId, Checkpoint, Keyring, Lattice, MemoryStore, Network, Run};
+use kestrel_lattice::{Address, BlockId, Checkpoint, Keyring, Lattice, MemoryStore, Network, Run};
 use kestrel_light::{Ability, Hello, Item, LightWallet, Record};
 use kestrel_proof::{Builder, Evidence, Prover, StateRoot, Verified};
 use kestrel_store::{Disk, Error, RecordLog};
 use kestrel_sync::session::{self, Health, Output, Sessions};
 use kestrel_sync::{Budgets, Peer, gossip};
-use kestrel_wallet::{Identity, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Identity, KeepRequest, Keeping, RunSource, View};
 
-use crate::role::{AnyRole, Role};
+use crate::role::{AnyRole, NewPayments, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
 pub(crate) struct Light<D: Disk> {
@@ -22,11 +22,11 @@ pub(crate) struct Light<D: Disk> {
     /// Whether any record since the last sync says more than the wallet log does.
     needs_sync: bool,
     ledger_keys: u32,
-    carrier: Carrier<D>,
+    bundle_relay: BundleRelay<D>,
 }
 
 /// A light wallet's part in sessions. It has no lattice of its own, so they are given an empty one.
-struct Carrier<D: Disk> {
+struct BundleRelay<D: Disk> {
     sessions: Sessions<D::Pieces>,
     lattice: Lattice<MemoryStore>,
 }
@@ -54,8 +54,8 @@ impl<D: Disk> Light<D> {
         let lattice = Lattice::new(network.clone(), MemoryStore::default());
         let mut sessions = Sessions::open(&lattice, disk.pieces(), identity.key.clone(), Some(enrolment), &seed);
         sessions.become_carrier();
-        let carrier = Carrier { sessions, lattice };
-        Ok(Self { wallet, log, unwritten: Vec::new(), needs_sync: true, ledger_keys: 0, carrier })
+        let bundle_relay = BundleRelay { sessions, lattice };
+        Ok(Self { wallet, log, unwritten: Vec::new(), needs_sync: true, ledger_keys: 0, bundle_relay })
     }
 
     /// Moves the wallet's new records to those that are to be written.
@@ -75,7 +75,7 @@ impl<D: Disk> Light<D> {
     }
 }
 
-impl<D: Disk> Carrier<D> {
+impl<D: Disk> BundleRelay<D> {
     fn work(
         &mut self,
         cx: &mut Context<D>,
@@ -118,8 +118,8 @@ impl<D: Disk> Role<D> for Light<D> {
         self.ledger_keys
     }
 
-    fn follow_handover(&mut self, cx: &Context<D>, carrier: &Checkpoint) -> bool {
-        let is_news = self.wallet.follow_handover(&cx.clock, carrier);
+    fn follow_key_rotation(&mut self, cx: &Context<D>, checkpoint: &Checkpoint) -> bool {
+        let is_news = self.wallet.follow_key_rotation(&cx.clock, checkpoint);
         self.ledger_keys += u32::from(is_news);
         is_news
     }
@@ -155,7 +155,7 @@ impl<D: Disk> Role<D> for Light<D> {
     }
 
     fn link_down(&mut self, cx: &mut Context<D>, peer: Peer) {
-        self.carrier.sessions.link_down(&cx.clock, peer);
+        self.bundle_relay.sessions.link_down(&cx.clock, peer);
     }
 
     fn receive(&mut self, cx: &mut Context<D>, peer: Peer, message: Message) -> Result<(), Offence> {
@@ -163,13 +163,14 @@ impl<D: Disk> Role<D> for Light<D> {
             Message::Session(message) => {
                 // An advertisement shows that the neighbour has had our hello, and may overtake its own.
                 if let session::Message::Advert(..) = message {
-                    self.carrier.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
+                    self.bundle_relay.sessions.light_link_up(&cx.clock, peer, cx.address_of(peer));
                 }
-                self.carrier.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
+                self.bundle_relay.work(cx, |sessions, cx| sessions.receive(cx, peer, message));
             }
             Message::Gossip(gossip::Message::Checkpoints(checkpoints)) => {
-                let is_handover = checkpoints.first().is_some_and(|carrier| self.follow_handover(cx, carrier));
-                if !is_handover {
+                let is_key_rotation =
+                    checkpoints.first().is_some_and(|checkpoint| self.follow_key_rotation(cx, checkpoint));
+                if !is_key_rotation {
                     self.wallet.note_equivocation(&checkpoints);
                 }
             }
@@ -193,7 +194,7 @@ impl<D: Disk> Role<D> for Light<D> {
         }
         let messages = self.wallet.spread(&cx.clock, &cx.router, &mut cx.exchange);
         cx.send_all(messages);
-        self.carrier.work(cx, |sessions, cx| sessions.poll_carrier(cx));
+        self.bundle_relay.work(cx, |sessions, cx| sessions.poll_carrier(cx));
         if cx.failure.is_none() {
             self.compact(cx);
         }
@@ -208,27 +209,39 @@ impl<D: Disk> Role<D> for Light<D> {
         Box::new(self.wallet.view())
     }
 
-    fn place(&mut self, cx: &Context<D>, run: &Run, placement: Placement) -> bool {
+    fn insert_own_run(&mut self, cx: &Context<D>, run: &Run, source: RunSource) -> bool {
         self.gather();
-        let is_placed = self.wallet.place(&cx.clock, run, placement);
-        if placement == Placement::Logged {
+        let is_done = self.wallet.insert_own_run(&cx.clock, run, source);
+        if source == RunSource::WalletLog {
             // A restart would make these records again from the wallet log.
             self.unwritten.extend(self.wallet.take_records());
         }
-        is_placed
+        is_done
     }
 
-    fn finish_placing(&mut self, _: Option<BlockId>) {}
+    fn finish_inserting(&mut self, _: Option<BlockId>) {}
+
+    fn look_up_payee(&mut self, cx: &Context<D>, payee: Address) -> bool {
+        let is_neighbour = cx.neighbours.values().any(|neighbour| neighbour.address == payee);
+        // From further away, the answer would hold up every payment to a stranger for too long.
+        let next_hop = cx.router.next_hop().and_then(|peer| cx.neighbours.get(&peer));
+        let is_next_to_full_node = next_hop.is_some_and(|neighbour| !neighbour.is_light);
+        if is_neighbour || !is_next_to_full_node {
+            return false;
+        }
+        self.wallet.look_up_payee(&cx.clock, &cx.router, payee);
+        true
+    }
 
     fn take_claimable(&mut self) -> Vec<BlockId> {
         self.wallet.take_claimable()
     }
 
-    fn list(&mut self) -> (Listing, bool) {
+    fn list(&mut self) -> NewPayments {
         // A restart would find her own payments again in the wallet log, but might number them otherwise than the page has.
         let listing = self.wallet.list();
         self.needs_sync |= !listing.payments.is_empty();
-        (listing, !self.is_durable())
+        NewPayments { listing, needs_sync: !self.is_durable() }
     }
 
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
@@ -263,11 +276,11 @@ impl<D: Disk> Role<D> for Light<D> {
         keeping
     }
 
-    fn can_answer_recall(&self) -> bool {
+    fn can_report_heads(&self) -> bool {
         true
     }
 
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply {
         let (held, account) = (self.wallet.held(), cx.address_of(peer));
         let (base, tip) = (held.newest(&account), held.tips(account).next());
         let head = tip.max(base.as_ref().map(|base| base.head));
@@ -279,7 +292,7 @@ impl<D: Disk> Role<D> for Light<D> {
         if let Some(tip) = tip.filter(|tip| tip.seq >= height && Some(*tip) == head) {
             _ = builder.whole(usize::MAX, |builder| builder.add_tail(&tip, tip.seq + 1 - height));
         }
-        Recalled { is_caught_up: true, head, evidence: builder.finish_message(), checkpoints: Vec::new() }
+        HeadReply { is_caught_up: true, head, evidence: builder.finish_message(), checkpoints: Vec::new() }
     }
 
     fn ability(&mut self, _: &Context<D>) -> Ability {
@@ -288,7 +301,7 @@ impl<D: Disk> Role<D> for Light<D> {
 
     fn greet(&mut self, cx: &mut Context<D>, peer: Peer, theirs: &Hello) {
         let address = cx.address_of(peer);
-        self.carrier.sessions.light_link_up(&cx.clock, peer, address);
+        self.bundle_relay.sessions.light_link_up(&cx.clock, peer, address);
         self.wallet.greet(&mut cx.exchange, peer, address, theirs);
     }
 

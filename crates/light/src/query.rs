@@ -73,7 +73,7 @@ pub struct SignedConfirmation {
     signature: Signature,
 }
 
-/// A full node's word. It holds durably every block that it says it holds, and takes on the duty of delivering them.
+/// A full node's word. It holds durably every block that it says it holds, and undertakes to deliver them.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
     /// The [`Query::digest`] of the query.
@@ -84,6 +84,8 @@ pub struct Confirmation {
     pub destination: Destination,
     /// The ledger's clock in the newest state root that it has checked, or 0.
     pub minute: u32,
+    /// The number of that root, or 0.
+    pub root: u64,
     /// The asker's last winner, if her account is open there.
     pub head: Option<BlockId>,
     /// The blocks that were asked about. A later report has only those of which it says something new.

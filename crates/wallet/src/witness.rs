@@ -69,8 +69,17 @@ struct Witness {
 
 impl Witnesses {
     pub fn link_up(&mut self, peer: Peer, address: Address) {
-        let (is_light, height, is_current, has_no_room, spared_since, asked, paid) = Default::default();
-        self.0.insert(peer, Witness { address, is_light, height, is_current, has_no_room, spared_since, asked, paid });
+        let witness = Witness {
+            address,
+            is_light: false,
+            height: 0,
+            is_current: false,
+            has_no_room: false,
+            spared_since: None,
+            asked: None,
+            paid: None,
+        };
+        self.0.insert(peer, witness);
     }
 
     pub fn link_down(&mut self, peer: Peer) {
@@ -126,10 +135,15 @@ impl Witnesses {
         unsaved: &BTreeMap<BlockId, Address>,
         next_hop: Option<Peer>,
     ) -> Vec<KeepRequest> {
-        let is_first_choice = |peer: Peer, it: &Witness| match it.is_light {
-            _ if it.has_no_room || peer.is_circuit() => false,
-            true => Some(peer) == next_hop || unsaved.get(&newest) == Some(&it.address),
-            false => it.is_current,
+        let is_first_choice = |peer: Peer, witness: &Witness| {
+            if witness.has_no_room || peer.is_circuit() {
+                return false;
+            }
+            if !witness.is_light {
+                return witness.is_current;
+            }
+            let is_payee = unsaved.get(&newest) == Some(&witness.address);
+            is_payee || Some(peer) == next_hop
         };
         let has_choice = self.0.iter().any(|(peer, witness)| is_first_choice(*peer, witness));
         let mut requests = Vec::new();
@@ -190,7 +204,7 @@ pub trait Store {
     /// Asks the neighbour for a block and its chain, unless there would be no room to keep them.
     fn fetch(&mut self, id: BlockId) -> Keeping;
 
-    /// Takes on the duty of keeping a held block. The oldest unanswered request came at `since`.
+    /// Undertakes to keep a held block. The oldest unanswered request came at `since`.
     fn keep(&mut self, id: BlockId, since: Duration) -> Keeping;
 }
 
@@ -260,7 +274,10 @@ impl Witnessing {
         match keeping {
             Keeping::Kept => {
                 (self.fetched_at, self.full_at) = (None, None);
-                self.requests.drain(..=held?).next_back().map(|(id, _)| Answer::Receipt(id))
+                let index = held?;
+                let (id, _) = self.requests[index];
+                self.requests.drain(..=index);
+                Some(Answer::Receipt(id))
             }
             Keeping::Fetching => None,
             Keeping::Full => {

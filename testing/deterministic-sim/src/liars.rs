@@ -26,7 +26,7 @@ impl World {
         match message {
             // The forger gives worthless receipts. With none from a liar, no lost payment can be blamed on one.
             Message::Owner(kestrel_wallet::Message::Receipt(_)) => Ok(()),
-            Message::Owner(kestrel_wallet::Message::Recall(_)) | Message::Light(Hello(_)) => {
+            Message::Owner(kestrel_wallet::Message::HeadRequest(_)) | Message::Light(Hello(_)) => {
                 self.send(host, peer, &message)?;
                 self.announce_false_route(host, peer)
             }
@@ -124,6 +124,7 @@ impl World {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
+            root: u64::MAX,
             head: Some(head),
             blocks: question.blocks.iter().map(|id| self.false_standing(*id)).collect(),
             incoming: (0..self.random.sometimes(1..=2)).map(|_| self.invented_id()).collect(),

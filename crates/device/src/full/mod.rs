@@ -29,12 +29,12 @@ use kestrel_sync::gossip::{self, Gossip};
 use kestrel_sync::session::{self, Job, Output, Sessions};
 use kestrel_sync::{Budgets, Peer};
 use kestrel_wallet::full::FullAccount;
-use kestrel_wallet::{Identity, Keep, KeepRequest, Keeping, Listing, Placement, Recalled, View};
+use kestrel_wallet::{HeadReply, Identity, Keep, KeepRequest, Keeping, RunSource, View};
 
 use self::roots::{FullNeighbour, Roots};
 use self::serving::Source;
 use self::settlement::SettlementState;
-use crate::role::{AnyRole, Role};
+use crate::role::{AnyRole, NewPayments, Role};
 use crate::{Context, Device, Message, Offence, witness};
 
 /// The blocks that one look at the owner's page may read through, so that payments and links get their turns too.
@@ -256,11 +256,12 @@ impl<D: Disk> Role<D> for Full<D> {
         self.lattice.resets()
     }
 
-    fn follow_handover(&mut self, _: &Context<D>, carrier: &Checkpoint) -> bool {
+    fn follow_key_rotation(&mut self, _: &Context<D>, checkpoint: &Checkpoint) -> bool {
         let network = self.lattice.network();
-        let is_news = carrier.handover.as_ref().is_some_and(|it| it.replaces(network)) && carrier.is_authentic(network);
+        let is_news =
+            checkpoint.handover.as_ref().is_some_and(|it| it.replaces(network)) && checkpoint.is_authentic(network);
         if is_news {
-            self.lattice.insert_checkpoint(carrier);
+            self.lattice.insert_checkpoint(checkpoint);
             self.lattice.update();
         }
         is_news
@@ -342,23 +343,23 @@ impl<D: Disk> Role<D> for Full<D> {
         Box::new(self.account.as_ref().expect("the ledger has no owner").view(&self.lattice, self.is_caught_up()))
     }
 
-    fn place(&mut self, _: &Context<D>, run: &Run, placement: Placement) -> bool {
+    fn insert_own_run(&mut self, _: &Context<D>, run: &Run, source: RunSource) -> bool {
         let Some(run) = run.clone().trusted(self.lattice.network()) else { return true };
         if run.missing_parent(&self.lattice).is_some() {
             return false;
         }
         let (was_durable, known) = (self.is_durable(), self.lattice.len());
         let last = run.insert(&mut self.lattice);
-        match placement {
-            Placement::Logged if was_durable => self.durable_len = self.lattice.len(),
-            Placement::Returned if last.0 >= known => self.gossip.announce(last, None),
+        match source {
+            RunSource::WalletLog if was_durable => self.durable_len = self.lattice.len(),
+            RunSource::Neighbour if last.0 >= known => self.gossip.announce(last, None),
             _ => {}
         }
-        self.must_sync |= placement == Placement::Logged;
+        self.must_sync |= source == RunSource::WalletLog;
         true
     }
 
-    fn finish_placing(&mut self, signed: Option<BlockId>) {
+    fn finish_inserting(&mut self, signed: Option<BlockId>) {
         self.lattice.update();
         if let Some(id) = signed {
             self.gossip.announce(self.lattice.find(&id).expect("a new block follows a held one"), None);
@@ -372,14 +373,14 @@ impl<D: Disk> Role<D> for Full<D> {
 
     /// What came by gossip has been written, but not synced. That may be a new payment, or the money that an old one was
     /// waiting for, and the page must not rely on either before it is on the disk.
-    fn list(&mut self) -> (Listing, bool) {
+    fn list(&mut self) -> NewPayments {
         let (account, lattice) = self.account();
         let (listing, newest) = (account.list(lattice, HISTORY_SLICE), account.newest_listed());
         if self.is_durable() {
             self.shown_revisions = self.lattice.revisions();
         }
         let has_new_payment = newest.is_some_and(|at| at.0 >= self.durable_len);
-        (listing, has_new_payment || self.shown_revisions != self.lattice.revisions())
+        NewPayments { listing, needs_sync: has_new_payment || self.shown_revisions != self.lattice.revisions() }
     }
 
     fn fetch_own(&mut self, cx: &mut Context<D>, peer: Peer, id: BlockId) {
@@ -428,11 +429,11 @@ impl<D: Disk> Role<D> for Full<D> {
         if self.awaits_sources(cx, peer, id, since) { Keeping::Fetching } else { Keeping::Kept }
     }
 
-    fn can_answer_recall(&self) -> bool {
-        self.vouches()
+    fn can_report_heads(&self) -> bool {
+        self.can_claim_caught_up()
     }
 
-    fn recalled(&self, cx: &Context<D>, peer: Peer, height: u32) -> Recalled {
+    fn head_reply(&self, cx: &Context<D>, peer: Peer, height: u32) -> HeadReply {
         self.held_of(&cx.address_of(peer), height)
     }
 

@@ -18,6 +18,7 @@ mod fifth_audit;
 mod first_audit;
 mod fourth_audit;
 mod replay;
+mod sixth_audit;
 mod third_audit;
 
 use std::fmt::Display;
@@ -127,6 +128,7 @@ fn answer_falsely(cluster: &Cluster, wire: &mut Wire) -> usize {
             counter: 1,
             destination: Destination::Ledger,
             minute: u32::MAX,
+            root: u64::MAX,
             head: None,
             blocks: query.question.blocks.iter().map(standing).collect(),
             incoming: Vec::new(),

@@ -10,7 +10,7 @@ use kestrel_wallet::Listing;
 use serde::{Deserialize, Serialize};
 
 use super::Record;
-use super::holdings::{Holdings, Pledge};
+use super::holdings::{Holdings, ProofToKeep};
 use super::memory::{Memory, RETURNED_BLOCKS};
 
 /// So many payments that bring the owner nothing may be listed: of one payer, and in all.
@@ -66,20 +66,18 @@ impl Entry {
 
 impl Payments {
     pub fn new(open: BlockId) -> Self {
-        let (entries, by_number, opened, forgettable, worthless, unproved_claims, stale, unlisted) = Default::default();
-        let (owner, memory) = (open.account, Memory::new(open));
         Self {
-            owner,
-            memory,
-            entries,
-            by_number,
-            open: opened,
-            forgettable,
-            worthless,
-            unproved_claims,
+            owner: open.account,
+            memory: Memory::new(open),
+            entries: BTreeMap::new(),
+            by_number: BTreeMap::new(),
+            open: BTreeSet::new(),
+            forgettable: BTreeSet::new(),
+            worthless: BTreeSet::new(),
+            unproved_claims: BTreeSet::new(),
             next_number: 0,
-            stale,
-            unlisted,
+            stale: BTreeSet::new(),
+            unlisted: BTreeSet::new(),
             is_reset: false,
         }
     }
@@ -123,7 +121,7 @@ impl Payments {
 
     /// Whether she can be sure that a receive of this send would be her first.
     pub fn is_sure(&self, held: &PartialLattice, send: &BlockId, entry: &Entry) -> bool {
-        self.memory.missing.is_none() && (entry.is_first_claim || self.is_listed(held, send))
+        self.memory.missing.is_none() && (entry.is_first_claim || self.is_unclaimed_in_leaf(held, send))
     }
 
     /// Lists one of the latest sends in the owner's wallet log, if it has no entry. Older ones may have been forgotten on purpose.
@@ -136,27 +134,27 @@ impl Payments {
         }
         let entry = Entry { terms: Some(terms), ..self.new_entry(send.seq) };
         self.store(send, entry);
-        self.mark(send);
+        self.invalidate(send);
         Some(Record::Entry(send, entry))
     }
 
     /// Has the next review look at a send.
-    pub fn mark(&mut self, send: BlockId) {
+    pub fn invalidate(&mut self, send: BlockId) {
         self.stale.insert(send);
     }
 
     /// Has it look at all that may concern her.
-    pub fn mark_all(&mut self, held: &PartialLattice) {
+    pub fn invalidate_all(&mut self, held: &PartialLattice) {
         let listed = held.leaves(&self.owner).take(1).flat_map(|proof| proof.leaf.unclaimed.items());
         self.stale.extend(self.open.iter().copied().chain(held.sends_to(self.owner)).chain(listed.map(|it| it.send)));
     }
 
     /// Has it look at what these changes bear on.
-    pub fn mark_changes(&mut self, held: &PartialLattice, changes: &Changes) {
+    pub fn invalidate_changed(&mut self, held: &PartialLattice, changes: &Changes) {
         for id in &changes.blocks {
             match held.block(id).map(|block| block.body) {
-                Some(Body::Send { to, .. }) if to == self.owner || id.account == self.owner => self.mark(*id),
-                Some(Body::Receive { source }) if self.open.contains(&source) => self.mark(source),
+                Some(Body::Send { to, .. }) if to == self.owner || id.account == self.owner => self.invalidate(*id),
+                Some(Body::Receive { source }) if self.open.contains(&source) => self.invalidate(source),
                 _ => {}
             }
         }
@@ -165,7 +163,7 @@ impl Payments {
             self.stale.extend(of_payer.take_while(|send| send.account == *account));
         }
         if changes.revised.contains(&self.owner) {
-            self.mark_all(held);
+            self.invalidate_all(held);
         }
     }
 
@@ -188,7 +186,7 @@ impl Payments {
         let mut changed = self.read_own_chain(&holdings.held);
 
         let mut reviewed = self.judge_stale(&holdings.held);
-        let refused = holdings.keep_proofs(self.pledges(&holdings.held, &reviewed, is_starting), config);
+        let refused = holdings.keep_proofs(self.proofs_to_keep(&holdings.held, &reviewed, is_starting), config);
         for (send, entry) in &mut reviewed {
             let old = self.get(send).map_or(Judgement::WAITING, |old| old.judgement);
             let promises_more = old == Judgement::WAITING || entry.judgement.moved > old.moved;
@@ -225,21 +223,26 @@ impl Payments {
     }
 
     /// The proofs that must be kept for these entries to have their verdicts.
-    fn pledges(&self, held: &PartialLattice, reviewed: &[(BlockId, Entry)], is_starting: bool) -> Vec<Pledge> {
+    fn proofs_to_keep(
+        &self,
+        held: &PartialLattice,
+        reviewed: &[(BlockId, Entry)],
+        is_starting: bool,
+    ) -> Vec<ProofToKeep> {
         // The owner's own sends rest on the payments that she has claimed, and those usually have their own proofs kept.
         // That is not so for a send with a sequence number that her leaf covers, since the claims before it are closed.
         let has_unproved_claim = !self.unproved_claims.is_empty() || is_starting;
-        let mut pledges = Vec::new();
+        let mut proofs = Vec::new();
         for (send, entry) in reviewed {
             let payee = entry.terms.map_or(self.owner, |terms| terms.to);
             let is_decided = entry.closed_at.is_none() && entry.judgement != Judgement::WAITING;
             if is_decided && (payee == self.owner || has_unproved_claim || held.covered_since(send).is_some()) {
                 let was_kept = is_starting && self.get(send).is_some_and(|old| old.judgement != Judgement::WAITING);
                 let is_free = send.account == self.owner || entry.judgement.is_final;
-                pledges.push(Pledge { payee, send: *send, is_free, was_kept });
+                proofs.push(ProofToKeep { payee, send: *send, is_free, was_kept });
             }
         }
-        pledges
+        proofs
     }
 
     /// Whether this is an open payment to the owner that is waiting or has moved nothing, and that she has not claimed.
@@ -291,7 +294,7 @@ impl Payments {
             }
         }
         if was_missing && self.memory.missing.is_none() {
-            self.mark_all(held);
+            self.invalidate_all(held);
         }
         for id in reading.blocks {
             let (send, claim) = match held.block(&id).map(|block| block.body) {
@@ -343,10 +346,10 @@ impl Payments {
 
     /// A send's entry if that is open, or a new one if it should get one.
     fn entry_to_judge(&self, held: &PartialLattice, send: &BlockId) -> Option<Entry> {
-        let is_listed = self.is_listed(held, send);
+        let is_unclaimed_in_leaf = self.is_unclaimed_in_leaf(held, send);
         if let Some(old) = self.get(send) {
             // Her claim of a closed one may have been on a branch that has lost since. Her leaf then lists it again.
-            return if old.closed_at.is_none() || is_listed { Some(*old) } else { None };
+            return if old.closed_at.is_none() || is_unclaimed_in_leaf { Some(*old) } else { None };
         }
         let terms = held.terms(&self.owner, send)?;
         if send.account == self.owner {
@@ -354,7 +357,7 @@ impl Payments {
             if held.has_lost(send) {
                 return Some(self.new_entry(send.seq));
             }
-            if !is_listed {
+            if !is_unclaimed_in_leaf {
                 return None;
             }
         }
@@ -363,7 +366,7 @@ impl Payments {
         }
         // An old payment that is shown to her again must not look new.
         let is_anchored_or_dead = held.covered_since(send).is_some();
-        if is_anchored_or_dead && !is_listed && !self.memory.would_remember(held, send) {
+        if is_anchored_or_dead && !is_unclaimed_in_leaf && !self.memory.would_remember(held, send) {
             return None;
         }
         // Nor must one that comes with her claim of it. Her claims get their entries when her chain is read.
@@ -375,15 +378,15 @@ impl Payments {
 
     /// Whether it is sure that she has not claimed a send in some block that is not held.
     fn cannot_have_claimed(&self, held: &PartialLattice, send: &BlockId) -> bool {
-        self.memory.would_remember(held, send) || self.is_listed(held, send) && self.memory.missing.is_none()
+        self.memory.would_remember(held, send) || self.is_unclaimed_in_leaf(held, send) && self.memory.missing.is_none()
     }
 
     /// The payee's receive of a send, unless it has lost. `known` may no longer be held.
     fn claim(&self, held: &PartialLattice, payee: &Address, send: &BlockId, known: Option<BlockId>) -> Option<BlockId> {
         let anchored_head = held.newest(payee).map_or(0, |base| base.head.seq);
         // A leaf that covers a claim's sequence number, and still lists the send, shows that a rival was anchored there.
-        let is_listed = *payee == self.owner && self.is_listed(held, send);
-        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_listed && claim.seq <= anchored_head);
+        let is_unclaimed_in_leaf = *payee == self.owner && self.is_unclaimed_in_leaf(held, send);
+        let is_void = |claim: &BlockId| held.has_lost(claim) || (is_unclaimed_in_leaf && claim.seq <= anchored_head);
         held.claims(*payee, *send).chain(known).find(|claim| !is_void(claim))
     }
 
@@ -407,7 +410,7 @@ impl Payments {
         }
     }
 
-    fn is_listed(&self, held: &PartialLattice, send: &BlockId) -> bool {
+    fn is_unclaimed_in_leaf(&self, held: &PartialLattice, send: &BlockId) -> bool {
         let newest = held.leaves(&self.owner).next();
         newest.is_some_and(|proof| matches!(proof.leaf.unclaimed.get(&Leaf::key_of_send(send)), Lookup::Present(_)))
     }

@@ -77,8 +77,16 @@ impl Queries {
     /// `seed` is secret, and is used only once.
     pub fn new(seed: [u8; 32]) -> Self {
         let seed = blake3::derive_key("kestrel 2027 query challenge", &seed);
-        let (challenges, routed, retries, recent, destination, losses, round_trip) = Default::default();
-        Self { seed, challenges, routed, retries, recent, destination, losses, round_trip }
+        Self {
+            seed,
+            challenges: 0,
+            routed: None,
+            retries: BTreeMap::new(),
+            recent: VecDeque::new(),
+            destination: None,
+            losses: 0,
+            round_trip: Duration::ZERO,
+        }
     }
 
     /// Forgets all that it has asked.
@@ -130,6 +138,11 @@ impl Queries {
     /// Whether the query on the route wants a proof of funds, and has not been answered.
     pub fn awaits_proof_of_funds(&self) -> bool {
         self.routed.iter().flat_map(|sent| &sent.asked.wants).any(|want| matches!(want.item, Item::Payment(_)))
+    }
+
+    /// Whether the query on the route wants any evidence, and has not been answered.
+    pub fn was_lost_with_wants(&self) -> bool {
+        self.routed.as_ref().is_some_and(|sent| !sent.asked.wants.is_empty())
     }
 
     /// Sends a query on the route.

@@ -1,0 +1,121 @@
+//! After every start, an owner asks each neighbour what it holds of her chain. [`kestrel_wallet::Readiness`] says what she
+//! makes of the answers.
+
+use std::time::Duration;
+
+use kestrel_lattice::BlockId;
+use kestrel_proof::{Evidence, Verified};
+use kestrel_store::Disk;
+use kestrel_sync::{Peer, Timer};
+use kestrel_wallet::{HeadReply, Message};
+
+use crate::{Device, Offence};
+
+/// The questions and answers on one link.
+#[derive(Default)]
+pub(crate) struct HeadExchange {
+    /// Whether the neighbour's last answer said that it has caught up.
+    pub is_caught_up: bool,
+    /// The neighbour's question, while this node owes it an answer: it has not caught up, or cannot prove its answer yet.
+    question: Option<u32>,
+    /// The bytes of the answers so far. Once they would fill a message, a further question gets no evidence.
+    supplied: usize,
+    /// A block of the owner's that the neighbour claims to have, until it is held here, and when it was last asked for.
+    lacking: Option<(BlockId, Option<Duration>)>,
+}
+
+/// The owner's side.
+impl<D: Disk> Device<D> {
+    pub(crate) fn request_head(&mut self, peer: Peer) {
+        let Some(account) = &mut self.account else { return };
+        account.owner.link_up(peer, self.cx.address_of(peer));
+        let height = self.role.view().head().map_or(1, |head| head.seq + 1);
+        self.cx.send(peer, Message::HeadRequest(height));
+    }
+
+    pub(crate) fn hear_head_reply(&mut self, peer: Peer, reply: HeadReply) -> Result<(), Offence> {
+        let HeadReply { is_caught_up, head, evidence, mut checkpoints } = reply;
+        self.cx.neighbour(peer).head_exchange.is_caught_up = is_caught_up;
+        if checkpoints.first().is_some_and(|first| first.handover.is_some()) {
+            self.role.follow_key_rotation(&self.cx, &checkpoints.remove(0));
+        }
+        let Some(account) = &mut self.account else { return Ok(()) };
+        account.owner.note_own_anchors(self.role.network(), &checkpoints);
+        // The answer counts even if its evidence cannot be checked here.
+        let admitted = self.role.admit(&mut self.cx, peer, evidence).map(|verified| self.note_own_blocks(&verified));
+
+        let owner = &mut self.account.as_mut().expect("it was just read").owner;
+        if let Some(lacking) = owner.hear_head_reply(&*self.role.view(), peer, is_caught_up, head) {
+            self.cx.neighbour(peer).head_exchange.lacking = Some((lacking, None));
+        }
+        admitted
+    }
+
+    /// Shows the owner some evidence that her role has taken. It may have blocks of hers that she has forgotten.
+    pub(crate) fn note_own_blocks(&mut self, evidence: &Verified) {
+        if let Some(account) = &mut self.account {
+            account.owner.note_own_blocks(&*self.role.view(), evidence);
+            self.insert_own_blocks(None);
+        }
+    }
+
+    pub(crate) fn poll_head_requests(&mut self) {
+        let is_open = |exchange: &HeadExchange| exchange.question.is_some() || exchange.lacking.is_some();
+        let peers = self.cx.neighbours.iter().filter(|(_, it)| is_open(&it.head_exchange)).map(|(peer, _)| *peer);
+        for peer in Vec::from_iter(peers) {
+            if let Some(height) = self.cx.neighbours[&peer].head_exchange.question
+                && self.role.can_report_heads()
+            {
+                self.answer_head_request(peer, height);
+            }
+            self.fetch_lacking(peer);
+        }
+    }
+
+    /// She asks again now and then, since the blocks before those that the neighbour has may have come meanwhile.
+    fn fetch_lacking(&mut self, peer: Peer) {
+        let Some((id, asked_at)) = self.cx.neighbours[&peer].head_exchange.lacking else { return };
+        if self.role.view().holds(&id) {
+            self.cx.neighbour(peer).head_exchange.lacking = None;
+        } else if asked_at.is_none_or(|at| self.cx.clock.expired(Timer::OwnBlockRefetch, at)) {
+            self.cx.neighbour(peer).head_exchange.lacking = Some((id, Some(self.cx.clock.now())));
+            self.cx.clock.wake_after(Timer::OwnBlockRefetch);
+            self.role.fetch_own(&mut self.cx, peer, id);
+        }
+    }
+}
+
+/// The neighbour's side.
+impl<D: Disk> Device<D> {
+    pub(crate) fn hear_head_request(&mut self, peer: Peer, height: u32) {
+        // An honest neighbour asks once, and its answer proves what it says even if the question has come twice.
+        let has_budget = self.cx.neighbour(peer).head_exchange.supplied < Evidence::MOST_BYTES;
+        self.answer_head_request(peer, if has_budget { height } else { u32::MAX });
+    }
+
+    fn answer_head_request(&mut self, peer: Peer, height: u32) {
+        let mut reply = self.role.head_reply(&self.cx, peer, height);
+        // An owner who is ready to sign is stopped only by a proof, and that may be in a later slice of a bundle.
+        let is_news = reply.head.is_some_and(|head| head.seq >= height);
+        if is_news && reply.evidence.is_empty() && reply.checkpoints.is_empty() && self.is_admitting() {
+            self.cx.neighbour(peer).head_exchange.question = Some(height);
+            return;
+        }
+        // The owner will wait until she has that block, so a power cut here must not lose the last copy. What cannot be
+        // made durable goes with the answer.
+        if !reply.evidence.is_empty() && !self.role.is_durable() && self.keep_all() {
+            reply = self.role.head_reply(&self.cx, peer, height);
+        }
+        // An answer brings all that it takes to check it. The new ledger key has been sent, but in a slower lane.
+        if let Some(checkpoint) = self.role.network().handover()
+            && !(reply.checkpoints.is_empty() && reply.evidence.roots.is_empty())
+        {
+            reply.checkpoints.insert(0, checkpoint.clone());
+        }
+        let exchange = &mut self.cx.neighbour(peer).head_exchange;
+        exchange.question = if reply.is_caught_up { None } else { Some(height) };
+        let answer = crate::Message::from(Message::HeadReply(reply));
+        exchange.supplied += answer.encode().len();
+        self.cx.send(peer, answer);
+    }
+}
