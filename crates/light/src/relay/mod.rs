@@ -355,6 +355,8 @@ impl Relay {
                 Asker::Neighbour(peer, label) if router.answers_for(peer) => {
                     arrived.push(Arrived { peer, label, hops_left: held.hops_left, query: held.query.clone() });
                 }
+                // A query that cannot be copied moves only as a hedge, or it would wander for as long as routes oscillate.
+                _ if !held.may_be_copied() && flow.links().next().is_some() => {}
                 _ => links.extend(asker.next_hop(router)),
             }
         }
