@@ -218,7 +218,8 @@ fn fewest_sources(prover: &impl Prover, start: &Start, chain: &[(BlockId, Body)]
     for (id, body) in chain {
         match body {
             Body::Receive { source } => unranked.push((*source, Claim::Receive(*id))),
-            Body::Mint { amount } => balance = balance.saturating_add(amount.cents()),
+            // One that would take all money past the limit is rejected, and brings nothing.
+            Body::Mint { .. } => balance = balance.saturating_add(prover.judge(&account, id).moved),
             Body::Send { to, amount, .. } => {
                 // A reader calls a send unfunded only if none of the receives before it is waiting.
                 let needs_all = prover.judge(to, id).verdict != Verdict::Applied;

@@ -2,8 +2,9 @@
 
 #![allow(clippy::unwrap_used)]
 
+use kestrel_lattice::fixture::mint;
 use kestrel_lattice::town::Town;
-use kestrel_lattice::{BlockId, Body, Run, Verdict};
+use kestrel_lattice::{Amount, BlockId, Body, Run, Verdict};
 use kestrel_proof::{Base, Builder, Evidence, FullProver, MerkleProof, PartialLattice, State, StateRoot, prove};
 
 const AGENCY: usize = 0;
@@ -151,4 +152,19 @@ fn receives_of_one_send_on_both_sides_of_a_leaf_do_not_wait_for_each_other() {
     let held = wallet(&town, [leaf(&town, CHEAT, &[]), chain(&town, claim.seq, &lent), chain(&town, 1, &tip)]);
     assert!(!held.has_lost(&rival) && !held.has_lost(&lent));
     assert_eq!(Builder::new(&held, usize::MAX).add_chain(&tip), Ok(()));
+}
+
+#[test]
+fn a_rejected_mint_does_not_stand_in_for_a_source() {
+    let mut town = Town::new(&[100, 0]);
+    let (source, rejected) = (town.send(CHEAT, AGENCY, 100), town.sign(AGENCY, mint(Amount::MOST)));
+    let balance = wallet(&town, [chain(&town, 1, &rejected)]).balance_after(&rejected).cents;
+    town.sign(AGENCY, Body::Receive { source });
+    let send = town.send(AGENCY, PAYEE, balance + 1);
+    let held = wallet(&town, [send, source].map(|last| chain(&town, 1, &last)));
+    assert_eq!(held.judge_block(&rejected).verdict, Verdict::Unfunded);
+    assert_proves(&town, &held, &send, Verdict::Applied);
+
+    let from_full_node = prove(&FullProver::new(&town.lattice, None), &send, usize::MAX).unwrap();
+    assert_eq!(wallet(&town, [from_full_node]).judge_block(&send).verdict, Verdict::Applied);
 }
