@@ -147,6 +147,7 @@ rewritten. These were found in the rewrite:
 | 72 | A payment that had lost was missing from the history. | A flipped bit took its entry, and reading her chain finds only winners. The latest sends in the wallet log now always have entries. | seen once |
 | 73 | A restored ledger never signed again. | A phone had once reached it over a circuit, so the ledger listed it as a gateway and waited to hear it. | seen three times |
 | 74 | A wallet showed a payment from the agency as `applied`, and its proof gave `waiting`. | The builder counted a mint that the limit on all money had rejected, and so left out a source that the send needed. | seen twice |
+| 75 | A gateway and the ledger told each other `Fetch` and `Ignore` of one bundle for ever. | Each fetched only because the other did, and their messages crossed. Reach now decides only whether to begin. | seed 6400045369 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever

@@ -408,3 +408,24 @@ fn only_a_large_bundle_is_announced_on_a_circuit() {
     };
     assert!(is_announced(large) && !is_announced(small.id()));
 }
+
+#[test]
+fn two_neighbours_whose_states_cross_do_not_flip_each_other_for_ever() {
+    let mut mesh = Mesh::new(3);
+    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Piece(..)));
+    let (first, _) = (mesh.join(0, 1, FAST), mesh.join(1, 2, SLOW));
+    mesh.pack(0, first, 1000, 0);
+    mesh.run(5.0);
+    // Both know the bundle, and have no piece of it. They lose the copy and each other, and then have both for less
+    // than a round trip.
+    (0..2).for_each(|link| mesh.cut(Peer(link)));
+    mesh.run(5.0);
+    mesh.join(1, 2, (SLOW.0, 3.0));
+    let brief = mesh.join(0, 1, FAST);
+    mesh.run(1.0);
+    mesh.cut(brief);
+    mesh.run(30.0);
+    let sent = mesh.sent;
+    mesh.run(60.0);
+    assert_eq!(mesh.sent, sent);
+}

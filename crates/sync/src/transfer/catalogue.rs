@@ -187,11 +187,14 @@ fn judge<S: BlockStore>(swarm: &Swarm, lattice: &Lattice<S>) -> Interest {
     if swarm.is_requested || swarm.duty == Some(Duty::Fetch) || memo.is_due && swarm.file.is_complete() {
         return Interest::Fetch;
     }
+    // Reach decides only whether to begin. It may rest on a neighbour's interest, which may rest on ours, so two devices
+    // that gave up when it was lost could flip each other for ever.
+    let is_begun_or_near = swarm.interest.needs() || swarm.is_within_reach();
     // A fresh bundle of just the missing blocks would be about `missing` percent of this one.
     let (missing, pieces_left) = (manifest.sketch.missing_percent(lattice), manifest.pieces() - held.count());
     if missing == 0 || missing * manifest.pieces() < 75 * pieces_left {
         Interest::Serve
-    } else if swarm.is_within_reach() && manifest.sketch.is_usable(lattice) {
+    } else if is_begun_or_near && manifest.sketch.is_usable(lattice) {
         Interest::Fetch
     } else {
         Interest::Ignore
