@@ -429,3 +429,22 @@ fn two_neighbours_whose_states_cross_do_not_flip_each_other_for_ever() {
     mesh.run(60.0);
     assert_eq!(mesh.sent, sent);
 }
+
+#[test]
+fn once_a_packers_bundle_has_failed_its_others_do_not_hold_up_its_answer() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, FAST);
+    // As if packed for other devices: their sketches look usable, and they do not unpack here.
+    (1..=8).for_each(|noise| _ = mesh.pack(0, link, 1000, noise));
+    mesh.run(5.0);
+    assert_eq!(mesh.phones[1].unpacked.len(), 1);
+    let clock = Clock::at(mesh.now);
+    assert!(!mesh.phones[1].transfers.is_bringing(&clock, link), "no session could start");
+
+    let answer = mesh.pack(0, link, 1000, 0);
+    let [giver, getter] = &mut mesh.phones[..] else { unreachable!() };
+    let manifest = giver.transfers.offer(&clock, link, answer).expect("it is all here");
+    getter.transfers.fetch(&clock, &getter.lattice, link, &manifest, None);
+    mesh.run(999.0);
+    assert_eq!(mesh.phones[1].unpacked[1..], [answer]);
+}

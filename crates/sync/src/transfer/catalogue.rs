@@ -23,7 +23,8 @@ pub(super) struct Failure {
 }
 
 impl<D: PieceStore> Transfers<D> {
-    /// A bundle did not unpack. It is refused for a while, and nothing waits for its packer's bundles for a day.
+    /// A bundle did not unpack. For a while it is refused, and its packer's other bundles are fetched only as answers to
+    /// our own requests. Nothing waits for that packer's bundles for a day.
     pub fn failed<S: BlockStore>(&mut self, clock: &Clock, lattice: &Lattice<S>, id: BundleId) {
         let Some(swarm) = self.swarms.get(&id) else { return };
         self.failures.truncate(MOST_FAILURES - 1);
@@ -137,6 +138,10 @@ impl<D: PieceStore> Transfers<D> {
                     Some(Duty::Relay) => Interest::Serve,
                     None => Interest::Ignore,
                 },
+                // It was packed for another device, and may fail too. That would spend the budget that our answers need.
+                Interest::Fetch if !swarm.is_solicited() && self.has_failed(clock, swarm, Timer::BundleMemory) => {
+                    Interest::Ignore
+                }
                 Interest::Fetch if is_duplicate() => Interest::Wait,
                 Interest::Serve if has_rest() && is_duplicate() => Interest::Wait,
                 interest => interest,
@@ -153,9 +158,12 @@ impl<D: PieceStore> Transfers<D> {
 
     /// Whether other things may wait for this bundle. A liar can make that so, so every such wait has a limit.
     pub(super) fn is_relied_on(&self, clock: &Clock, swarm: &Swarm) -> bool {
-        let is_recent =
-            |failure: &Failure| failure.packer == swarm.packer && !clock.expired(Timer::BundleKept, failure.at);
-        swarm.is_steady(clock) && !self.failures.iter().any(is_recent)
+        swarm.is_steady(clock) && !self.has_failed(clock, swarm, Timer::BundleKept)
+    }
+
+    /// Whether any bundle of this one's packer has failed to unpack within this time.
+    fn has_failed(&self, clock: &Clock, swarm: &Swarm, within: Timer) -> bool {
+        self.failures.iter().any(|failure| failure.packer == swarm.packer && !clock.expired(within, failure.at))
     }
 
     /// Whether `other` need not be fetched while `better` is.

@@ -234,6 +234,7 @@ impl<D: PieceStore> Transfers<D> {
         let id = self.learn(clock, lattice, peer, manifest, mark.is_some());
         if let Some(swarm) = self.swarms.get_mut(&id) {
             swarm.hear_state(peer, PeerState::SEED, &Pieces::default());
+            swarm.is_answer = true;
             if mark.is_some() && swarm.admitted.is_none() {
                 swarm.is_requested = true;
                 swarm.file.remember(&mut self.store, Memo { requested_at: mark, ..swarm.file.memo });

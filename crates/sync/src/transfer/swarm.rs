@@ -24,6 +24,8 @@ pub(super) struct Swarm {
     pub interest: Interest,
     /// A reconciliation has shown that it holds news, whatever its sketch suggests.
     pub is_requested: bool,
+    /// A peer has answered one of our sessions with it, so it was packed for this device.
+    pub is_answer: bool,
     /// Light links are members only while it has one.
     pub duty: Option<Duty>,
     /// How many blocks it has, once they are known to be all in the lattice.
@@ -81,6 +83,7 @@ impl Swarm {
             packer,
             interest: Interest::Ignore,
             is_requested: false,
+            is_answer: false,
             duty: None,
             admitted: None,
             steady_until: clock.now() + Timer::SteadySlack.period(),
@@ -162,6 +165,11 @@ impl Swarm {
     pub fn is_within_reach(&self) -> bool {
         let helps = |state: PeerState| state.interest == Interest::Fetch || state.distance.is_some_and(|it| it <= NEAR);
         self.progress() > 0 || self.states().any(|(_, state)| helps(state))
+    }
+
+    /// Whether it answers a request of ours: in a session, before a restart, or through light wallets.
+    pub fn is_solicited(&self) -> bool {
+        self.is_answer || self.file.memo.requested_at.is_some() || self.duty == Some(Duty::Fetch)
     }
 
     /// Whether its blocks seem to be here.
