@@ -70,3 +70,31 @@ a liar who cannot forge an answer can still run out a clock. So the [relay was r
 | `frame`, again | An asker hung up, and the relay blamed the gateway for the missing answer. | Deadlines belong to queries that are still awaited. |
 | `poison`, again | A second, silent route kept the true one looking like a loop. | A wallet whose routes have all failed hedges through such routes too. |
 | `encore`, again | An old payment that came with its old claim was listed as new. | A claimed payment gets its entry only from her own chain. |
+
+## The fifth audit
+It made eight attacks work (`fifth_audit.rs`), again all on routes, queries and circuits.
+
+| Attack | What happened | What removes it |
+|---|---|---|
+| `burn`, in two forms | A liar used up the hedges that he shared with a stall, on queries that could not be hedged or that he cancelled. Her check timed out, and a restored wallet forked. | Only a hedge that is sent counts, and two links are compared to the end. |
+| `echo` | He gave her query to her other neighbour, which so seemed to be an asker and was never tried. | Such a neighbour is tried too. |
+| `stretch` | A route of 254 links could not be extended, and hid the certified node that had taken it. | Any route can be extended. |
+| `queue` | 600 questions with long answers kept all others waiting behind one relay. | Queries for proofs have a small window of their own. |
+| `blank` | A gateway's saying that it lacked a payment let a lesser node's word pass it. | No lesser node overrules a better one. |
+| `latch` | Two seconds alone with a restored wallet were enough to restore it from a node that was behind. | She goes on waiting if she hears of a better node before she first signs. |
+| `squat`, `siren` | A silent circuit, or a false full node next door, kept a full node from an honest circuit. | A full node that makes no progress [probes other ways](circuits.md). |
+
+## The sixth audit
+It made six work (`sixth_audit.rs`). It found nothing in claims, in restoring's memory of claims, or in the order of reports.
+
+| Attack | What happened | What removes it |
+|---|---|---|
+| `thrice` | One key drew three relays in a row. The third could not hedge, and a stall never heard of finality. | A query that cannot be copied is moved. |
+| `plug` | A megabyte of queries that were never answered filled a relay's room for good. | The same, and the oldest queries make room. |
+| `name` | A route that listed a stall's neighbour left her with no route. With a moment's route every 5 s that lasted, and a restored wallet forked. | A neighbour is told a route that avoids it. Restoring also goes by state roots, which a liar cannot keep from an honest path. |
+| `fidget` | A path that kept changing stayed held down. | A route is held down for 1.5 s at most. |
+| `lull` | One slow answer made a relay more patient than a check. | A retry's deadline ignores the round trip. |
+| `jam` | One key's eleven links each had a window, and held a stall up for 196 s. | After a lost query a wallet asks without wanting proofs. The windows remain. |
+
+The lesson of four audits in a row is that the store and the rule have held, and that whatever rests on a route or a timer has not. Each safety decision that
+we moved from a route's claim to something signed has stayed closed.

@@ -24,10 +24,38 @@ of them ask through each gateway's three links. Each figure is from one run with
 | 1. A timeout replaces the query, and the neighbour is avoided. | After 120 s, 162 wallets could not sign yet and 266 had provisional payments. Reports took longer than the timeouts, so most were thrown away on arrival. Every relay blamed its honest next hop: 615,000 route announcements. |
 | 2. A query is kept until it is answered. An overdue one is *hedged* through the other neighbours, and a link's cost rises only if a hedge wins. | 58,000 announcements, and 19 wallets were left. Reports of 20 KB still queued for over a minute. |
 | 3. The same, but each neighbour's queries may be hedged every 2 s, also through routes that look like loops. It was meant to stop an attack on one stall's queries. | Far worse: 630 MB of reports in 30 s, on 1,289 busy links. A hedge became overdue at the next relay and was hedged again, so each query flooded the mesh. |
-| 4. Each useless hedge doubles the pause. A query is not hedged while answers to earlier ones keep coming. A hedge can be hedged only once more. | See below. |
+| 4. Each useless hedge doubles the pause. A query is not hedged while answers to earlier ones keep coming. A hedge can be hedged only once more. | Every wallet could sign after about 35 s, and every phone was right 50 s after the last fault. The light wallets used 2.7 cores. |
 
 The second version is the forwarding plane of Named Data Networking (Yi and others, "A case for stateful forwarding plane"), with hedged requests as in Dean and Barroso's
 "The tail at scale". Its point is that silence alone proves nothing, and that only a comparison between two links does.
+
+## Getting round a liar
+The test is the deterministic simulation, on the one seed in thirteen whose plan has a lying relay. That key has up to four links, claims to be the ledger, and drops, replays or
+alters three messages in four. The hard cases are lines of 25 to 30 wallets, in which it draws most routes. A seed fails if any wallet is still behind after 300 s.
+The counts are of such failures, scaled to 200,000 seeds of all kinds. Each row is a different range of seeds, and the counts are small, so only large steps mean anything.
+
+| Change | Failures | What the rest showed |
+|---|---|---|
+| A link's *cost* rises until the route that answered is the cheaper, and is announced. | 10 | Two liars drove the honest links to the cap on cost, where the liars won again. |
+| A slower neighbour is *demoted*, as with BGP's local preference. Nothing is announced. | 6 | A query for proofs on a long route was given 103 s, and its wallet replaced it first. So it was never overdue. |
+| No query gets over 30 s. Any second copy has its hop limit halved. | 6 | Every relay behind the liar gave up at about the time that his neighbour hedged. They fell back on a lesser node, whose answer ended the query that was about to find the true route. |
+| A failed route has 10 s of grace. A copy can be copied only once more. | 3 | Where three relays in a row were drawn, the third could not hedge, and so never learned. |
+| A neighbour that is given up, or forges a report, is demoted too. | 1 | An audit pinned a query to the liar by using up its hops. |
+| A query that cannot be copied is *moved*, whenever its route changes. | 1.3 | Moved queries wandered while routes oscillated, and fed the liar new ones to alter. |
+| It is moved only as a hedge. | See [the sweeps](deterministic-simulation.md#the-latest-sweep). | |
+
+**Storms.** In a third of those seeds one key kept a whole line 20 to 80 s behind, without meaning to. It passed on each query that it got, altered, so that each was new to the honest
+relays. They sent it on several links as routes flapped, and some copies came back to the liar. Once more than one came back for each that left, the storm fed itself: 98,000 queries in 250 s.
+The cure was to bound the copies of one query by construction, whatever causes them. A real attacker can still flood at its budget.
+
+**What is not solved.** Relays learn one at a time, and an honest neighbour whose route a liar has drawn looks just like the liar. So there is no bound on the time that several liars can cost.
+These would give one, and were weighed only on paper:
+
+| Option | Against |
+|---|---|
+| Flood a query when its route has failed, with a fair share for each asker (Perlman's robust flooding) | Every relay must check the asker's enrolment, and keep the report for copies that come late. A cut-off road of 1,000 wallets must not flood, so it needs proof that the ledger is in reach. |
+| Signed routes, with each hop's signature (as in BGPsec) | Two colluding keys still make a short cut, and one key can still drop what it draws. |
+| Ignore a forger's routes altogether. This was built. | A wallet whose only neighbour had once forged a report could never use it again. Its route is now the last resort. |
 
 ## Bytes
 | Found | Cure |
@@ -46,4 +74,5 @@ taken. The same fault then cost 0.3 MB of announcements in all, against 125 MB.
 - We took the processor for the bottleneck, since it had been. With relays that hold nothing it was the radio, on a few dozen links.
 - We tuned timeouts and penalties for an hour, on 200 phones. No setting could work, because a late answer was thrown away.
 - We expected downloads to fill the links. After the gateways came back it was uploads: many payees each brought one busy payer's chain, and hedges multiplied that.
+- We took a short first demotion, of 10 s, to be kinder to honest neighbours. Wallets ask about once a minute, so each query met the liar anew.
 - The deterministic simulation, with 30 wallets, showed the first collapse in one seed of a thousand, and none of the others.
