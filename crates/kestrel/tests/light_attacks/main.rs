@@ -18,6 +18,7 @@ mod fifth_audit;
 mod first_audit;
 mod fourth_audit;
 mod replay;
+mod seventh_audit;
 mod sixth_audit;
 mod third_audit;
 

@@ -21,10 +21,10 @@ use crate::{
 };
 
 /// An honest light wallet between `MIDDLE` and the stall.
-const FAR: usize = 7;
+pub const FAR: usize = 7;
 
 /// Starts light wallets in a row from the gateway, and waits until the last has a route.
-fn row<const N: usize>(cluster: &Cluster, nodes: [usize; N]) -> [Process; N] {
+pub fn row<const N: usize>(cluster: &Cluster, nodes: [usize; N]) -> [Process; N] {
     let mut before = GATEWAY;
     let wallets = nodes.map(|node| light(cluster, node, &[std::mem::replace(&mut before, node)]));
     eventually("the last has a route", || !wallets[N - 1].status()["route"].is_null());
@@ -32,18 +32,18 @@ fn row<const N: usize>(cluster: &Cluster, nodes: [usize; N]) -> [Process; N] {
 }
 
 /// The cheat's links to a wallet and to the gateway.
-struct Tap {
-    wallet: Wire,
+pub struct Tap {
+    pub wallet: Wire,
     gateway: Wire,
 }
 
 impl Tap {
-    fn new(cluster: &Cluster, wallet: &Process, gateway: &Process) -> Self {
+    pub fn new(cluster: &Cluster, wallet: &Process, gateway: &Process) -> Self {
         let cheat = Cheat::new(cluster, CHEAT);
         Self { wallet: cheat.wire(wallet), gateway: cheat.wire(gateway) }
     }
 
-    fn claim_path(&self, first: [u8; 4]) {
+    pub fn claim_path(&self, first: [u8; 4]) {
         self.wallet.send(Light::Route(Some(Route { destination: Destination::Ledger, path: vec![first] })));
     }
 
@@ -54,11 +54,11 @@ impl Tap {
         self.wallet.send(Light::Route(None));
     }
 
-    fn relay(&mut self) {
+    pub fn relay(&mut self) {
         relay(&mut self.wallet, &mut self.gateway);
     }
 
-    fn relay_all_but(&mut self, asker: Address) {
+    pub fn relay_all_but(&mut self, asker: Address) {
         while let Some(asked) = self.wallet.take_query() {
             if asked.1.question.asker != asker {
                 pass_on(&self.gateway, asked);
@@ -71,7 +71,7 @@ impl Tap {
 }
 
 /// Says yes once in so many milliseconds.
-fn every(millis: u128) -> impl FnMut() -> bool + Send {
+pub fn every(millis: u128) -> impl FnMut() -> bool + Send {
     let mut last = Instant::now();
     move || {
         let is_due = last.elapsed().as_millis() >= millis;
