@@ -102,8 +102,6 @@ pub struct Observed {
     own_reports_heard: Vec<kestrel_light::Report>,
     /// The blocks of its owner's that an attacker has shown it, out of messages that it overheard.
     replayed_own: BTreeSet<BlockId>,
-    /// Blocks whose whole past is known to be durable.
-    durable_past: BTreeSet<Ref>,
     /// Payments that clients will be told of after the next flush.
     pub answers: Vec<BlockId>,
     /// Its wallet has been ready to pay since the fault phase ended.
