@@ -146,6 +146,9 @@ rewritten. These were found in the rewrite:
 | 71 | **A light wallet forked,** though a gateway had named her later block. | The checkpoint that proved it was signed only in a later slice of a bundle. The answer now waits for that slice. | 1 in 200,000 |
 | 72 | A payment that had lost was missing from the history. | A flipped bit took its entry, and reading her chain finds only winners. The latest sends in the wallet log now always have entries. | seen once |
 | 73 | A restored ledger never signed again. | A phone had once reached it over a circuit, so the ledger listed it as a gateway and waited to hear it. | seen three times |
+| 74 | A wallet showed a payment from the agency as `applied`, and its proof gave `waiting`. | The builder counted a mint that the limit on all money had rejected, and so left out a source that the send needed. | seen twice |
+| 75 | A gateway and the ledger told each other `Fetch` and `Ignore` of one bundle for ever. | Each fetched only because the other did, and their messages crossed. Reach now decides only whether to begin. | seed 6400045369 |
+| 76 | A gateway's blocks did not reach the ledger. | The ledger also fetched the bundles that the gateway had packed for 26 phones. Each failed for want of its past and spent the gateway's budget, so the ledger's own answer lay whole on its disk for four minutes. After one failure, only a packer's answers are now fetched, for ten minutes. | seed 6400075072 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -238,6 +241,7 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   - A wiped ledger, killed while it restores after a new key, starts with a block that it could not pass on.
   - A gateway with several links to one honest neighbour hangs up on it.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
+  No old ledger disk with a later checkpoint outlasts that restore. `ledger/tests/settlement.rs` tests [that case](../docs/ledger.md#backing-up-and-restoring) directly.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash
   inside SQLite, a bit that flips under a running process, floods of anything but requests, and the length of a wallet's wait after its start, which
   four starts in five skip.

@@ -408,3 +408,43 @@ fn only_a_large_bundle_is_announced_on_a_circuit() {
     };
     assert!(is_announced(large) && !is_announced(small.id()));
 }
+
+#[test]
+fn two_neighbours_whose_states_cross_do_not_flip_each_other_for_ever() {
+    let mut mesh = Mesh::new(3);
+    mesh.meddler = Box::new(|_, message| !matches!(message, Message::Piece(..)));
+    let (first, _) = (mesh.join(0, 1, FAST), mesh.join(1, 2, SLOW));
+    mesh.pack(0, first, 1000, 0);
+    mesh.run(5.0);
+    // Both know the bundle, and have no piece of it. They lose the copy and each other, and then have both for less
+    // than a round trip.
+    (0..2).for_each(|link| mesh.cut(Peer(link)));
+    mesh.run(5.0);
+    mesh.join(1, 2, (SLOW.0, 3.0));
+    let brief = mesh.join(0, 1, FAST);
+    mesh.run(1.0);
+    mesh.cut(brief);
+    mesh.run(30.0);
+    let sent = mesh.sent;
+    mesh.run(60.0);
+    assert_eq!(mesh.sent, sent);
+}
+
+#[test]
+fn once_a_packers_bundle_has_failed_its_others_do_not_hold_up_its_answer() {
+    let mut mesh = Mesh::new(2);
+    let link = mesh.join(0, 1, FAST);
+    // As if packed for other devices: their sketches look usable, and they do not unpack here.
+    (1..=8).for_each(|noise| _ = mesh.pack(0, link, 1000, noise));
+    mesh.run(5.0);
+    assert_eq!(mesh.phones[1].unpacked.len(), 1);
+    let clock = Clock::at(mesh.now);
+    assert!(!mesh.phones[1].transfers.is_bringing(&clock, link), "no session could start");
+
+    let answer = mesh.pack(0, link, 1000, 0);
+    let [giver, getter] = &mut mesh.phones[..] else { unreachable!() };
+    let manifest = giver.transfers.offer(&clock, link, answer).expect("it is all here");
+    getter.transfers.fetch(&clock, &getter.lattice, link, &manifest, None);
+    mesh.run(999.0);
+    assert_eq!(mesh.phones[1].unpacked[1..], [answer]);
+}
