@@ -1,7 +1,8 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
-use kestrel_lattice::{Checkpoint, Domain, Handover, SecretKey, Successor};
+use kestrel_lattice::{Checkpoint, Domain, Handover, Keyring, SecretKey, Successor};
 use kestrel_store::MemoryDisk;
+use kestrel_sync::Config;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
@@ -30,7 +31,7 @@ fn payments_that_were_final_under_the_old_key_are_judged_again_and_nothing_is_si
         println!("compacts: {compacts}, restarts: {restarts}");
         let mut mesh = Mesh::new("LGll");
         if compacts {
-            let config = kestrel_sync::Config { light_slack_bytes: 2000, ..kestrel_sync::Config::DEFAULT };
+            let config = Config { light_slack_bytes: 2000, ..Config::DEFAULT };
             [PAYER, PAYEE].into_iter().for_each(|wallet| mesh.configure(wallet, config));
         }
         mesh.chain(&[LEDGER, GATEWAY, PAYER, PAYEE]);
@@ -67,4 +68,29 @@ fn payments_that_were_final_under_the_old_key_are_judged_again_and_nothing_is_si
         });
         mesh.assert_nobody_cheated();
     }
+}
+
+/// The new key makes the payer read her chain again. Her history still lists the payment, but compaction has dropped its block.
+#[test]
+fn a_wallet_asks_at_once_for_a_missing_block_of_its_own_even_if_that_payment_is_final() {
+    let mut mesh = Mesh::new("LGll");
+    let [send, last] = [6, 7].map(|cents| mesh.town.send(PAYER, GATEWAY, cents));
+    mesh.town.anchor();
+    mesh.publish();
+    mesh.configure(PAYER, Config { light_slack_bytes: 0, light_carried_bytes: 0, ..Config::DEFAULT });
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    mesh.within(130, |mesh| mesh.is_final(PAYER, &send));
+
+    // The new key voids these, so they are watched again, and leave no room in a query for a block that is not due.
+    let voided = Vec::from_iter((1..=20).map(|cents| mesh.pay(GATEWAY, PAYER, cents)));
+    mesh.within(30, |mesh| voided.iter().all(|send| mesh.is_final(PAYER, send) && mesh.is_claimed(PAYER, send)));
+    mesh.wait(3);
+    assert!(!mesh[PAYER].light_wallet().unwrap().held().holds(&send));
+
+    mesh.is_settling = false;
+    replace_ledger(&mut mesh);
+    mesh.join(LEDGER, GATEWAY);
+    mesh.within(3, |mesh| !mesh[PAYER].is_caught_up());
+    mesh.within(30, |mesh| mesh[PAYER].may_sign());
+    assert_eq!(mesh.pay(PAYER, PAYEE, 8).seq, last.seq + 21);
 }

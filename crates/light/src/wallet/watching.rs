@@ -101,6 +101,10 @@ impl LightWallet {
     }
 
     fn urgency(&self, id: &BlockId) -> Urgency {
+        // The owner cannot sign without this block, however settled the payment that it makes.
+        if self.lacks_own(id) {
+            return Urgency::Awaited;
+        }
         match self.payments.get(id) {
             Some(entry) if id.account == self.me => self.urgency_of_own_send(id, entry),
             Some(entry) => self.urgency_of_incoming(id, entry),
