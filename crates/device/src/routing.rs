@@ -102,7 +102,13 @@ impl<D: Disk> Device<D> {
         self.cx.relay.hear_cancel(peer, label);
     }
 
-    fn hear_report(&mut self, peer: Peer, label: u32, report: Box<Report>) {
+    fn hear_report(&mut self, peer: Peer, label: u32, mut report: Box<Report>) {
+        if let Some(checkpoint) = &report.handover {
+            self.role.follow_key_rotation(&self.cx, checkpoint);
+        }
+        // Any relay may have put anything there, and only what has been checked is passed on.
+        report.set_handover(self.role.network());
+
         let cx = &mut self.cx;
         if let AnyRole::Light(light) = &mut self.role {
             light.wallet.overhear_report(&cx.clock, &report);

@@ -4,7 +4,9 @@
 //! challenge in it. So a relay can withhold an answer, but can neither change the question nor replay an old answer.
 
 use kestrel_lattice::bounded::at_most;
-use kestrel_lattice::{Address, BlockId, Domain, Hash, Network, NodeCertificate, PublicKey, SecretKey, Signature};
+use kestrel_lattice::{
+    Address, BlockId, Checkpoint, Domain, Hash, Network, NodeCertificate, PublicKey, SecretKey, Signature,
+};
 use kestrel_proof::{Evidence, Judgement};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +61,9 @@ pub struct Report {
     pub signed: SignedConfirmation,
     /// What it can prove.
     pub evidence: Evidence,
+    /// If the ledger has signed it with a new key, the checkpoint that names that key. A reader who lacked that would take
+    /// the ledger for an uncertified node. It proves itself, so the signature does not cover it.
+    pub handover: Option<Box<Checkpoint>>,
 }
 
 /// A confirmation, in a form that the agency can check by itself.
@@ -147,7 +152,16 @@ impl Report {
     ) -> Self {
         let confirmation = Confirmation { evidence: hash(network, &evidence), ..confirmation };
         let signature = key.sign(Domain::Confirmation, &hash(network, &confirmation));
-        Self { signed: SignedConfirmation { confirmation, key: key.public(), certificate, signature }, evidence }
+        let signed = SignedConfirmation { confirmation, key: key.public(), certificate, signature };
+        let mut report = Self { signed, evidence, handover: None };
+        report.set_handover(network);
+        report
+    }
+
+    /// Gives it the handover that this network follows if the ledger has signed it, and otherwise none.
+    pub fn set_handover(&mut self, network: &Network) {
+        let is_from_ledger = self.signed.key == *network.ledger();
+        self.handover = if is_from_ledger { network.handover().cloned().map(Box::new) } else { None };
     }
 
     /// If it is a signed answer to this query: how far it shows that the route goes. `minute` is the ledger's clock, as far

@@ -67,6 +67,10 @@ impl Comparison {
 
     /// `head` is that of her store, unless she knows it to lack some of her blocks.
     pub fn readiness(&self, view: &dyn View, head: Option<BlockId>) -> Readiness {
+        // A new ledger key sets a light wallet back at once, and an order may come before the comparison is started again.
+        if !view.is_caught_up() {
+            return Readiness::Asking;
+        }
         let is_latest = |head: BlockId| self.proven.is_none_or(|proven| proven.seq <= head.seq || view.holds(&proven));
         match self.stage {
             Stage::Asking => Readiness::Asking,

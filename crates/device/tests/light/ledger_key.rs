@@ -1,13 +1,18 @@
 //! The agency names a new ledger key, and voids checkpoints that light wallets have relied on.
 
-use kestrel_lattice::{Checkpoint, Domain, Handover, SecretKey, Successor};
+use kestrel_device::{Lane, Message};
+use kestrel_lattice::{BlockId, Checkpoint, Domain, Handover, SecretKey, Successor};
 use kestrel_store::MemoryDisk;
+use kestrel_sync::{Peer, gossip};
+use kestrel_wallet::Refusal;
 
 use crate::rig::{BALANCE, LEDGER, Mesh};
 
 const GATEWAY: usize = 1;
 const PAYER: usize = 2;
 const PAYEE: usize = 3;
+const RELAY: usize = 4;
+const STALE_GATEWAY: usize = 5;
 
 /// Puts a ledger with a new key in the old one's place. Only the first checkpoint stands.
 fn replace_ledger(mesh: &mut Mesh) {
@@ -22,6 +27,68 @@ fn replace_ledger(mesh: &mut Mesh) {
     mesh.redials = true;
     mesh.start_in(LEDGER, MemoryDisk::default(), &network.with_handover(Some(&carrier)));
     mesh.publish_to(LEDGER);
+}
+
+/// Leaves the payer ready to sign, on an old disk that has neither the new ledger key nor her last block. Returns that block.
+fn forget_key_and_block(mesh: &mut Mesh) -> BlockId {
+    let old = mesh.backup(PAYER);
+    mesh.chain(&[LEDGER, GATEWAY, PAYER]);
+    let forgotten = mesh.pay(PAYER, PAYEE, 7);
+    mesh.within(5, |mesh| mesh.is_final(PAYER, &forgotten));
+    mesh.start_from(PAYER, old);
+    mesh.join(PAYER, PAYEE);
+    mesh.within(20, |mesh| mesh[PAYER].may_sign());
+
+    replace_ledger(mesh);
+    mesh.chain(&[GATEWAY, LEDGER, RELAY]);
+    mesh.within(30, |mesh| mesh[LEDGER].lattice().find(&forgotten).is_some() && mesh[RELAY].may_sign());
+    forgotten
+}
+
+/// The handover that begins each link is in the bulk lane, and the ledger's report overtakes it.
+#[test]
+fn a_report_under_a_ledger_key_that_a_wallet_does_not_know_yet_stops_its_owner() {
+    let mut mesh = Mesh::new("LGlll");
+    let forgotten = forget_key_and_block(&mut mesh);
+    mesh.meddle(|_, to, message| if to == PAYER && message.lane() == Lane::Bulk { Vec::new() } else { vec![message] });
+    mesh.join(RELAY, PAYER);
+    mesh.wait(1);
+    let order = mesh.order(PAYEE, 8);
+    assert_ne!(mesh[PAYER].pay(&order).map(|send| send.seq), Ok(forgotten.seq));
+
+    mesh.stop_meddling();
+    mesh.within(30, |mesh| mesh[PAYER].may_sign());
+    assert!(mesh[PAYER].view().unwrap().holds(&forgotten));
+}
+
+#[test]
+fn a_wallet_remembers_the_later_block_in_the_report_that_brought_the_new_ledger_key() {
+    let mut mesh = Mesh::new("LGlllG");
+    let forgotten = forget_key_and_block(&mut mesh);
+    mesh.meddle(|_, to, message| if to == PAYER && message.lane() == Lane::Bulk { Vec::new() } else { vec![message] });
+    mesh.join(RELAY, PAYER);
+    let key = mesh.town.fixture.ledger.public();
+    mesh.within(1, |mesh| *mesh[PAYER].network().ledger() == key);
+
+    mesh.cut(RELAY, PAYER);
+    mesh.stop_meddling();
+    mesh.join(STALE_GATEWAY, PAYER);
+    mesh.throughout(120, |mesh| !mesh[PAYER].may_sign());
+    mesh.join(LEDGER, STALE_GATEWAY);
+    mesh.within(130, |mesh| mesh[PAYER].may_sign());
+    assert!(mesh[PAYER].view().unwrap().holds(&forgotten));
+}
+
+#[test]
+fn an_order_that_comes_between_a_new_ledger_key_and_the_next_flush_is_refused() {
+    let mut mesh = Mesh::new("LGlll");
+    forget_key_and_block(&mut mesh);
+    let handover = mesh[LEDGER].network().handover().unwrap().clone();
+    let (peer, key, now) = (Peer(1 << 20), mesh.town.keys[RELAY].public(), mesh.now);
+    mesh[PAYER].link_up(peer, key);
+    mesh[PAYER].receive(peer, &Message::from(gossip::Message::Checkpoints(vec![handover])).encode(), now);
+    let order = mesh.order(PAYEE, 8);
+    assert_eq!(mesh[PAYER].pay(&order), Err(Refusal::NotReady));
 }
 
 #[test]

@@ -89,9 +89,9 @@ impl Queries {
         }
     }
 
-    /// Forgets all that it has asked.
+    /// Expects no more answers. One that still comes is overheard, since it may be what has brought the new ledger key.
     pub fn start_again(&mut self) {
-        *self = Self::new(self.seed);
+        *self = Self { recent: std::mem::take(&mut self.recent), ..Self::new(self.seed) };
     }
 
     /// Fresh and unguessable.

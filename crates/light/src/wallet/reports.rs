@@ -32,7 +32,7 @@ impl LightWallet {
     /// Takes a report that has come through the neighbour with this address.
     pub fn hear_report(&mut self, clock: &Clock, (peer, from): (Peer, Address), answer: Answer) -> Received {
         let Some(heard) = self.queries.hear(clock, peer, &answer) else { return Received::default() };
-        let Report { signed, evidence } = *answer.report;
+        let Report { signed, evidence, .. } = *answer.report;
         let (confirmation, is_certified) = (&signed.confirmation, answer.destination.is_trusted());
 
         let bytes = evidence.bytes();
