@@ -37,11 +37,6 @@ impl<'a, S: BlockStore> CausalOrder<'a, S> {
         Self::new(lattice, |account| lattice.anchored(account), late_sends, is_included)
     }
 
-    /// Changes which claimed sends are listed from now on.
-    pub fn include_only(&mut self, is_included: impl Fn(Ref) -> bool + 'a) {
-        self.is_included = Box::new(is_included);
-    }
-
     /// Lists an account's winners below `end`, each after what it needs, but stops once the list has `most` blocks.
     /// A list that has stopped must not be extended again.
     pub fn extend_to(&mut self, account: Acct, end: u32, most: usize) {

@@ -45,14 +45,17 @@ impl<S: BlockStore> Lattice<S> {
 
     /// The same, but first it forces all the sends that are overdue, or else one that is to be forced alone.
     pub fn propose_forcing(&self, most: usize, forcing: impl Fn(Ref) -> Forcing) -> Proposal {
-        let mut order = CausalOrder::after_anchored(self, |send| self.is_winner(send));
-        for send in self.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream) {
+        let overdue: Vec<Ref> = self.waiting_sends().filter(|send| forcing(*send) == Forcing::WithUpstream).collect();
+        let upstream = self.waiting_upstream(&overdue);
+        // Whatever a decided send needs is decided too, or is a waiting receive, which can be anchored before its source.
+        // So the search meets no waiting send but those that an overdue one waits for.
+        let is_decided = |send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded);
+        let mut order = CausalOrder::after_anchored(self, |send| is_decided(send) || upstream.contains(&send));
+        for &send in &overdue {
             let fields = self.fields(send);
             order.extend_to(fields.account, fields.seq + 1, most);
         }
 
-        // Whatever a decided send needs is decided too, or is a waiting receive. So the search meets no waiting send.
-        order.include_only(|send| matches!(self.status(send).verdict, Verdict::Applied | Verdict::Unfunded));
         if order.len() == 0
             && let Some(send) = self.next_to_force_alone(|send| forcing(send) == Forcing::Alone)
         {
@@ -135,13 +138,41 @@ impl<S: BlockStore> Lattice<S> {
         turns.into_iter().map(|(_, send)| send).find(|send| !waits_for_another(send))
     }
 
+    /// These waiting sends, those whose money they wait for, and theirs in turn. Each account is searched only once.
+    fn waiting_upstream(&self, sends: &[Ref]) -> BTreeSet<Ref> {
+        let (mut found, mut queue) = (BTreeSet::new(), sends.to_vec());
+        let mut searched: BTreeMap<Acct, u32> = BTreeMap::new();
+        while let Some(send) = queue.pop() {
+            if !found.insert(send) {
+                continue;
+            }
+            let (account, seq) = (self.record(send).account, self.record(send).seq);
+            if !searched.contains_key(&account) {
+                queue.extend(self.unsettled_receives(account).filter_map(|at| self.waiting_source(at)));
+            }
+            let height = searched.entry(account).or_insert(self.anchored(account));
+            let earlier = (*height..seq).filter_map(|seq| self.winner(account, seq));
+            for at in earlier {
+                queue.extend(if self.is_waiting_send(at) { Some(at) } else { self.waiting_source(at) });
+            }
+            *height = seq.max(*height);
+        }
+        found
+    }
+
     /// The winning sends whose money the receives before this send are waiting for.
     fn waiting_sources(&self, send: Ref) -> impl Iterator<Item = Ref> {
         let (account, seq) = (self.record(send).account, self.record(send).seq);
         let unanchored = (self.anchored(account)..seq).filter_map(move |seq| self.winner(account, seq));
-        let receives = self.unsettled_receives(account).chain(unanchored);
-        let waiting = receives.filter(|at| self.status(*at).verdict == Verdict::Waiting);
-        waiting.filter_map(|at| self.claimed_send(at)).filter(|source| self.is_winner(*source))
+        self.unsettled_receives(account).chain(unanchored).filter_map(|at| self.waiting_source(at))
+    }
+
+    /// The winning send that this block waits for, if it is a waiting receive.
+    fn waiting_source(&self, at: Ref) -> Option<Ref> {
+        if self.status(at).verdict != Verdict::Waiting {
+            return None;
+        }
+        self.claimed_send(at).filter(|source| self.is_winner(*source))
     }
 
     /// What each send among these blocks, which are in causal order, will move if the next checkpoint anchors them.

@@ -220,6 +220,23 @@ fn the_sends_upstream_of_an_overdue_one_are_forced_first_in_the_same_checkpoint(
     assert_eq!(sends.map(|id| town.result(id)), due);
 }
 
+/// The friend can pay the stall without the cheat's money, so the stall's send does not wait for that.
+#[test]
+fn an_overdue_send_forces_nothing_behind_a_payment_that_is_decided() {
+    let mut town = Town::new(&[(FRIEND, 5)]);
+    town.claim_invented(CHEAT);
+    let recent = town.pay(CHEAT, FRIEND, 100);
+    town.pay(FRIEND, STALL, 5);
+    town.claim_invented(STALL);
+    let overdue = town.pay(STALL, AGENCY, 20);
+    let forced = town.settle_by(|send| if send == overdue { Forcing::WithUpstream } else { Forcing::NotYet });
+    assert_eq!(forced, [overdue]);
+    assert_eq!(
+        [recent, overdue].map(|id| town.result(id)),
+        [(Verdict::Waiting, 0, false), (Verdict::Unfunded, 5, true)]
+    );
+}
+
 #[test]
 fn a_send_that_is_forced_alone_leaves_those_upstream_waiting() {
     let (mut town, sends) = waiting_in_a_row();
