@@ -25,7 +25,7 @@ pub(crate) struct Content {
     /// The losers that anchored receives claim, the rivals that beat them, their past, and the signed descendants
     /// that prove them. Parents come first.
     pub evidence: Vec<(Block, Option<Proof>)>,
-    /// The evidence in entries before this number has no loser that could still win.
+    /// The evidence in entries before this number has no loser that could still win once this checkpoint counts.
     pub evidence_from: u64,
 }
 

@@ -59,8 +59,11 @@ fn read(
 ) -> Result<(Tip, Vec<Entry>), DatabaseError> {
     let tip = database.tip()?;
     let mut after = counted;
-    if read_through < counted.min(tip.number) {
-        after = after.min(read_through.max(database.entry(tip.number)?.evidence_from() - 1));
+    // Only a checkpoint that counts here may excuse an entry. Until the one that decides a fork does, that fork's entry
+    // may be the only source of blocks that later evidence follows.
+    let last_counted = counted.min(tip.number);
+    if read_through < last_counted {
+        after = after.min(read_through.max(database.entry(last_counted)?.evidence_from() - 1));
     }
     let (mut entries, mut weight) = (Vec::new(), 0);
     for number in after + 1..=tip.number {

@@ -327,14 +327,17 @@ impl Settlement {
     fn commit<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
-        (content, keeps): (Content, BTreeSet<Ref>),
+        (mut content, keeps): (Content, BTreeSet<Ref>),
         has_backlog: bool,
         is_admitting: bool,
     ) -> Option<Request> {
         if is_admitting && !is_proved(lattice, &keeps) {
             return None;
         }
-        let content = Content { evidence_from: self.evidence.first_needed(lattice), ..content };
+        // An adopted entry must not excuse a fork that only a later checkpoint decides.
+        if content.checkpoint.number >= lattice.last_checkpoint().0 {
+            content.evidence_from = self.evidence.first_needed(lattice);
+        }
         self.away = Some(Away { keeps, has_backlog });
         Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }

@@ -383,6 +383,70 @@ fn a_loser_does_not_win_at_a_ledger_that_has_lost_its_block_log() {
     assert_eq!(status(loser).verdict, Verdict::Lost);
 }
 
+/// A ledger with an empty block log, to which a gateway has brought so many checkpoints and the blocks that they anchor.
+fn brought_by_gateway(fixture: &Fixture, old: &Process, database: &mut dyn Database, checkpoints: usize) -> Process {
+    let mut process = Process::new(fixture);
+    let postings = database.postings(0, 1000).expect("the database answers");
+    for posting in postings.iter().filter(|posting| posting.checkpoint <= checkpoints as u64) {
+        let at = old.lattice.find(&posting.id).expect("it was anchored");
+        process.lattice.insert(&posting.id, &old.lattice.block(at), None);
+    }
+    for checkpoint in &old.checkpoints()[..checkpoints] {
+        process.lattice.insert_checkpoint(checkpoint);
+    }
+    process.lattice.update();
+    process
+}
+
+/// Two entries each keep a fork of one chain, and only the first has the chain's start. A later checkpoint decides the
+/// first fork. A ledger that does not count that checkpoint yet still needs the first entry to read the second.
+#[test]
+fn a_loser_does_not_win_however_many_checkpoints_a_gateway_brings_first() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    let mut heads: Vec<BlockId> = economy.blocks[..ACCOUNTS as usize].iter().map(|(id, ..)| *id).collect();
+    let mut extend = |process: &mut Process, account: u64, body| {
+        heads[account as usize] = add(process, fixture, account, heads[account as usize], body);
+        heads[account as usize]
+    };
+    let mut fork = extend(&mut process, 1, Body::Receive { source: BlockId { seq: 9, ..economy.blocks[0].0 } });
+    let mut forks = Vec::new();
+    for _ in 0..2 {
+        let mut rivals = [10, 20].map(|cents| add(&mut process, fixture, 1, fork, send(to(2), cents)));
+        rivals.sort();
+        let [winner, loser] = rivals;
+        extend(&mut process, 2, Body::Receive { source: loser });
+        extend(&mut process, 2, send(to(3), 10));
+        process.finish(&mut database);
+        extend(&mut process, 3, send(to(4), 1));
+        process.finish(&mut database);
+        forks.push((winner, loser));
+        fork = winner;
+    }
+    assert!(process.settlement.force(&process.lattice, forks[0].0));
+    process.finish(&mut database);
+    extend(&mut process, 3, send(to(4), 1));
+    process.finish(&mut database);
+
+    let mut adopted = in_memory(&fixture.network);
+    let lattice = Lattice::new(fixture.network.clone(), process.lattice.store().clone());
+    Process { lattice, ..Process::new(fixture) }.finish(&mut adopted);
+    assert_eq!(adopted.tip(), database.tip());
+
+    let (loser, block) = (forks[1].1, process.lattice.block(process.lattice.find(&forks[1].1).unwrap()));
+    for (name, database) in [("signed", &mut database), ("adopted", &mut adopted)] {
+        for checkpoints in 0..=process.checkpoints().len() {
+            let mut restored = brought_by_gateway(fixture, &process, database, checkpoints);
+            restored.finish(database);
+            add(&mut restored, fixture, 1, forks[0].0, block.body.clone());
+            let verdict = restored.lattice.status(restored.lattice.find(&loser).unwrap()).verdict;
+            assert_eq!(verdict, Verdict::Lost, "with {name} entries, after {checkpoints} checkpoints");
+        }
+    }
+}
+
 #[test]
 fn an_entry_waits_for_the_slice_that_proves_its_loser() {
     let Economy { fixture, blocks, .. } = Economy::new(0);
