@@ -151,6 +151,7 @@ rewritten. These were found in the rewrite:
 | 76 | A gateway's blocks did not reach the ledger. | The ledger also fetched the bundles that the gateway had packed for 26 phones. Each failed for want of its past and spent the gateway's budget, so the ledger's own answer lay whole on its disk for four minutes. After one failure, only a packer's answers are now fetched, for ten minutes. | seed 6400075072 |
 | 77 | **A send was forced before its deadline.** | An overdue send's payer had been paid by a decided send, behind a receive that waited. The search for sends upstream went on through that receive, though no money depended on it. It now follows only what waits. | seeds 6600233919 and 6600388920 |
 | 78 | **A loser won again at the ledger,** after a lost block log. | The process skipped an entry whose fork the database's last checkpoint had decided, though it did not count that checkpoint yet. The next entry's evidence followed blocks of the skipped one, and was dropped. It now skips only what its own last checkpoint allows. | seed 6600251660 |
+| 79 | **A loser could win again at the ledger.** | The database had it already, as a winner, so no entry kept the rival that beat it later. A block is now written again once it has lost. | by reading |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever

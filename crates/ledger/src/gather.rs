@@ -6,10 +6,20 @@ use kestrel_lattice::{Acct, BlockStore, Checkpoint, Lattice, Posting, Ref, Verdi
 
 use crate::entry::{Anchored, Content, Late};
 
+/// The unanchored blocks that are in the database with their past, and how each stood when it was written.
+pub type Kept = BTreeMap<Ref, Standing>;
+
+/// A loser is written with the rival that beat it, and a winner without one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Winner,
+    Loser,
+}
+
 /// The content of the entry for `checkpoint`, and the unanchored blocks whose whole past it puts in the database.
 ///
 /// `postings` lists what it anchors, in the order applied. `before` tells how many of an account's blocks earlier
-/// checkpoints anchor. Blocks that are `kept` in that way already are left out.
+/// checkpoints anchor. Blocks that are `kept` in that way already are left out, unless they have lost since.
 ///
 /// No checkpoint needs a loser. But where a receive's source has lost, the ledger has stopped waiting for that money,
 /// and may be rejecting a send for want of it. So the entry keeps that source and the rival that beat it: a ledger
@@ -19,8 +29,8 @@ pub fn gather<S: BlockStore>(
     checkpoint: Checkpoint,
     postings: &[(Ref, Posting)],
     before: impl Fn(Acct) -> u32,
-    kept: &BTreeSet<Ref>,
-) -> (Content, BTreeSet<Ref>) {
+    kept: &Kept,
+) -> (Content, Kept) {
     let records = postings.iter().map(|(at, _)| lattice.record(*at));
     let advanced: BTreeMap<Acct, u32> = records.map(|record| (record.account, record.seq + 1)).collect();
     let earlier = advanced.keys().flat_map(|account| lattice.unsettled_receives(*account));
@@ -33,14 +43,16 @@ pub fn gather<S: BlockStore>(
             .extend(checkpoint.heads.iter().filter_map(|head| lattice.find(head)).filter(|at| !lattice.is_winner(*at)));
     }
 
-    let mut past = BTreeSet::new();
+    let mut past = Kept::new();
     while let Some(at) = queue.pop() {
         let record = lattice.record(at);
         let height = advanced.get(&record.account).copied().unwrap_or_else(|| before(record.account));
         let is_anchored = record.seq < height && lattice.is_winner(at);
-        if is_anchored || kept.contains(&at) || !past.insert(at) {
+        let standing = if lattice.is_winner(at) { Standing::Winner } else { Standing::Loser };
+        if is_anchored || kept.get(&at) == Some(&standing) || past.contains_key(&at) {
             continue;
         }
+        past.insert(at, standing);
         let prev = lattice.prev(at, &record);
         queue.extend(prev);
         if !lattice.is_winner(at) && prev.is_some_and(|prev| lattice.is_winner(prev)) {
@@ -49,7 +61,9 @@ pub fn gather<S: BlockStore>(
         }
     }
 
-    let mut parents_first: Vec<Ref> = past.union(&proofs_of(lattice, &past)).copied().collect();
+    let mut evidence = proofs_of(lattice, &past);
+    evidence.extend(past.keys());
+    let mut parents_first: Vec<Ref> = evidence.into_iter().collect();
     parents_first.sort_by_key(|at| lattice.record(*at).seq);
     let anchored = |(at, posting): &(Ref, Posting)| Anchored {
         block: lattice.block(*at),
@@ -72,7 +86,7 @@ fn is_proved_only_by_checkpoint<S: BlockStore>(lattice: &Lattice<S>, at: Ref) ->
 }
 
 /// What leads from each head of `past` to a signature, so that a device restored from the database can pass it on.
-fn proofs_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTreeSet<Ref> {
+fn proofs_of<S: BlockStore>(lattice: &Lattice<S>, past: &Kept) -> BTreeSet<Ref> {
     let prev = |at: &Ref| lattice.prev(*at, &lattice.record(*at));
     let proof =
         |head: Ref| std::iter::successors(signed_descendant(lattice, head), prev).take_while(move |at| *at != head);
@@ -80,13 +94,13 @@ fn proofs_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> BTree
 }
 
 /// Whether there is such a signature for each.
-pub fn is_proved<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> bool {
+pub fn is_proved<S: BlockStore>(lattice: &Lattice<S>, past: &Kept) -> bool {
     heads_of(lattice, past).all(|head| signed_descendant(lattice, head).is_some())
 }
 
-fn heads_of<S: BlockStore>(lattice: &Lattice<S>, past: &BTreeSet<Ref>) -> impl Iterator<Item = Ref> {
-    let followed: BTreeSet<Ref> = past.iter().filter_map(|at| lattice.prev(*at, &lattice.record(*at))).collect();
-    past.iter().copied().filter(move |at| !followed.contains(at))
+fn heads_of<S: BlockStore>(lattice: &Lattice<S>, past: &Kept) -> impl Iterator<Item = Ref> {
+    let followed: BTreeSet<Ref> = past.keys().filter_map(|at| lattice.prev(*at, &lattice.record(*at))).collect();
+    past.keys().copied().filter(move |at| !followed.contains(at))
 }
 
 fn signed_descendant<S: BlockStore>(lattice: &Lattice<S>, of: Ref) -> Option<Ref> {

@@ -6,7 +6,7 @@ use kestrel_lattice::{
     BlockId, BlockStore, Checkpoint, Handover, Hash, Lattice, LocalBody, PostingHistory, SecretKey, Successor, Verdict,
 };
 
-use crate::gather::gather;
+use crate::gather::{Kept, gather};
 use crate::{Database, DatabaseError};
 
 /// Which old checkpoints the new key repeats. Each *side* is the lattice of a stopped node. Where two conflict, what
@@ -126,7 +126,7 @@ pub fn record_checkpoints(
     key: &SecretKey,
     database: &mut dyn Database,
 ) -> Result<(), DatabaseError> {
-    let (mut history, mut kept) = (PostingHistory::default(), BTreeSet::new());
+    let (mut history, mut kept) = (PostingHistory::default(), Kept::new());
     database.append_all(&mut std::iter::from_fn(|| {
         let next = history.next(merged)?;
         let postings = history.postings(merged, &next);

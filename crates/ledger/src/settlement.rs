@@ -3,17 +3,16 @@
 use kestrel_lattice::{Address, BlockId};
 use kestrel_node::SettlementReport;
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, Ref, SecretKey};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, SecretKey};
 use kestrel_node::SettlementState as State;
 
 use crate::database::{Note, NoteCache};
 use crate::deadline::Deadline;
 use crate::entry::Content;
 use crate::evidence::Evidence;
-use crate::gather::{gather, is_proved};
+use crate::gather::{Kept, gather, is_proved};
 use crate::listening::Listening;
 use crate::request::{Done, Task, insert_entries};
 use crate::{DatabaseError, Request, Response, Settings, Tip};
@@ -39,7 +38,7 @@ pub struct Settlement {
     listening: Option<Listening>,
     deadline: Deadline,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
-    kept: BTreeSet<Ref>,
+    kept: Kept,
     evidence: Evidence,
     history: PostingHistory,
 }
@@ -47,7 +46,7 @@ pub struct Settlement {
 /// A request that has not come back.
 #[derive(Default)]
 struct Away {
-    keeps: BTreeSet<Ref>,
+    keeps: Kept,
     has_backlog: bool,
 }
 
@@ -68,7 +67,7 @@ impl Settlement {
             linked: BTreeMap::new(),
             listening: Some(Listening::new(now)),
             deadline: Deadline::new(&settings),
-            kept: BTreeSet::new(),
+            kept: Kept::new(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
         }
@@ -327,7 +326,7 @@ impl Settlement {
     fn commit<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
-        (mut content, keeps): (Content, BTreeSet<Ref>),
+        (mut content, keeps): (Content, Kept),
         has_backlog: bool,
         is_admitting: bool,
     ) -> Option<Request> {

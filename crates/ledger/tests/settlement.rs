@@ -447,6 +447,33 @@ fn a_loser_does_not_win_however_many_checkpoints_a_gateway_brings_first() {
     }
 }
 
+/// The database has a block as the rival that beat a loser. A third block then beats that one too.
+#[test]
+fn a_rival_that_loses_in_its_turn_does_not_win_at_a_ledger_that_has_lost_its_block_log() {
+    let economy = Economy::new(0);
+    let (fixture, to) = (&economy.fixture, |account| economy.fixture.address(account));
+    let (mut process, mut database) = (Process::new(fixture), in_memory(&fixture.network));
+    economy.show(&mut process.lattice);
+    let invented = Body::Receive { source: BlockId { seq: 9, ..economy.blocks[0].0 } };
+    let fork = add(&mut process, fixture, 1, economy.blocks[1].0, invented);
+    let mut rivals = [10, 20, 30].map(|cents| send(to(2), cents));
+    rivals.sort_by_key(|body| std::cmp::Reverse(fixture.network.id(&Block::after(&fork, body.clone()))));
+    let (mut payee, mut losers) = (economy.blocks[2].0, Vec::new());
+    for pair in rivals.windows(2) {
+        let [loser, _] = [0, 1].map(|side| add(&mut process, fixture, 1, fork, pair[side].clone()));
+        let claim = add(&mut process, fixture, 2, payee, Body::Receive { source: loser });
+        payee = add(&mut process, fixture, 2, claim, send(to(3), 10));
+        process.finish(&mut database);
+        losers.push(loser);
+    }
+
+    let mut restored = Process::new(fixture);
+    restored.finish(&mut database);
+    let status = |id| restored.lattice.status(restored.lattice.find(id).unwrap());
+    assert_eq!((status(&payee).verdict, status(&payee).is_final), (Verdict::Unfunded, true));
+    assert!(losers.iter().all(|loser| status(loser).verdict == Verdict::Lost));
+}
+
 #[test]
 fn an_entry_waits_for_the_slice_that_proves_its_loser() {
     let Economy { fixture, blocks, .. } = Economy::new(0);
