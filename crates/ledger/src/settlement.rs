@@ -26,6 +26,8 @@ pub struct Settlement {
     due: Duration,
     /// The database's tip as last seen, unless a request has failed since.
     tip: Option<Tip>,
+    /// The number of an entry that was read, and that a checkpoint here contradicts.
+    contradicted: Option<u64>,
     /// The last checkpoint that counted here when the database was last read.
     counted_at_read: u64,
     /// The last that was held here then, whether or not it counted.
@@ -59,6 +61,7 @@ impl Settlement {
             state: State::Listening,
             due: now,
             tip: None,
+            contradicted: None,
             counted_at_read: 0,
             shown_at_read: 0,
             away: None,
@@ -215,9 +218,11 @@ impl Settlement {
                 }
                 self.tip = Some(tip);
                 self.evidence.end_at(tip.number);
-                for entry in insert_entries(lattice, &entries) {
+                let inserted = insert_entries(lattice, &entries);
+                for entry in inserted {
                     self.evidence.add(lattice, entry);
                 }
+                self.contradicted = entries.get(inserted.len()).map(|entry| entry.checkpoint().number);
                 let is_news = known != Some(tip) && self.state != State::Unavailable;
                 is_news || self.evidence.read_through() > read_through || tip.number < self.counted_at_read
             }
@@ -257,7 +262,8 @@ impl Settlement {
 
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
-        if let Some(number) = lattice.equivocation().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
+        let contradicted = if tip.is_contradicted_by(lattice) { Some(tip.number) } else { self.contradicted };
+        if let Some(number) = lattice.equivocation().or(contradicted) {
             State::Equivocation(number)
         } else if tip.number < self.shown_at_read {
             State::Behind
