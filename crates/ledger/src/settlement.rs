@@ -3,17 +3,16 @@
 use kestrel_lattice::{Address, BlockId};
 use kestrel_node::SettlementReport;
 use std::collections::BTreeMap;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, Ref, SecretKey};
+use kestrel_lattice::{BlockStore, Checkpoint, Lattice, PostingHistory, SecretKey};
 use kestrel_node::SettlementState as State;
 
 use crate::database::{Note, NoteCache};
 use crate::deadline::Deadline;
 use crate::entry::Content;
 use crate::evidence::Evidence;
-use crate::gather::{gather, is_proved};
+use crate::gather::{Kept, gather, is_proved};
 use crate::listening::Listening;
 use crate::request::{Done, Task, insert_entries};
 use crate::{DatabaseError, Request, Response, Settings, Tip};
@@ -27,6 +26,8 @@ pub struct Settlement {
     due: Duration,
     /// The database's tip as last seen, unless a request has failed since.
     tip: Option<Tip>,
+    /// The number of an entry that was read, and that a checkpoint here contradicts.
+    contradicted: Option<u64>,
     /// The last checkpoint that counted here when the database was last read.
     counted_at_read: u64,
     /// The last that was held here then, whether or not it counted.
@@ -39,7 +40,7 @@ pub struct Settlement {
     listening: Option<Listening>,
     deadline: Deadline,
     /// Unanchored blocks that are in the database with their past, so that a long lost branch is written only once.
-    kept: BTreeSet<Ref>,
+    kept: Kept,
     evidence: Evidence,
     history: PostingHistory,
 }
@@ -47,7 +48,7 @@ pub struct Settlement {
 /// A request that has not come back.
 #[derive(Default)]
 struct Away {
-    keeps: BTreeSet<Ref>,
+    keeps: Kept,
     has_backlog: bool,
 }
 
@@ -60,6 +61,7 @@ impl Settlement {
             state: State::Listening,
             due: now,
             tip: None,
+            contradicted: None,
             counted_at_read: 0,
             shown_at_read: 0,
             away: None,
@@ -68,7 +70,7 @@ impl Settlement {
             linked: BTreeMap::new(),
             listening: Some(Listening::new(now)),
             deadline: Deadline::new(&settings),
-            kept: BTreeSet::new(),
+            kept: Kept::new(),
             evidence: Evidence::default(),
             history: PostingHistory::default(),
         }
@@ -216,9 +218,11 @@ impl Settlement {
                 }
                 self.tip = Some(tip);
                 self.evidence.end_at(tip.number);
-                for entry in insert_entries(lattice, &entries) {
+                let inserted = insert_entries(lattice, &entries);
+                for entry in inserted {
                     self.evidence.add(lattice, entry);
                 }
+                self.contradicted = entries.get(inserted.len()).map(|entry| entry.checkpoint().number);
                 let is_news = known != Some(tip) && self.state != State::Unavailable;
                 is_news || self.evidence.read_through() > read_through || tip.number < self.counted_at_read
             }
@@ -258,7 +262,8 @@ impl Settlement {
 
     fn judge<S: BlockStore>(&self, lattice: &Lattice<S>, tip: Tip, now: Duration) -> State {
         let counted = lattice.last_checkpoint().0;
-        if let Some(number) = lattice.equivocation().or(tip.is_contradicted_by(lattice).then_some(tip.number)) {
+        let contradicted = if tip.is_contradicted_by(lattice) { Some(tip.number) } else { self.contradicted };
+        if let Some(number) = lattice.equivocation().or(contradicted) {
             State::Equivocation(number)
         } else if tip.number < self.shown_at_read {
             State::Behind
@@ -327,14 +332,17 @@ impl Settlement {
     fn commit<S: BlockStore>(
         &mut self,
         lattice: &Lattice<S>,
-        (content, keeps): (Content, BTreeSet<Ref>),
+        (mut content, keeps): (Content, Kept),
         has_backlog: bool,
         is_admitting: bool,
     ) -> Option<Request> {
         if is_admitting && !is_proved(lattice, &keeps) {
             return None;
         }
-        let content = Content { evidence_from: self.evidence.first_needed(lattice), ..content };
+        // An adopted entry must not excuse a fork that only a later checkpoint decides.
+        if content.checkpoint.number >= lattice.last_checkpoint().0 {
+            content.evidence_from = self.evidence.first_needed(lattice);
+        }
         self.away = Some(Away { keeps, has_backlog });
         Some(self.request(Task::Commit(Box::new(content.sign(lattice.network(), &self.key)))))
     }
