@@ -99,17 +99,24 @@ impl Penalties {
         }
     }
 
-    /// Does what is due, and says whether any penalty has changed since the last call.
-    pub fn poll(&mut self, clock: &Clock) -> bool {
+    /// Gives up the neighbours whose grace is over. Returns each, with the time when it failed.
+    pub fn give_up_failures(&mut self, clock: &Clock) -> Vec<(Address, Duration)> {
         let mut given_up = Vec::new();
         for (address, failure) in &mut self.failures {
-            let grace_until = failure.at + Timer::RouteGrace.period();
-            if failure.stage == Stage::Grace && clock.reached(grace_until) {
+            if failure.stage == Stage::Grace && clock.expired(Timer::RouteGrace, failure.at) {
                 failure.stage = Stage::GivenUp;
-                given_up.push(*address);
+                self.has_changed = true;
+                given_up.push((*address, failure.at));
             }
-            let until = grace_until + Timer::RouteFailure.backoff(Timer::LongestRouteFailure, failure.repeats);
-            if failure.stage == Stage::GivenUp && clock.reached(until) {
+        }
+        given_up
+    }
+
+    /// Ends the penalties whose time is up, and says whether any has changed since the last call.
+    pub fn poll(&mut self, clock: &Clock) -> bool {
+        for failure in self.failures.values_mut() {
+            let period = Timer::RouteFailure.backoff(Timer::LongestRouteFailure, failure.repeats);
+            if failure.stage == Stage::GivenUp && clock.reached(failure.at + Timer::RouteGrace.period() + period) {
                 failure.stage = Stage::Over;
                 self.has_changed = true;
             }
@@ -119,9 +126,6 @@ impl Penalties {
                 demotion.until = None;
                 self.has_changed = true;
             }
-        }
-        for address in given_up {
-            self.demote(clock, address);
         }
         self.failures.retain(|_, failure| !clock.expired(Timer::RoutePenalty, failure.at));
         self.demotions.retain(|_, demotion| !clock.expired(Timer::RoutePenalty, demotion.at));

@@ -317,6 +317,11 @@ impl Router {
         self.links.contains_key(&peer)
     }
 
+    /// Whether two links are to the same neighbour.
+    pub(crate) fn is_same_key(&self, one: Peer, other: Peer) -> bool {
+        self.links[&one].address == self.links[&other].address
+    }
+
     /// Changes whenever any route may have.
     pub(crate) fn revision(&self) -> u64 {
         self.revision
@@ -379,7 +384,7 @@ impl Router {
         }
     }
 
-    /// Another link has brought the answer to a query much faster than this one.
+    /// Another link has brought the answer to a query, and this one, which had it first, has not.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
         let Some(link) = self.links.get(&peer) else { return };
         self.penalties.demote(clock, link.address);
@@ -390,9 +395,12 @@ impl Router {
         }
     }
 
-    /// The route on this link has been shown to be less than it claimed.
-    pub(crate) fn note_failure(&mut self, clock: &Clock, peer: Peer) {
-        if let Some(link) = self.links.get(&peer) {
+    /// A query that was sent on this link at `sent_at` has been answered by a lesser node than its route claimed. That is no
+    /// fault of a neighbour that has since announced a change.
+    pub(crate) fn note_lesser_answer(&mut self, clock: &Clock, peer: Peer, sent_at: Duration) {
+        if let Some(link) = self.links.get(&peer)
+            && link.destination_since <= sent_at
+        {
             self.penalties.demote(clock, link.address);
             self.penalties.note_failure(clock, link.address);
         }
@@ -407,6 +415,15 @@ impl Router {
 
     /// Chooses a route, and returns the announcements that are due.
     pub fn poll(&mut self, clock: &Clock, ability: Ability) -> Vec<(Peer, Message)> {
+        for (address, failed_at) in self.penalties.give_up_failures(clock) {
+            // When a gateway goes down, every neighbour on the way fails. But those have withdrawn their claims by now.
+            let has_stuck_to_claim = |link: &Link| {
+                link.destination_since + Timer::QueryTimeout.period() <= failed_at && link.heard.is_some()
+            };
+            if self.links.values().any(|link| link.address == address && has_stuck_to_claim(link)) {
+                self.penalties.demote(clock, address);
+            }
+        }
         let has_changed = self.penalties.poll(clock) || self.ability != ability;
         if !has_changed && self.review_at.is_none_or(|at| !clock.reached(at)) {
             return Vec::new();

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kestrel_lattice::Hash;
-use kestrel_sync::{Clock, Peer};
+use kestrel_lattice::{Hash, PublicKey};
+use kestrel_sync::{Clock, Peer, Timer};
 
 use crate::{Destination, Message, Query, Router};
 
@@ -12,7 +12,7 @@ use crate::{Destination, Message, Query, Router};
 /// Otherwise it is moved: cancelled on the one link, and sent on the other. So its copies cannot flood the mesh, however routes
 /// change, and no asker can pin a query to a liar.
 const HOPS_TO_COPY: u8 = 64;
-/// One link has outrun another if it brings the answer to the same query so many times as fast.
+/// A hedge was of use if it brings the answer so many times as fast as the link that had the query first.
 const OUTRUN: u32 = 4;
 
 /// Who waits for a query's reports.
@@ -59,6 +59,8 @@ pub(super) struct Held {
 pub(super) struct Answered {
     /// The link that answered first. Only its later reports are taken, since they say what has changed since its first.
     pub source: Peer,
+    /// The node that answered. A relay could otherwise sign the later reports itself.
+    pub signer: PublicKey,
     /// When the query was sent on that link, and how long its answer took.
     pub sent_at: Duration,
     pub took: Duration,
@@ -112,11 +114,11 @@ impl Unanswered {
 }
 
 impl Answered {
-    /// Until when another link is waited for: one that had the query earlier until it has been outrun, and any other for as
-    /// long as it can still outrun this one.
+    /// Until when another link is waited for. One that had the query earlier gets a while longer, since the copies of a query
+    /// often merge further on, and then one answer comes back by both links. Any other gets as long as it can still be of use.
     pub fn race_ends_at(&self, other: &Attempt) -> Duration {
         if other.sent_at < self.sent_at {
-            other.sent_at + self.took * OUTRUN
+            self.sent_at + self.took + Timer::QueryTimeout.period().max(self.took * OUTRUN)
         } else {
             other.sent_at + self.took / OUTRUN
         }
@@ -223,8 +225,8 @@ impl Flow {
         let mut alternatives = Vec::new();
         for (peer, route) in router.routed_neighbours() {
             // A neighbour that asks for it too may only be echoing it, and may have another way.
-            let is_new =
-                !self.attempts.contains_key(&peer) && self.askers.iter().any(|it| it.neighbour() != Some(peer));
+            let is_new = !self.attempts.keys().any(|tried| router.is_same_key(*tried, peer))
+                && self.askers.iter().any(|it| it.neighbour() != Some(peer));
             let may_lead_on = !router.is_loop(peer) || self.askers.contains(&Asker::Wallet) && router.has_all_failed();
             if is_new && may_lead_on && route.destination <= self.least_answer(best) {
                 alternatives.push(peer);

@@ -10,10 +10,11 @@
 mod flow;
 mod hedges;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kestrel_lattice::{Address, Network};
+use kestrel_lattice::{Address, Network, PublicKey};
 use kestrel_sync::{Clock, Meter, Peer, Timer};
 
 use self::flow::{Answered, Asker, Flow, Held, State, Unanswered};
@@ -132,7 +133,7 @@ impl Relay {
 
     /// Takes a neighbour's query of so many bytes, to pass on in its turn. The label must be free.
     ///
-    /// If the link's room is full, its oldest queries go. Otherwise some that are never answered could shut out all others.
+    /// If the link's room is full, its largest queries go, the oldest first. Otherwise some that are never answered could shut out all others.
     pub fn hear_query(&mut self, peer: Peer, label: u32, hops_left: u8, query: Box<Query>, bytes: usize) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         if link.queue.len() == MOST_FLOWS {
@@ -145,7 +146,9 @@ impl Relay {
         if held <= MOST_HELD_BYTES {
             return;
         }
-        for (label, bytes) in self.oldest_unanswered(peer).into_iter().chain(queued) {
+        let mut queries = [self.oldest_unanswered(peer), queued].concat();
+        queries.sort_by_key(|(_, bytes)| Reverse(*bytes));
+        for (label, bytes) in queries {
             if held > MOST_HELD_BYTES {
                 self.hear_cancel(peer, label);
                 held = held.saturating_sub(bytes);
@@ -193,7 +196,7 @@ impl Relay {
         let counter = report.signed.confirmation.counter;
         match &mut flow.state {
             State::Answered(answered) if answered.source == peer => {
-                if counter != answered.reports + 1 {
+                if counter != answered.reports + 1 || report.signed.key != answered.signer {
                     return None;
                 }
                 answered.reports = counter;
@@ -202,11 +205,11 @@ impl Relay {
             _ => {
                 let attempt = flow.attempts[&peer];
                 if destination > flow.least_answer(attempt.claimed) {
-                    router.note_failure(clock, peer);
+                    router.note_lesser_answer(clock, peer, attempt.sent_at);
                 } else if destination <= attempt.claimed {
                     router.note_answer(clock, peer, attempt.sent_at, destination);
                 }
-                if !self.take_first_report(clock, router, (peer, label), destination) {
+                if !self.take_first_report(clock, router, (peer, label), (report.signed.key, destination)) {
                     return None;
                 }
             }
@@ -230,7 +233,7 @@ impl Relay {
         clock: &Clock,
         router: &mut Router,
         (peer, label): (Peer, u32),
-        destination: Destination,
+        (signer, destination): (PublicKey, Destination),
     ) -> bool {
         self.review_at = Some(Duration::ZERO);
         let flow = self.flows.get_mut(&label).expect("a report has come on it");
@@ -238,7 +241,6 @@ impl Relay {
             let attempt = flow.attempts.remove(&peer).expect("it was sent on this link");
             let is_as_good = destination <= flow.least_answer(attempt.claimed);
             if is_as_good && attempt.sent_at > answered.sent_at && clock.now() <= answered.race_ends_at(&attempt) {
-                router.note_outrun(clock, answered.source, peer);
                 flow.askers.iter().for_each(|asker| self.hedges.note_useful(clock, asker.neighbour()));
             }
             self.out.push((peer, Message::Cancel(label)));
@@ -254,7 +256,8 @@ impl Relay {
             return false;
         }
         let sent_at = flow.attempts.remove(&peer).expect("it was sent on this link").sent_at;
-        flow.state = State::Answered(Answered { source: peer, sent_at, took: clock.now() - sent_at, reports: 1 });
+        flow.state =
+            State::Answered(Answered { source: peer, signer, sent_at, took: clock.now() - sent_at, reports: 1 });
         true
     }
 }
