@@ -384,11 +384,14 @@ impl Router {
         }
     }
 
-    /// Another link has brought the answer to a query, and this one, which had it first, has not.
+    /// Another link has brought the answer to a query, and this one, which had it first, has not. If it still answers other
+    /// queries it keeps its place. That is common under congestion, and routes oscillate if many devices prefer long ones.
     pub(crate) fn note_outrun(&mut self, clock: &Clock, peer: Peer, winner: Peer) {
-        let Some(link) = self.links.get(&peer) else { return };
-        self.penalties.demote(clock, link.address);
-        if self.has_failed(peer) && self.is_linked(winner) && self.is_loop(winner) {
+        if !self.is_linked(peer) || !self.has_failed(peer) {
+            return;
+        }
+        self.penalties.demote(clock, self.links[&peer].address);
+        if self.is_linked(winner) && self.is_loop(winner) {
             // The answer has not come through this device, whatever that path says.
             let until = clock.now() + Timer::RoutePenalty.period();
             self.links.entry(winner).and_modify(|link| link.path_is_false_until = Some(until));

@@ -181,7 +181,6 @@ fn shuffle(cluster: &Cluster, [gateway, near, middle]: [&Process; 3]) -> impl Fn
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn shuffle_a_query_that_is_moved_among_one_key_s_links_does_not_keep_finality_from_the_stall() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -195,7 +194,6 @@ fn shuffle_a_query_that_is_moved_among_one_key_s_links_does_not_keep_finality_fr
 
 /// The stall's link is new, as it is after any walk or restart.
 #[test]
-#[ignore = "this attack still works"]
 fn shuffle_nor_does_it_end_her_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -243,7 +241,6 @@ fn flush(cluster: &Cluster, [gateway, near, middle]: [&Process; 3]) -> impl FnMu
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn flush_a_megabyte_after_each_of_her_queries_does_not_keep_finality_from_the_stall() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -291,7 +288,6 @@ fn run_up_a_debt(cluster: &Cluster, [gateway, near, middle]: [&Process; 3]) {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn debt_later_reports_that_a_relay_signs_do_not_keep_finality_from_all_behind_it_once_he_has_left() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -303,7 +299,6 @@ fn debt_later_reports_that_a_relay_signs_do_not_keep_finality_from_all_behind_it
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn debt_nor_do_they_end_her_check() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
