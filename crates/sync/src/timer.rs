@@ -134,6 +134,8 @@ timers! {
     LostQuery = 60_000,
     /// It repeats one that was closed, or that a better node could now answer, when that is at least this old.
     StaleQuery = 1_000,
+    /// One answer that comes back by two links has come by both within this long, unless they are congested.
+    SharedAnswer = 300,
     /// A device makes do with a lesser node only when its routes to a better one have failed for this long.
     RouteGrace = 10_000,
     /// A neighbour through which no answer comes is then given up for this long. Each further failure doubles it,

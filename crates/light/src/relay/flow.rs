@@ -114,11 +114,11 @@ impl Unanswered {
 }
 
 impl Answered {
-    /// Until when another link is waited for. One that had the query earlier gets a while longer, since the copies of a query
+    /// Until when another link is waited for. One that had the query earlier gets a little longer, since the copies of a query
     /// often merge further on, and then one answer comes back by both links. Any other gets as long as it can still be of use.
     pub fn race_ends_at(&self, other: &Attempt) -> Duration {
         if other.sent_at < self.sent_at {
-            self.sent_at + self.took + Timer::QueryTimeout.period().max(self.took * OUTRUN)
+            self.sent_at + self.took + self.took.max(Timer::SharedAnswer.period())
         } else {
             other.sent_at + self.took / OUTRUN
         }
