@@ -154,6 +154,8 @@ rewritten. These were found in the rewrite:
 | 79 | **A send was forced before its deadline.** | An overdue send's payer had been paid by a decided send, behind a receive that waited. The search for sends upstream went on through that receive, though no money depended on it. It now follows only what waits. | seeds 6600233919 and 6600388920 |
 | 80 | **A loser won again at the ledger,** after a lost block log. | The process skipped an entry whose fork the database's last checkpoint had decided, though it did not count that checkpoint yet. The next entry's evidence followed blocks of the skipped one, and was dropped. It now skips only what its own last checkpoint allows. | seed 6600251660 |
 | 81 | **A loser could win again at the ledger.** | The database had it already, as a winner, so no entry kept the rival that beat it later. A block is now written again once it has lost. | by reading |
+| 82 | A provisional payment left a light wallet's history. | The wallet knew it only from a receive on the owner's losing branch, closed its entry, and then forgot it. An entry for an unseen send now closes only if its receive is anchored. | seed 6700109925 |
+| 83 | A light wallet showed a final payment as `waiting` for ever. | It had forgotten the payment and its receive, and listed the send again from an old leaf of the payer's. Only the blocks from the send to the payer's new leaf could settle it, and they exceeded the cap on a proof. The wallet now asks for them separately. | seed 6700151411 |
 
 ## Planted bugs
 They were patches, and nearly every rewrite broke one. Now `planted/bugs.toml` names a few tokens of code for each, wherever
@@ -239,6 +241,8 @@ it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did n
   The design accepts that. The check restarts such a wallet, which must then pay.
 - **Slow large meshes** failed in about 1 seed in 2,000 before relays kept their queries. Since then one has failed in about 40,000:
   circuits filled a link of 5 KB/s with 1.2 MB, and a full node did not catch up.
+- A payment that a light wallet has forgotten and lists again (bug 83) still stays provisional if its payer's leaf is over 2,000 or so blocks further on,
+  since those blocks must fit in one page.
 - These were each seen once or twice in about 70,000 seeds, and are not explained yet:
   - A light wallet holds a block that it cannot pass on.
   - A light witness fetches a dead branch of its payer's again and again, and never signs the receipt.

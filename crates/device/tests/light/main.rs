@@ -5,6 +5,7 @@ mod circuits;
 mod claims;
 mod cost;
 mod fourth_audit;
+mod history;
 mod ledger_key;
 mod limits;
 mod reports;

@@ -402,9 +402,13 @@ impl Payments {
         let is_absent =
             |leaf: &Leaf| leaf.waiting.get(&key) == Lookup::Absent && leaf.unclaimed.get(&key) == Lookup::Absent;
         match entry.claim {
-            // One that she claimed on a lost disk, and has never been shown since, is not in her history.
-            Some(claim) => covers(&claim) && leaf.is_some_and(is_absent) && (is_final || entry.terms.is_none()),
-            None if moved == 0 => is_final || entry.terms.is_none(),
+            Some(claim) => {
+                // One that she claimed on a lost disk, and has never been shown since, is not in her history. Only an
+                // anchored claim shows that it is settled: the leaf may cover a rival of the claim.
+                let is_settled_unseen = entry.terms.is_none() && held.is_anchored(&claim);
+                covers(&claim) && leaf.is_some_and(is_absent) && (is_final || is_settled_unseen)
+            }
+            None if moved == 0 => is_final,
             // She claimed it before the leaf that she started from.
             None => is_final && !entry.is_first_claim && held.is_unlisted(&self.owner, send),
         }

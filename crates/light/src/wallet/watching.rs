@@ -171,7 +171,13 @@ impl LightWallet {
                 return Vec::new();
             }
             let earlier = held.head(&id.account).filter(|head| head.seq > 0 && head.seq < id.seq);
-            return vec![Want { item: Item::Payment(*id), known: known.or(earlier) }];
+            let mut wants = vec![Want { item: Item::Payment(*id), known: known.or(earlier) }];
+            // The leaves have come and have not settled it, since the owner cannot tell whether she has claimed it.
+            // That takes the blocks from the send to its payer's leaf, which may exceed the cap on a payment's proof.
+            if held.is_unlisted(&self.me, id) && id.account != self.me {
+                wants.push(Want { item: Item::Leaf(*id), known: Some(*id) });
+            }
+            return wants;
         }
         if self.wants_leaf(id, watch) { vec![Want { item: Item::Leaf(*id), known }] } else { Vec::new() }
     }
