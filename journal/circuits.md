@@ -63,3 +63,13 @@ Locating the faulty link, as ODSBR does, would bound that time. It needs source 
 - An unanswered handshake was at first held against the next hop. On a congested road that sent whole villages to a cut-off node, which could give them no finality.
 - Spliced circuits had no cap and no timeout, and the third audit took 50 MB of a wallet with them.
 - Wallets also spliced routes that named different ledgers. One liar that kept changing its route had them open hundreds of circuits in five minutes (seed 6000094902).
+
+## On real processes
+`ridge` at a tenth, seed 991280, three runs each in turn on a quiet machine (`bench/merge.py --settled-all --light 3`).
+
+| | Directly | Through three light wallets |
+|---|---|---|
+| Carried bundles (260dc7c) | 12.7-12.9 s | 21.3-22.1 s |
+| Circuits (282b6f24) | 12.8-13.6 s | 25.0-26.0 s |
+
+So circuits are slower here, at 1.95 times the direct merge against an aim of 1.3. The bytes differ by under a tenth, so the time is probably in round trips and windows. That has not been profiled.

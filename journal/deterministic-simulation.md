@@ -232,19 +232,24 @@ One more was found by reading: in the middle of a sliced bundle, a witness could
 it did not hold yet. It is fixed. With the bug planted again, 15,000 seeds did not reach it, so
 `node/tests/witness.rs` tests it directly.
 
+## The latest sweep
+Each sweep is of fresh seeds, and follows the fixes for the one before.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 7cdaadb | 200,000 | 66 |
+| 07c563a9 | 200,000 | 29 |
+| a25435d2 | 400,000 | 4 |
+| 282b6f24 | 400,000 | 5 |
+| 855b43f4 | 200,000 | 4: 6700036460, 6700087791, 6700109925 and 6700151411 |
+
 ## Still open
 - **Stranded wallets.** Faults have destroyed every honest copy of a block in the wallet's own chain, and the forger shows it and
   withholds it. To sign would be to fork, so the wallet never does. Its own wallet log can no longer strand it (bug 52).
 - A wallet with an old disk waits until its next start if an attacker replays a later block of its own that was never saved.
   The design accepts that. The check restarts such a wallet, which must then pay.
-- **Slow large meshes** failed in about 1 seed in 2,000 before relays kept their queries. Since then one has failed in about 40,000:
-  circuits filled a link of 5 KB/s with 1.2 MB, and a full node did not catch up.
-- These were each seen once or twice in about 70,000 seeds, and are not explained yet:
-  - A light wallet holds a block that it cannot pass on.
-  - A light witness fetches a dead branch of its payer's again and again, and never signs the receipt.
-  - A saved payment on the losing side of a fork reaches no honest full node.
-  - A wiped ledger, killed while it restores after a new key, starts with a block that it could not pass on.
-  - A gateway with several links to one honest neighbour hangs up on it.
+- **Long lines with a lying relay** are sometimes still behind after 300 s. See [routes and queries](routes-and-queries.md#getting-round-a-liar).
+- A wallet that hears a certified node's word on its own head, and then a new ledger key, forgets that word. A stale certified node could then restore it. This was found by reading.
 - A backup is restored only while some gateway has the last checkpoint, and no rejected send rests on an unanchored rival.
   No old ledger disk with a later checkpoint outlasts that restore. `ledger/tests/settlement.rs` tests [that case](../docs/ledger.md#backing-up-and-restoring) directly.
 - Not simulated: a ledger's equivocation, a stolen or expired certificate, a relay that tampers with circuits, closing an account, the agency's losses, QUIC, HTTP, PostgreSQL, a crash

@@ -98,3 +98,19 @@ It made six work (`sixth_audit.rs`). It found nothing in claims, in restoring's 
 
 The lesson of four audits in a row is that the store and the rule have held, and that whatever rests on a route or a timer has not. Each safety decision that
 we moved from a route's claim to something signed has stayed closed.
+
+## The seventh audit
+It made eight work (`seventh_audit.rs`). Again none was against the store, the rule or claims, though it read little of `proof`.
+
+| Attack | What happened | What removes it |
+|---|---|---|
+| `debt` | A relay signed a query's later reports itself, and filled them with junk. The next relay charged its honest neighbour, who was shut out for about 20 minutes. | Later reports count only from the first one's signer. |
+| `flush` | A megabyte of queries pushed out the stall's, which was the oldest. | The largest go first. Many small ones can probably still do it. |
+| `shuffle` | A query was moved among one key's eight links, and used up the stall's hedges. | Each key is tried once. Eight keys can probably still do it. |
+| `seesaw`, `ripple`, `dawdle`, `elbow`, `turnstile` | See [the threat model](../docs/threat-model.md#attacks-that-still-work). | Nothing yet. |
+
+**What should come next.** Five audits have each got past the last one's patches to routing, so a sixth set of patches is the wrong step. Two things rest on hearsay, and should not:
+- *That the ledger is in reach.* A path is not signed, so loops are found by a list that anybody can write, and stale routes are outwaited by timers. Babel's sequence numbers, signed by a gateway
+  and flooded whatever the routes are, would end stale routes in one wave, need no path and no hold-down, and tell a restoring wallet that a better node exists. We rejected them for their radio cost,
+  at one every few seconds. Babel itself sends a new number only when one is asked for.
+- *That some link will deliver.* Every window, budget and pause is shared by all who are behind one neighbour, so one key can use it up. Fair shares need the asker's enrolment in each query and each circuit.

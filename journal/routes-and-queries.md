@@ -42,7 +42,22 @@ The counts are of such failures, scaled to 200,000 seeds of all kinds. Each row 
 | A failed route has 10 s of grace. A copy can be copied only once more. | 3 | Where three relays in a row were drawn, the third could not hedge, and so never learned. |
 | A neighbour that is given up, or forges a report, is demoted too. | 1 | An audit pinned a query to the liar by using up its hops. |
 | A query that cannot be copied is *moved*, whenever its route changes. | 1.3 | Moved queries wandered while routes oscillated, and fed the liar new ones to alter. |
-| It is moved only as a hedge. | See [the sweeps](deterministic-simulation.md#the-latest-sweep). | |
+| It is moved only as a hedge. | 0 in 400,000 | The road no longer settled. See below. |
+| A neighbour is demoted only if it answers nothing, and has not withdrawn its claim. | 2 | |
+
+**The simulation and the road pulled apart.** With 1,000 honest phones, demotion itself was the fault. The copies of a query often merge further on, so one answer came back by two links at once, and the
+later copy looked four times as fast. Devices that prefer long routes oscillate, as BGP does under conflicting policies, and when the gateways died their stale routes grew to over 100 links. These are single runs of the first minutes of `road`, seed 202.
+
+| Demotion | Every wallet can sign after | Route announcements in the worst 10 s after the gateways die |
+|---|---|---|
+| On any lesser answer, failure or lost race | 115 s, on a busy machine | 87,000. In a whole run with it, 133 wallets were left behind. |
+| Never | 38 s | 22,000 |
+| Only if the claim stood, or the race was lost by 2 s | 40 s | 69,000 |
+| The same, by 20 s | 54 s | 88,000 |
+| Only if the claim stood, and never for a race | 51 s | 9,000 |
+| The same, and for a race if the loser answers nothing. Chosen, since a silent liar must be left in seconds. | 41 s | 30,000, and 200 in the next |
+
+So a liar who drops only some queries keeps his place, and each of those is rescued by a hedge. It would be better to keep routes at their shortest, and let demotion steer only the queries. That was not built.
 
 **Storms.** In a third of those seeds one key kept a whole line 20 to 80 s behind, without meaning to. It passed on each query that it got, altered, so that each was new to the honest
 relays. They sent it on several links as routes flapped, and some copies came back to the liar. Once more than one came back for each that left, the storm fed itself: 98,000 queries in 250 s.
