@@ -57,6 +57,10 @@ later copy looked four times as fast. Devices that prefer long routes oscillate,
 | Only if the claim stood, and never for a race | 51 s | 9,000 |
 | The same, and for a race if the loser answers nothing. Chosen, since a silent liar must be left in seconds. | 41 s | 30,000, and 200 in the next |
 
+A whole run of the chosen version (855b43f4, seed 303, beside other tests) kept every promise, with a p99 to saved of 0.50 to 0.74 s in each minute, 3.9 cores and at most 14.5 MB of heap.
+The median wallet used 1.0 MB of radio in 360 s, and the busiest 19.9 MB. But it missed its 120 s: one wallet still had a provisional payment, and the full phones, which catch up over circuits in 45 s steps,
+lacked up to 400 of 18,351 blocks. The median time to final was 98 s, against 63 s for version 4. The cause of that is not known.
+
 So a liar who drops only some queries keeps his place, and each of those is rescued by a hedge. It would be better to keep routes at their shortest, and let demotion steer only the queries. That was not built.
 
 **Storms.** In a third of those seeds one key kept a whole line 20 to 80 s behind, without meaning to. It passed on each query that it got, altered, so that each was new to the honest
