@@ -243,7 +243,8 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 | 07c563a9 | 200,000 | 29 |
 | a25435d2 | 400,000 | 4 |
 | 282b6f24 | 400,000 | 5 |
-| 855b43f4 | 200,000 | 4: 6700036460, 6700087791, 6700109925 and 6700151411 |
+| 855b43f4 | 200,000 | 4: 6700036460, 6700087791, 6700109925 and 6700151411. The last two are bugs 82 and 83. |
+| c4c39684 | 200,000 | 2, not yet explained. In 6800035470 a wallet advises accepting before a certified node in reach has had time to answer. In 6800074952 a wallet's last two blocks do not reach the ledger in time. |
 
 ## Still open
 - **Stranded wallets.** Faults have destroyed every honest copy of a block in the wallet's own chain, and the forger shows it and
@@ -251,6 +252,7 @@ Each sweep is of fresh seeds, and follows the fixes for the one before.
 - A wallet with an old disk waits until its next start if an attacker replays a later block of its own that was never saved.
   The design accepts that. The check restarts such a wallet, which must then pay.
 - **Long lines with a lying relay** are sometimes still behind after 300 s. See [routes and queries](routes-and-queries.md#getting-round-a-liar).
+- In seed 6700151411 at 855b43f4, a wallet went on asking every neighbour about a payment that it had shown as final.
 - A wallet that hears a certified node's word on its own head, and then a new ledger key, forgets that word. A stale certified node could then restore it. This was found by reading.
 - A payment that a light wallet has forgotten and lists again (bug 83) still stays provisional if its payer's leaf is over 2,000 or so blocks further on,
   since those blocks must fit in one page.

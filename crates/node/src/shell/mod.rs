@@ -18,7 +18,7 @@ use kestrel_link::{Links, Versions};
 use kestrel_store::Folder;
 use kestrel_wallet::Identity;
 pub use restore::fetch_voucher;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -124,9 +124,11 @@ impl Node {
         let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(&device).blocks, "started");
 
+        // A client that can connect must find the address written.
+        let socket = bind(config.api).map_err(|error| Error::Api(config.api, error))?;
+        files::write_api_address(&config.data, socket.local_addr()?)?;
         let listener =
-            runtime.block_on(TcpListener::bind(config.api)).map_err(|error| Error::Api(config.api, error))?;
-        files::write_api_address(&config.data, listener.local_addr()?)?;
+            runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
         let (returning, look_ups) = restore::Returning::new();
         let (links, events) = Links::start(
             config.listen,
@@ -192,4 +194,15 @@ fn checked_certificate(config: &Options) -> Result<Option<NodeCertificate>, Erro
         );
     }
     Ok(Some(certificate))
+}
+
+/// The connections that may wait for the API to accept them.
+const API_BACKLOG: u32 = 1024;
+
+/// A socket that has its port, and accepts no connections yet.
+fn bind(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
