@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use kestrel_lattice::{Address, BlockId, Body, Run, Verdict};
 
 use crate::builder::{BLOCK_BYTES, ITEM_BYTES, LEAF_BYTES};
-use crate::{Builder, Evidence, Judgement, Prover, Start, TooLarge, Upset};
+use crate::{Builder, Evidence, Prover, Start, TooLarge, Upset};
 
 /// A payer's chain is read this far back to guess whether her payment needs sources of its own.
 const LOOK_AHEAD: u32 = 32;
@@ -84,9 +84,9 @@ impl<P: Prover> Builder<'_, P> {
     /// what shows it to be final or a second receive, and returns its own source, after its account.
     fn add_named_receive(&mut self, id: &BlockId, sources: Sources) -> Result<Option<(Address, BlockId)>, TooLarge> {
         let Some(source) = self.prover.block(id).and_then(|block| block.source_id()) else { return Ok(None) };
-        // One that has lost for good needs no source. So the evidence for a settled send never has a proof of funds in it.
-        let is_dead = self.prover.judge(&id.account, id) == Judgement::DEAD;
-        if is_dead || matches!(sources, Sources::Among(kept) if !kept.contains(&source)) {
+        // One that has lost needs no source. So the evidence for a settled send never has a proof of funds in it.
+        let has_lost = self.prover.judge(&id.account, id).verdict == Verdict::Lost;
+        if has_lost || matches!(sources, Sources::Among(kept) if !kept.contains(&source)) {
             return Ok(None);
         }
         let leaves = self.prover.leaves_about(&id.account, id).into_iter();
