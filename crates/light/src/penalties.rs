@@ -5,9 +5,9 @@
 //! - A neighbour has *failed* while it answers nothing at all, or after a lesser node has answered than its route claims. If
 //!   that lasts, it is *given up*. The device makes do with a lesser destination only when it has given up every route to
 //!   the better one.
-//! - A neighbour is *demoted* when it is given up, brings such a lesser answer, or is outrun by another. Its
-//!   route then comes after the others to the same kind of node, however short it claims to be. Only time or the others'
-//!   demotion undoes that, so a liar cannot keep its place by letting some answers through.
+//! - A neighbour is *demoted* when it is given up without having withdrawn its claim, brings such a lesser answer, or has
+//!   failed while another answers. Its route then comes after the others to the same kind of node, however short it claims
+//!   to be, until time or the others' demotion undoes that. A liar that drops only some queries is not demoted.
 //! - A neighbour that has forged a report is used only if there is no other route of any kind.
 //!
 //! None of this is announced. Like BGP's local preference, each is one device's own choice among its neighbours.
