@@ -1,0 +1,457 @@
+#!/usr/bin/env python3
+"""The smallest cases of the promises that history.py finds broken (numbers as in PROMISES.md).
+
+    promises.py KESTREL [CASE...]
+
+Each case runs twice on real processes: with its trigger, and without it as a control. The cases run side by side.
+Exits 1 while any bug shows, and 2 if a control fails or a case cannot be set up.
+"""
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.error
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "bench"))
+import rig
+import rule
+
+GRANT, START_S, CASES = 100_000, 90, {}
+
+
+class Phone(rig.Node):
+    def ask(self, path, body=None, key=None):
+        """The status and the answer, whatever they are."""
+        try:
+            headers = {"Authorization": "Bearer " + (self.data / "api-token").read_text().strip(), "Content-Type": "application/json"}
+            url, data = f"http://{rig.HOST}:{self.api_port}/v1/{path}", body and json.dumps(body).encode()
+            with rig.HTTP.open(urllib.request.Request(url, data, headers | ({"Idempotency-Key": key} if key else {})), timeout=20) as answer:
+                return answer.status, json.load(answer)
+        except urllib.error.HTTPError as error:
+            return error.code, json.load(error)
+        except (OSError, ValueError):
+            return None, {}
+
+    def order(self, payee, amount, key=None, seconds=START_S):
+        """Retries until it is signed or refused. Returns the last status and answer."""
+        body = {"to": getattr(payee, "address", payee), "amount": amount}
+        return poll(lambda: self.ask("payments", body, key or f"k{amount}"), lambda got: got[0] in (201, 202, 409, 422), seconds)
+
+    def pay(self, payee, amount, key=None):
+        """The id of a saved payment."""
+        return rig.wait_for(lambda: (got := self.order(payee, amount, key))[0] == 201 and got[1]["id"], START_S, "saved payment")
+
+    def payment(self, id):
+        return self.call(f"payments/{id}") or {}
+
+    def see_final(self, id, seconds=START_S):
+        return rig.wait_for(lambda: (view := self.payment(id)).get("final") and view, seconds, "final payment")
+
+    def money(self):
+        return (self.call("wallet") or {}).get("money")
+
+    def restart(self, disk=None):
+        """kill -9, and start again on the same disk, an "empty" one, or the "old" one that `back_up` kept."""
+        self.kill()
+        if disk:
+            shutil.rmtree(self.data)
+        if disk == "old":
+            shutil.copytree(f"{self.data}.old", self.data)
+        self.start()
+        rig.wait_for(self.status, START_S, "start")
+
+    def back_up(self):
+        self.stop()
+        shutil.copytree(self.data, f"{self.data}.old")
+        self.start()
+
+
+def poll(ask, good, seconds):
+    """The first good answer, or the last."""
+    deadline = time.monotonic() + seconds
+    while not good(got := ask()) and time.monotonic() < deadline:
+        time.sleep(0.05)
+    return got
+
+
+class Mesh:
+    """`links` is like "G-a a-b". A node whose name starts with G is a certified gateway, F a certified full phone,
+    f an uncertified one, and any other is a light wallet. Gateways have a link to L, the ledger. `x'` has the key of `x`."""
+
+    def __init__(self, binary, folder, links, grants=(), **shape):
+        pairs = [link.split("-") for link in links.split()]
+        keys = {name: key for key, name in enumerate(dict.fromkeys(name.rstrip("'") for pair in pairs for name in pair), 1)}
+        rows = "".join(f"0,all,0,{key},{dict(grants).get(name, GRANT)},1\n" for name, key in keys.items())
+        (folder / "trace.csv").write_text("time,side,payer,payee,amount,received\n" + rows)
+        self.binary, self.folder = binary, folder / "mesh"
+        addresses = rig.forge(binary, folder / "trace.csv", self.folder, keys.values(), ["--settled-all"], [keys[n] for n in keys if n[0] in "GF"])
+        self.nodes, self.links = {"L": Phone(binary, self.folder, self.folder / "ledger", "ledger", "ledger")}, {}
+        for name in dict.fromkeys(itertools.chain(*pairs)):
+            node = self.nodes[name] = Phone(binary, self.folder, self.folder / f"node-{name}", keys[name.rstrip("'")])
+            node.address = addresses[keys[name.rstrip("'")]]
+            if name[0] in "GFf":
+                shutil.copytree(self.folder / "all", node.data)
+            else:
+                node.flags.append("--light")
+        for a, b in pairs + [[name, "L"] for name in keys if name[0] == "G"]:
+            link = self.links[a, b] = self.links[b, a] = rig.Link(self.nodes[b], **{"rate": 1_000_000, "delay_s": 0.005, **shape})
+            self.nodes[a].flags += ["--ledger" if b == "L" else "--peer", link.address]
+            link.up = True
+
+    def __getitem__(self, names):
+        return [self.nodes[name] for name in names.split()]
+
+    def switch(self, links, up):
+        for link in links.split():
+            self.links[tuple(link.split("-"))].up = up
+
+    def cut(self, links):
+        self.switch(links, False)
+
+    def heal(self, links=None):
+        self.switch(links or " ".join(map("-".join, self.links)), True)
+
+
+@contextlib.contextmanager
+def running(binary, links, **more):
+    with tempfile.TemporaryDirectory() as folder:
+        mesh = Mesh(binary, Path(folder), links, **more)
+        try:
+            for node in mesh.nodes.values():
+                node.start()
+            for node in mesh.nodes.values():
+                rig.wait_for(lambda: (view := node.status()) and (view["may_sign"] or view["settlement"] == "signing"), START_S, "start")
+            yield mesh
+        finally:
+            for node in mesh.nodes.values():
+                node.kill()
+
+
+def case(function):
+    """A case takes the program and whether to pull the trigger. It returns what went wrong, or nothing."""
+    CASES[function.__name__] = function
+    return function
+
+
+def fork_shown(mesh, payer, first):
+    """After the heal: whether the honest payer has forked, and what became of her first payment."""
+    mesh.heal()
+    (ledger,) = mesh["L"]
+    view = ledger.see_final(first)
+    if poll(lambda: ledger.call(f"accounts/{payer.address}") or {}, lambda account: account.get("forked"), 15).get("forked"):
+        return f"the honest payer is a cheat, and her saved payment is {view['verdict']} and final"
+
+
+def witness_out_of_reach(binary, trigger, payer, witness, disk):
+    with running(binary, f"{payer}-G {payer}-{witness} {witness}-G") as mesh:
+        gateway, a, w = mesh[f"G {payer} {witness}"]
+        a.back_up()
+        rig.wait_for(lambda: (view := a.status()) and view["may_sign"] and view["peers"] == 2, START_S, "links")
+        mesh.cut(f"{payer}-G {witness}-G")
+        first = a.pay(w, 500)
+        a.kill()
+        mesh.heal(f"{payer}-G")
+        if trigger:
+            mesh.cut(f"{payer}-{witness}")
+        a.restart(disk)
+        status, second = a.order(gateway, 7, seconds=40)
+        if status == 201 and trigger:
+            gateway.see_final(second["id"])
+        return fork_shown(mesh, a, first)
+
+
+@case
+def wiped_wallet_loses_saved_payment(binary, trigger):
+    """P2, P16. A light wallet loses its disk, and comes back while the payee, its only witness, is out of range."""
+    return witness_out_of_reach(binary, trigger, "a", "w", "empty")
+
+
+@case
+def old_full_phone_loses_saved_payment(binary, trigger):
+    """P2, P16. The same with full phones and an old disk."""
+    return witness_out_of_reach(binary, trigger, "fa", "fw", "old")
+
+
+def restored_by_stale_node(binary, trigger, payer, stale, disk):
+    with running(binary, f"{payer}-G {payer}-{stale} {stale}-G") as mesh:
+        gateway, a = mesh[f"G {payer}"]
+        a.back_up()
+        rig.wait_for(lambda: (a.status() or {}).get("may_sign"), START_S, "start")
+        if trigger:
+            mesh.cut(f"{stale}-G {payer}-{stale}")
+        first = a.pay(gateway, 500)
+        for node in [a] if trigger else [a, *mesh[stale]]:
+            node.see_final(first)
+        a.kill()
+        mesh.cut(f"{payer}-G {stale}-G")
+        mesh.heal(f"{payer}-{stale}")
+        time.sleep(15)  # until the other has noticed that it is cut off
+        a.restart(disk)
+        status, second = a.order(mesh[stale][0], 7, seconds=40)
+        if fork_shown(mesh, a, first):
+            return f"the honest payer is a cheat, and her next payment, answered {status}, is {gateway.see_final(second['id'])['verdict']}"
+
+
+@case
+def wiped_wallet_restored_by_stale_node(binary, trigger):
+    """P2, P16. All her payments are final. She loses her disk, and meets only a certified node that has missed the last."""
+    return restored_by_stale_node(binary, trigger, "a", "F", "empty")
+
+
+@case
+def wiped_full_phone_restored_by_stale_node(binary, trigger):
+    """P2, P16. The same for a full phone, for which any full phone will do."""
+    return restored_by_stale_node(binary, trigger, "fa", "fb", "empty")
+
+
+@case
+def retry_pays_twice_after_lost_disk(binary, trigger):
+    """P28. A light wallet pays 70 more times and loses its disk. The client then retries the first order."""
+    with running(binary, "a-G") as mesh:
+        a, gateway = mesh["a G"]
+        ids = [a.pay(gateway, amount) for amount in [5000, *range(1, 71 if trigger else 11)]]
+        a.see_final(ids[-1])
+        a.restart("empty")
+        status, again = a.order(gateway, 5000)
+        if status in (201, 202) and again["id"] != ids[0]:
+            return f"one key paid 50.00 twice: the second is {gateway.see_final(again['id'])['verdict']} and final"
+
+
+@case
+def light_wallet_pays_nobody(binary, trigger):
+    """P31. A light wallet that is not next to a gateway pays an address that nobody has enrolled."""
+    with running(binary, "a-b b-G") as mesh:
+        subprocess.run([binary, "key", "new", "--key", mesh.folder / "nobody.key"], capture_output=True, check=True)
+        nobody = subprocess.run([binary, "key", "address", "--key", mesh.folder / "nobody.key"], capture_output=True, text=True).stdout.strip()
+        (payer,) = mesh["a" if trigger else "b"]
+        status, answer = payer.order(nobody, 5000)
+        if status != 422:
+            return f"answered {status}; the payment is {payer.see_final(answer['id'])['verdict']} and final, and 50.00 has gone to nobody"
+
+
+def stale_balance(binary, trigger, payer):
+    with running(binary, f"{payer}-G") as mesh:
+        a, gateway = mesh[f"{payer} G"]
+        a.back_up()
+        a.see_final(a.pay(gateway, GRANT - 1))
+        mesh.cut(f"{payer}-G")
+        a.restart("old" if trigger else None)
+        if (money := poll(a.money, bool, 5)) and money["balance"] != 1:
+            return f"she has 1 cent, and with no peer yet her page shows {money['balance']}, of which {money['final']} final"
+
+
+@case
+def old_disk_tells_stale_balance(binary, trigger):
+    """P17. A light wallet comes back on an old disk, and answers before it has met anybody."""
+    return stale_balance(binary, trigger, "a")
+
+
+@case
+def old_full_disk_tells_stale_balance(binary, trigger):
+    """P17. The same for a full phone."""
+    return stale_balance(binary, trigger, "fa")
+
+
+def signs_before_gateway_answers(binary, disk, payer, relay_restarts):
+    with running(binary, f"{payer}-r r-q q-G {payer}-G", delay_s=0.15) as mesh:
+        a, relay, gateway = mesh[f"{payer} r G"]
+        mesh.cut(f"{payer}-G")
+        rig.wait_for(lambda: a.status()["peers"] == 1, START_S, "cut")
+        a.see_final(a.pay(gateway, 1))
+        a.back_up()
+        mesh.cut(f"{payer}-r")  # she walks to the kiosk, pays there, and walks home
+        mesh.heal(f"{payer}-G")
+        a.see_final(first := a.pay(gateway, 500))
+        a.kill()
+        mesh.cut(f"{payer}-G")
+        mesh.heal(f"{payer}-r")
+        if relay_restarts:
+            mesh.links["r", "q"].delay_s = 0.7  # so that she always finds the relay before it finds its route
+            relay.restart()
+        a.restart(disk)
+        status, second = a.order(gateway, 7)
+        if fork_shown(mesh, a, first):
+            return f"the honest payer is a cheat, and her next payment, answered {status}, is {gateway.see_final(second['id'])['verdict']}"
+
+
+@case
+def old_wallet_signs_before_gateway_answers(binary, trigger):
+    """P2, P16. All her payments are final, and a gateway is three links away. She starts on an old disk just as her neighbour restarts."""
+    return signs_before_gateway_answers(binary, "old" if trigger else "empty", "a", relay_restarts=True)
+
+
+@case
+def old_full_phone_signs_before_gateway_answers(binary, trigger):
+    """P2, P16. A full phone needs no second fault: it takes the word of a light neighbour that knows nothing."""
+    return signs_before_gateway_answers(binary, "old" if trigger else "empty", "fa", relay_restarts=False)
+
+
+@case
+def ledger_snapshot_makes_double_spend_final(binary, trigger):
+    """P8, P9, P59. The ledger's disk is rolled back to a snapshot, and it starts while the gateway that knows better is cut off."""
+    with running(binary, "fc-G1 fc'-G2 G1-G2") as mesh:
+        ledger, *gateways = mesh["L G1 G2"]
+        ledger.back_up()
+        mesh.cut("G1-G2 G2-L")
+        spends = [phone.pay(gateway, GRANT) for phone, gateway in zip(mesh["fc fc'"], gateways)]
+        gateways[0].see_final(spends[0])
+        ledger.kill()
+        old = {path.name: path.read_bytes() for path in Path(f"{ledger.data}.old").iterdir()}
+        for path in ledger.data.iterdir():  # as a snapshot does, leave alone the files that have not changed
+            if path.name not in old:
+                path.unlink()
+            elif path.read_bytes() != old[path.name]:
+                path.write_bytes(old[path.name])
+        mesh.heal("G2-L")
+        mesh.switch("G1-L", up=not trigger)
+        ledger.start()
+        second = poll(lambda: gateways[1].payment(spends[1]), lambda view: view.get("final"), 60)
+        mesh.heal()
+        if second.get("final") and second["verdict"] == "applied":
+            alarm = poll(lambda: ledger.status()["equivocation"], bool, 30)
+            return f"both halves of a double spend were applied and final; checkpoint {alarm} was signed twice, and the ledger has stopped"
+
+
+@case
+def restored_ledger_signs_root_twice(binary, trigger):
+    """P59, P61. The ledger's disk is lost when its gateway has had the newest state root, and not yet that checkpoint."""
+    with running(binary, "a-G") as mesh:
+        ledger, a, gateway = mesh["L a G"]
+        subprocess.run([binary, "backup", mesh.folder / "backup", "--data", ledger.data], capture_output=True, check=True)
+        ledger.restart()  # it now listens for 6 s
+        first = gateway.pay(a, 500)
+        rig.wait_for(lambda: ledger.payment(first), START_S, "upload")
+        mesh.cut("G-L")
+        ledger.see_final(first)
+        rig.wait_for(lambda: gateway.status()["peers"] == 1, START_S, "cut")
+        mesh.links["G", "L"].delay_s, last = 0.5, ledger.status()["checkpoint"]
+        mesh.heal()
+        rig.wait_for(lambda: gateway.status()["state_root" if trigger else "checkpoint"] == last, START_S, "news")
+        mesh.cut("G-L")
+        ledger.kill()
+        shutil.rmtree(ledger.data)
+        subprocess.run([binary, "restore", mesh.folder / "backup", "--data", ledger.data], capture_output=True, check=True)
+        second = gateway.pay(a, 7)
+        ledger.start()
+        mesh.heal()
+        poll(lambda: gateway.payment(second).get("final"), bool, 60)
+        if number := poll(lambda: gateway.status()["false_state_root"] or gateway.status()["equivocation"], bool, 5):
+            return f"it heard its gateway and signed number {number} again, so the gateway raises the alarm that the ledger lies"
+
+
+def pay_often(payer, payee, times):
+    with ThreadPoolExecutor(24) as pool:
+        for id in list(pool.map(lambda n: payer.pay(payee, 1, f"often{n}"), range(times)))[-24:]:
+            payer.see_final(id, 300)
+
+
+@case
+def old_wallets_payment_never_final(binary, trigger):
+    """P11, P18. A light wallet's old disk has a provisional payment, after which she has signed 2,500 more blocks."""
+    with running(binary, "a-G") as mesh:
+        a, gateway = mesh["a G"]
+        mesh.cut("G-L")
+        first = a.pay(gateway, 500)
+        a.back_up()
+        mesh.heal()
+        pay_often(a, gateway, 2500 if trigger else 500)
+        a.see_final(first)
+        a.restart("old")
+        a.see_final(a.pay(gateway, 7))
+        if not poll(lambda: a.payment(first).get("final"), bool, 60):
+            return "her new payment is final, but after 60 s the old one, which she had seen as final, is still provisional"
+
+
+@case
+def old_final_payment_waits_again(binary, trigger):
+    """P6, P18, P24. No fault at all. After 8,300 more payments, a client of a light wallet repeats its first order."""
+    with running(binary, "a-G") as mesh:
+        a, gateway = mesh["a G"]
+        a.see_final(first := a.pay(gateway, 500))
+        pay_often(a, gateway, 8300 if trigger else 500)
+        status, again = poll(lambda: a.order(gateway, 500), lambda got: got[1].get("final"), 20)
+        if status == 201 and (again["verdict"], again["final"]) != ("applied", True):
+            lookup, _ = a.ask(f"payments/{first}")
+            return f"it was applied and final, and is now {again['verdict']}, moved {again['moved']}, final {again['final']}; a lookup gets {lookup}"
+
+
+@case
+def old_disk_makes_final_provisional(binary, trigger):
+    """P18. A node comes back on an old disk, and answers before it has met anybody."""
+    with running(binary, "fa-G") as mesh:
+        a, gateway = mesh["fa G"]
+        mesh.cut("G-L")
+        first = a.pay(gateway, 500)
+        a.back_up()
+        mesh.heal()
+        a.see_final(first)
+        mesh.cut("fa-G")
+        a.restart("old" if trigger else None)
+        if a.payment(first).get("final") is False:
+            return "a payment that it had shown as final is provisional"
+
+
+@case
+def wiped_node_denies_final_payment(binary, trigger):
+    """P17. A full node comes back with an empty disk, and answers before it has met anybody."""
+    with running(binary, "fa-G") as mesh:
+        a, gateway = mesh["fa G"]
+        a.see_final(first := gateway.pay(a, 500))
+        mesh.cut("fa-G")
+        a.restart("empty" if trigger else None)
+        status, answer = a.ask(f"history/{first}")
+        if status == 404:
+            return f"404 '{answer['detail']}' for a final payment to its owner, though it has not caught up"
+
+
+@case
+def unchecked_while_route_changes(binary, trigger):
+    """P53. One of two gateways stops cleanly. A stall far down the road is paid while the new route is on its way."""
+    road = ["s", *(f"r{n}" for n in range(14))]
+    with running(binary, " ".join(map("-".join, itertools.pairwise(road))) + " r13-G1 r13-x x-y y-G2 p-s", delay_s=0.02) as mesh:
+        payer, stall, near = mesh["p s G1"]
+        stall.see_final(payer.pay(stall, 1))
+        time.sleep(10)
+
+        def sell(n):
+            time.sleep(n * 0.1)
+            id = payer.pay(stall, 10 + n)
+            return poll(lambda: stall.call(f"history/{id}") or {}, lambda entry: entry.get("advice") not in (None, "wait"), 70)
+
+        if trigger:
+            near.stop()
+        with ThreadPoolExecutor(40) as pool:
+            hasty = [entry for entry in pool.map(sell, range(40)) if (entry.get("advice"), entry.get("check")) == ("accept", "unchecked")]
+        if hasty:
+            return f"'hand it over' for {len(hasty)} of 40 payments with no check, though a path to a gateway stood throughout"
+
+
+def attempt(name, binary, trigger):
+    rig.HOST = f"127.{random.SystemRandom().randint(1, 250)}.{os.getpid() % 250}.1"  # so that runs side by side share no port
+    try:
+        return CASES[name](binary, trigger)
+    except rule.Wrong as wrong:
+        return wrong
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(CASES):
+        sys.exit(f"{__doc__}\nCases: {' '.join(CASES)}")
+    worst = 0
+    with ProcessPoolExecutor(12, max_tasks_per_child=1) as pool:
+        runs = [(name, *(pool.submit(attempt, name, sys.argv[1], trigger) for trigger in (True, False))) for name in sys.argv[2:] or CASES]
+        for name, *futures in runs:
+            wrong, control = (future.result() for future in futures)
+            code = 2 if control or isinstance(wrong, rule.Wrong) else 1 if wrong else 0
+            print(name, ("ok", f"BUG: {wrong}", f"UNSURE: {wrong}; control: {control}")[code], sep=": ", flush=True)
+            worst = max(worst, code)
+    sys.exit(worst)
