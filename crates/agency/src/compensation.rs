@@ -4,7 +4,7 @@
 //! what is paid for one cheat is capped by what he really had, and anything above needs a [`Decision`].
 //!
 //! Both files of this module are files of grants. Their `cents` is the total that a victim is to have had for one
-//! cheat, so that a later file pays only the difference.
+//! cheat, so that a later file pays only the difference: see [`crate::payout`].
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -29,28 +29,31 @@ pub struct Loss {
     pub lost: u64,
     /// The most that is payable to all of this cheat's victims together.
     pub cap: u64,
-    /// Her share of that.
+    /// Her share of that. It leaves out what she has sent on and nobody has claimed yet, since that loss may still move.
     pub payable: u64,
 }
 
 /// Shares each cheat's cap equally among his victims, giving none more than she lost. Shares in proportion to the
 /// losses would let one accomplice take nearly all.
 pub(crate) fn share_out(spends: &[DoubleSpend], caps: &BTreeMap<Address, u64>) -> Vec<Loss> {
-    let mut sums: BTreeMap<(Address, Address), u64> = BTreeMap::new();
+    // All that each victim lost, and the part that no late claim can take from her.
+    let mut sums: BTreeMap<(Address, Address), (u64, u64)> = BTreeMap::new();
     for spend in spends {
         for flow in spend.flows.iter().filter(|flow| flow.is_payable) {
-            let sum = sums.entry((spend.account, flow.to)).or_default();
-            *sum = sum.saturating_add(flow.lost);
+            let (lost, kept) = sums.entry((spend.account, flow.to)).or_default();
+            *lost = lost.saturating_add(flow.lost);
+            *kept = kept.saturating_add(flow.lost - flow.sent_on);
         }
     }
-    let loss =
-        |((cheat, victim), lost)| Loss { cheat, victim, lost, cap: caps.get(&cheat).copied().unwrap_or(0), payable: 0 };
-    let mut losses: Vec<Loss> = sums.into_iter().map(loss).collect();
-    losses.sort_by_key(|loss| (loss.cheat, loss.lost));
+    let mut losses = Vec::new();
+    for ((cheat, victim), (lost, kept)) in sums {
+        losses.push(Loss { cheat, victim, lost, cap: caps.get(&cheat).copied().unwrap_or(0), payable: kept });
+    }
+    losses.sort_by_key(|loss| (loss.cheat, loss.payable));
     for victims in losses.chunk_by_mut(|one, other| one.cheat == other.cheat) {
         let (mut left, count) = (victims[0].cap, victims.len() as u64);
         for (loss, unpaid) in victims.iter_mut().zip((1..=count).rev()) {
-            loss.payable = loss.lost.min(left / unpaid);
+            loss.payable = loss.payable.min(left / unpaid);
             left -= loss.payable;
         }
     }
@@ -98,17 +101,20 @@ impl Decision {
     pub fn read_all(network: &Network, file: &[u8]) -> Result<Vec<Self>, usize> {
         let mut reader = csv::Reader::from_reader(file);
         let has_header = reader.headers().is_ok_and(|header| header.iter().eq(DECISIONS_HEADER.split(',')));
-        let read = |row: csv::StringRecord| {
-            let [victim, cents, cheat, by, reason, time, signature] = row.iter().collect::<Vec<_>>()[..] else {
-                return None;
-            };
-            let (victim, cents, cheat) = (victim.parse().ok()?, cents.parse().ok()?, cheat.parse().ok()?);
-            let decision = Self { victim, cents, cheat, by: by.into(), reason: reason.into(), time: time.into() };
-            let signature = Signature(hex::decode(signature).ok()?.try_into().ok()?);
-            network.agency().signed(Domain::Decision, &decision.subject(network), &signature).then_some(decision)
-        };
+        let read = |row: csv::StringRecord| Self::read(network, row.iter().collect::<Vec<_>>().try_into().ok()?);
         let rows = reader.records().zip(1..);
         rows.map(|(row, number)| row.ok().filter(|_| has_header).and_then(read).ok_or(number)).collect()
+    }
+
+    /// The decision with these fields, in the order of [`DECISIONS_HEADER`], if the agency signed it as it stands.
+    pub(crate) fn read(
+        network: &Network,
+        [victim, cents, cheat, by, reason, time, signature]: [&str; 7],
+    ) -> Option<Self> {
+        let (victim, cents, cheat) = (victim.parse().ok()?, cents.parse().ok()?, cheat.parse().ok()?);
+        let decision = Self { victim, cents, cheat, by: by.into(), reason: reason.into(), time: time.into() };
+        let signature = Signature(hex::decode(signature).ok()?.try_into().ok()?);
+        network.agency().signed(Domain::Decision, &decision.subject(network), &signature).then_some(decision)
     }
 
     /// The loss that it is about, unless there is none or it is less than this pays.
@@ -120,41 +126,5 @@ impl Decision {
         let Self { victim, cents, cheat, by, reason, time } = self;
         let bytes = postcard::to_stdvec(&(victim, cents, cheat, by, reason, time));
         network.subject(&bytes.expect("plain data always serialises"))
-    }
-}
-
-/// What a row of either file is paid for.
-///
-/// A loss can move on to a new victim after it was paid, so the cap must hold over all files, and not only in each. The
-/// idempotency keys of these payments are therefore laid out so that the agency's wallet log can add them up:
-/// 12 bytes for the cheat, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid before.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Compensation {
-    /// Who signed twice.
-    pub cheat: Address,
-    /// His cap. A decision has none.
-    pub cap: Option<u64>,
-}
-
-impl Compensation {
-    /// The idempotency key of the payment to a victim who has had `paid` cents for this cheat.
-    pub fn request(&self, victim: &Address, paid: u64) -> Hash {
-        let key = [self.prefix(self.cap.is_some(), Some(victim)), paid.to_be_bytes().into()].concat();
-        Hash(key.try_into().expect("the parts add up to 32 bytes"))
-    }
-
-    /// What this victim has had for this cheat. `paid_under` adds up the payments whose keys start with some bytes.
-    pub fn paid_to(&self, victim: &Address, paid_under: impl Fn(&[u8]) -> u64) -> u64 {
-        paid_under(&self.prefix(true, Some(victim))).saturating_add(paid_under(&self.prefix(false, Some(victim))))
-    }
-
-    /// What all his victims have had out of the cap.
-    pub fn paid_from_cap(&self, paid_under: impl Fn(&[u8]) -> u64) -> u64 {
-        paid_under(&self.prefix(true, None))
-    }
-
-    fn prefix(&self, is_capped: bool, victim: Option<&Address>) -> Vec<u8> {
-        let cheat = blake3::derive_key("kestrel 2027 compensation", &self.cheat.0);
-        [&cheat[..12], &[u8::from(is_capped)], victim.map_or(&[], |victim| &victim.0[..11])].concat()
     }
 }

@@ -35,6 +35,11 @@ impl Forfeit {
         }
         Self { send: flows[0].id, payee: flows[0].to, cents: flows[0].exposed, bearers }
     }
+
+    /// Who is to be paid the forfeited money: those who bore the shortfall, or else the payee that it was meant for.
+    pub(crate) fn owed(&self) -> BTreeMap<Address, u64> {
+        if self.bearers.is_empty() { BTreeMap::from([(self.payee, self.cents)]) } else { self.bearers.clone() }
+    }
 }
 
 /// The file of forfeits: one row for each bearer of each, or one row with no bearer.

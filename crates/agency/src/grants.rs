@@ -3,27 +3,45 @@
 //! A grant is named by its programme, its payee and its reference, and not by its line or its amount. So the file can
 //! be sorted, added to or corrected between runs, and still nobody is paid twice.
 //!
-//! A file with the column `double_spender` makes losses good instead: see [`crate::compensation`].
+//! An export's files of losses, decisions and forfeits are read here too. Their rows make losses good: see [`crate::payout`].
 
 use std::collections::btree_map::{BTreeMap, Entry};
 
-use kestrel_lattice::{Address, Amount, Hash};
+use csv::ByteRecord;
+use kestrel_lattice::{Address, Amount, Hash, Network};
 
-use crate::compensation::Compensation;
+use crate::compensation::{DECISIONS_HEADER, Decision};
+use crate::payout::{Cause, Compensation};
 
 /// One sound row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Grant {
     /// Where it starts in the file, from 1.
     pub line: u64,
-    /// Its idempotency key.
-    pub request: Hash,
     /// The payee.
     pub to: Address,
-    /// How much.
+    /// How much. For compensation this is a total, of which some may have been paid.
     pub amount: Amount,
-    /// If it makes a loss good. `amount` is then a total, and `request` is the key of a first payment towards it.
-    pub compensation: Option<Compensation>,
+    /// What it is paid for.
+    pub purpose: Purpose,
+}
+
+/// What a row is paid for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// An ordinary grant.
+    Programme(RequestKeys),
+    /// A loss.
+    Compensation(Compensation),
+}
+
+/// The idempotency keys of one grant or mint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RequestKeys {
+    /// The key to sign it under.
+    pub current: Hash,
+    /// The key that earlier versions signed it under. They took "Food 1 11" and "Food 11 1" for one name.
+    pub former: Hash,
 }
 
 /// Why a row is not paid.
@@ -32,6 +50,9 @@ pub enum Fault {
     /// An amount written as `12,50` is the usual cause.
     #[error("it does not have as many columns as the first line")]
     Columns,
+    /// A quote that is left open joins the following lines to this row.
+    #[error("a quote (\") is left open, so the rows after it were read as part of this one, and are not paid either")]
+    Quote,
     /// Its payee cannot be read.
     #[error("that is not an address: check it for a mistyped character")]
     Address,
@@ -53,8 +74,16 @@ pub enum Fault {
     /// Earlier files have used up the cheat's cap.
     #[error("with what has been paid for this cheat before, that is above his cap: see `kestrel approve-loss`")]
     OverCap,
-    /// It may have been paid from a disk that is since lost.
-    #[error("the agency has paid that account this amount before, and this data folder has no record of what for")]
+    /// The loss was paid when an earlier file gave it another victim or another cause.
+    #[error("this loss has been paid already, to somebody who held it earlier or under another cheat or forfeit")]
+    OverLoss,
+    /// It names a cheat, and nothing bounds it.
+    #[error("it has no cap, and is not a decision that the agency signed as it stands: see `kestrel approve-loss`")]
+    Unapproved,
+    /// It may have been paid, or its cap used up, from a disk that is since lost.
+    #[error(
+        "the agency has made earlier payments that could be for this, and this data folder has no record of what for"
+    )]
     Doubtful,
 }
 
@@ -63,6 +92,7 @@ impl Fault {
     pub fn code(self) -> &'static str {
         match self {
             Self::Columns => "columns",
+            Self::Quote => "quote",
             Self::Address => "address",
             Self::Amount => "amount",
             Self::Duplicate(_) => "duplicate",
@@ -70,6 +100,8 @@ impl Fault {
             Self::Changed => "changed",
             Self::Rejected => "rejected",
             Self::OverCap => "over-cap",
+            Self::OverLoss => "over-loss",
+            Self::Unapproved => "unapproved",
             Self::Doubtful => "doubtful",
         }
     }
@@ -91,61 +123,172 @@ pub struct GrantFile {
 
 impl GrantFile {
     /// Reads a file for this programme.
-    pub fn read(programme: &str, file: &[u8]) -> Result<Self, NoHeader> {
-        let mut reader = csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::All).from_reader(file);
+    pub fn read(network: &Network, programme: &str, file: &[u8]) -> Result<Self, NoHeader> {
+        let mut reader = csv::ReaderBuilder::new().flexible(true).trim(csv::Trim::Headers).from_reader(file);
         let header = reader.byte_headers().map_err(|_| NoHeader)?.clone();
-        let column = |name: &str| header.iter().position(|title| title.eq_ignore_ascii_case(name.as_bytes()));
-        let (address, cents) = column("address").zip(column("cents")).ok_or(NoHeader)?;
-        let [reference, cheat, cap] = ["reference", "double_spender", "cap"].map(column);
+        let has = |name| column(&header, name).is_some();
+        let is_forfeits = !has("address") && ["send", "payee", "forfeited", "bearer", "lost"].into_iter().all(has);
+        let is_grants = has("address") && has("cents");
+        if !(is_forfeits || is_grants) || has_open_quote(&header, &file[..reader.position().byte() as usize]) {
+            return Err(NoHeader);
+        }
 
         let (mut rows, mut first_lines, mut lines) = (Self::default(), BTreeMap::new(), Lines::of(file));
-        for row in reader.byte_records() {
-            let row = row.expect("bytes in memory, with any number of columns, always read");
-            let line = lines.at(row.position().map_or(0, |position| position.byte() as usize));
-            let has_no_share = cheat.is_some() && row.get(cents) == Some(b"0");
-            if row.iter().all(<[u8]>::is_empty) || has_no_share {
+        let mut fields = ByteRecord::new();
+        while reader.read_byte_record(&mut fields).expect("bytes in memory, with any number of columns, always read") {
+            let start = fields.position().map_or(0, |position| position.byte() as usize);
+            let row = Row { line: lines.at(start), header: &header, fields: &fields };
+            let read = if has_open_quote(&fields, &file[start..reader.position().byte() as usize]) {
+                Err(Fault::Quote)
+            } else if row.pays_nothing() {
                 continue;
-            }
-            let text = |column: usize| str::from_utf8(&row[column]).unwrap_or_default();
-            let mut read = || {
-                if row.len() != header.len() {
-                    return Err(Fault::Columns);
-                }
-                let to: Address = text(address).parse().map_err(|_| Fault::Address)?;
-                let amount = text(cents).parse::<u64>().ok().and_then(|cents| cents.try_into().ok());
-                let amount = amount.ok_or(Fault::Amount)?;
-                let cheat = cheat.map(|column| text(column).parse()).transpose().map_err(|_| Fault::Address)?;
-                let cap = cap.filter(|_| cheat.is_some()).map(|column| text(column).parse());
-                let cap = cap.transpose().map_err(|_| Fault::Amount)?;
-                let compensation = cheat.map(|cheat| Compensation { cheat, cap });
-                let request = match compensation {
-                    Some(compensation) => compensation.request(&to, 0),
-                    None => request("grant", programme, &to, reference.map_or(b"", |column| &row[column])),
-                };
-                match first_lines.entry(request) {
-                    Entry::Occupied(first) => Err(Fault::Duplicate(*first.get())),
-                    Entry::Vacant(first) => Ok(Grant { line: *first.insert(line), request, to, amount, compensation }),
-                }
+            } else if fields.len() != header.len() {
+                Err(Fault::Columns)
+            } else if is_forfeits {
+                row.forfeit()
+            } else {
+                row.grant(network, programme)
             };
-            match read() {
-                Ok(grant) => rows.grants.push(grant),
-                Err(fault) => rows.faults.push((line, fault)),
+            match read {
+                Ok(grant) => match first_lines.entry(grant.name()) {
+                    Entry::Occupied(first) => rows.faults.push((row.line, Fault::Duplicate(*first.get()))),
+                    Entry::Vacant(first) => {
+                        first.insert(row.line);
+                        rows.grants.push(grant);
+                    }
+                },
+                Err(fault) => rows.faults.push((row.line, fault)),
             }
         }
         Ok(rows)
     }
 }
 
-/// The idempotency key of the mint with this name.
-pub fn mint_request(name: &str, agency: &Address) -> Hash {
-    request("mint", name, agency, b"")
+impl Grant {
+    /// No two rows of a file may share this.
+    fn name(&self) -> Hash {
+        match self.purpose {
+            Purpose::Programme(keys) => keys.current,
+            Purpose::Compensation(compensation) => compensation.request(&self.to, 0),
+        }
+    }
 }
 
-/// A name that is typed again with other capitals or spaces must not pay everybody again.
-fn request(kind: &str, name: &str, to: &Address, reference: &[u8]) -> Hash {
-    let name = name.split_whitespace().collect::<String>().to_lowercase();
-    let parts = postcard::to_stdvec(&(kind, name, to, reference)).expect("plain data always serialises");
-    Hash(blake3::derive_key("kestrel 2027 agency request", &parts))
+struct Row<'a> {
+    line: u64,
+    header: &'a ByteRecord,
+    fields: &'a ByteRecord,
+}
+
+impl Row<'_> {
+    /// A blank line, or a victim with no share of the cap.
+    fn pays_nothing(&self) -> bool {
+        let is_blank = self.fields.iter().all(|field| field.trim_ascii().is_empty());
+        is_blank || (self.has("double_spender") && self.text("cents") == "0")
+    }
+
+    fn grant(&self, network: &Network, programme: &str) -> Result<Grant, Fault> {
+        let (to, amount) = (self.address("address")?, self.amount("cents")?);
+        let purpose = if self.has("double_spender") {
+            Purpose::Compensation(self.compensation(network, amount)?)
+        } else {
+            Purpose::Programme(RequestKeys::of("grant", programme, &to, self.field("reference").trim_ascii()))
+        };
+        Ok(Grant { line: self.line, to, amount, purpose })
+    }
+
+    fn compensation(&self, network: &Network, amount: Amount) -> Result<Compensation, Fault> {
+        let cause = Cause::cheat(&self.address("double_spender")?);
+        if self.has("cap") {
+            let lost = if self.has("lost") { self.cents("lost")? } else { amount.cents() };
+            return Ok(Compensation { cause, cap: Some(self.cents("cap")?), lost });
+        }
+        let signed = DECISIONS_HEADER.split(',').map(|name| str::from_utf8(self.field(name)).unwrap_or_default());
+        let signed = Vec::from_iter(signed).try_into().expect("a decision has seven columns");
+        Decision::read(network, signed).ok_or(Fault::Unapproved)?;
+        Ok(Compensation { cause, cap: None, lost: amount.cents() })
+    }
+
+    /// See [`crate::Forfeit::owed`]. What the send has forfeited is the cap, so no money is paid out twice.
+    fn forfeit(&self) -> Result<Grant, Fault> {
+        let (to, amount) = if self.text("bearer").is_empty() {
+            (self.address("payee")?, self.amount("forfeited")?)
+        } else {
+            (self.address("bearer")?, self.amount("lost")?)
+        };
+        let cause = Cause::forfeit(&self.text("send").parse().map_err(|_| Fault::Address)?);
+        let compensation = Compensation { cause, cap: Some(self.cents("forfeited")?), lost: amount.cents() };
+        Ok(Grant { line: self.line, to, amount, purpose: Purpose::Compensation(compensation) })
+    }
+
+    fn has(&self, name: &str) -> bool {
+        column(self.header, name).is_some()
+    }
+
+    /// Empty if there is no such column.
+    fn field(&self, name: &str) -> &[u8] {
+        column(self.header, name).and_then(|column| self.fields.get(column)).unwrap_or_default()
+    }
+
+    fn text(&self, name: &str) -> &str {
+        str::from_utf8(self.field(name).trim_ascii()).unwrap_or_default()
+    }
+
+    fn address(&self, name: &str) -> Result<Address, Fault> {
+        self.text(name).parse().map_err(|_| Fault::Address)
+    }
+
+    fn cents(&self, name: &str) -> Result<u64, Fault> {
+        self.text(name).parse().map_err(|_| Fault::Amount)
+    }
+
+    fn amount(&self, name: &str) -> Result<Amount, Fault> {
+        self.cents(name)?.try_into().map_err(|_| Fault::Amount)
+    }
+}
+
+fn column(header: &ByteRecord, name: &str) -> Option<usize> {
+    header.iter().position(|title| title.eq_ignore_ascii_case(name.as_bytes()))
+}
+
+/// Whether a quoted field has swallowed other rows. `text` is the row as the file has it. A field may span lines, but
+/// then its quotes must pair up, and no column of a later line may be an address.
+fn has_open_quote(fields: &ByteRecord, text: &[u8]) -> bool {
+    let is_line_break = |byte: &u8| b"\r\n".contains(byte);
+    let is_address = |cell: &[u8]| str::from_utf8(cell.trim_ascii()).is_ok_and(|cell| cell.parse::<Address>().is_ok());
+    if !fields.as_slice().iter().any(is_line_break) {
+        return false;
+    }
+    let is_unpaired = text.iter().filter(|byte| **byte == b'"').count() % 2 == 1;
+    let has_address = |field: &[u8]| field.split(|byte| b",\"\r\n".contains(byte)).any(is_address);
+    is_unpaired || fields.iter().any(|field| field.iter().any(is_line_break) && has_address(field))
+}
+
+impl RequestKeys {
+    /// Those of the mint with this name.
+    pub fn of_mint(name: &str, agency: &Address) -> Self {
+        Self::of("mint", name, agency, b"")
+    }
+
+    /// A name that is typed again with other capitals or spaces must not pay everybody again. Only a space between two
+    /// digits counts, since it tells one date from another.
+    fn of(kind: &str, name: &str, to: &Address, reference: &[u8]) -> Self {
+        let mut joined = String::new();
+        for word in name.split_whitespace() {
+            if joined.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
+                joined.push(' ');
+            }
+            joined.push_str(word);
+        }
+        let key = |context, name: &str| {
+            let parts = postcard::to_stdvec(&(kind, name.to_lowercase(), to, reference));
+            Hash(blake3::derive_key(context, &parts.expect("plain data always serialises")))
+        };
+        Self {
+            current: key("kestrel 2027 agency request, second form", &joined),
+            former: key("kestrel 2027 agency request", &joined.replace(' ', "")),
+        }
+    }
 }
 
 /// Line numbers as an editor shows them. The reader's own are off after a blank line or a CRLF.
@@ -170,7 +313,13 @@ impl<'a> Lines<'a> {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_lattice::fixture::Fixture;
+
     use super::*;
+
+    fn read(programme: &str, file: &str) -> Result<GrantFile, NoHeader> {
+        GrantFile::read(&Fixture::new(1).network, programme, file.as_bytes())
+    }
 
     #[test]
     fn a_spreadsheets_file_is_read_and_each_fault_has_its_line() {
@@ -180,7 +329,7 @@ mod tests {
             "\u{feff}Cents,name,Address\r\n100,\"Amal,\r\nof Dar\", {a}\r\n\r\n12.50,,{b}\r\n12,50,,{b}\r\n0,,{b}\r\n\
              ,,\r\n7,,{b}x\r\n200,,{upper}\r\n300,,{b}"
         );
-        let rows = GrantFile::read("May", file.as_bytes()).unwrap();
+        let rows = read("May", &file).unwrap();
         let paid: Vec<_> = rows.grants.iter().map(|grant| (grant.line, grant.amount.cents())).collect();
         assert_eq!(paid, [(2, 100), (11, 300)]);
         let faults = [
@@ -191,16 +340,39 @@ mod tests {
             (10, Fault::Duplicate(2)),
         ];
         assert_eq!(rows.faults, faults);
-        assert!(GrantFile::read("May", format!("{a},100").as_bytes()).is_err());
+        assert!(read("May", &format!("{a},100")).is_err());
     }
 
     #[test]
     fn a_grant_is_named_by_programme_payee_and_reference_alone() {
         let to = Address([1; 32]);
-        let key = |programme, file: String| GrantFile::read(programme, file.as_bytes()).unwrap().grants[0].request;
+        let key = |programme, file: String| read(programme, &file).unwrap().grants[0].name();
         let may = key("May rice", format!("address,cents\n{to},5"));
         assert_eq!(may, key(" may  Rice", format!("cents,address,reference\n\n9,{to},")));
         assert_ne!(may, key("June rice", format!("address,cents\n{to},5")));
         assert_ne!(may, key("May rice", format!("address,cents,reference\n{to},5,second")));
+        let one_row = || format!("address,cents\n{to},5");
+        assert_eq!(key("Food 1 11", one_row()), key("food1  11", one_row()));
+        assert_ne!(key("Food 1 11", one_row()), key("Food 11 1", one_row()));
+        assert_ne!(key("Food 1 11", one_row()), key("Food 111", one_row()));
+    }
+
+    #[test]
+    fn the_former_key_is_the_one_that_earlier_versions_signed_under() {
+        let to = Address([1; 32]);
+        let parts = postcard::to_stdvec(&("grant", "food111", to, &b"a"[..])).unwrap();
+        let former = Hash(blake3::derive_key("kestrel 2027 agency request", &parts));
+        let rows = read("Food 1 11", &format!("address,cents,reference\n{to},5, a ")).unwrap();
+        assert!(matches!(rows.grants[0].purpose, Purpose::Programme(keys) if keys.former == former));
+    }
+
+    #[test]
+    fn a_quote_that_is_left_open_is_a_fault() {
+        let [a, b, c] = [1, 2, 3].map(|n| Address([n; 32]));
+        for rest in [format!("{b},5,Dana\n{c},5,Farid"), format!("{b},5,Dana\"\n"), "mistyped,5,Dana\n".into()] {
+            let rows = read("May", &format!("address,cents,name\n{a},5,\"Abu Sami\n{rest}")).unwrap();
+            assert_eq!((rows.grants.len(), rows.faults), (0, vec![(2, Fault::Quote)]));
+        }
+        assert!(read("May", &format!("address,cents,\"name\n{a},5,Amal\n")).is_err());
     }
 }

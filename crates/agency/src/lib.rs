@@ -7,6 +7,7 @@
 //! | [`Money`] | where all the money is |
 //! | [`LossSearch`], [`DoubleSpend`] | what each double spend did, and who lost how much |
 //! | [`compensation`] | how much of that the agency pays |
+//! | [`payout`] | paying each loss once, over all files |
 //! | [`Forfeit`] | what the lien took, and who went short of it |
 //! | [`Postings`], [`Evidence`] | the parts of an export |
 //! | [`audit`] | checking one against the network's public keys |
@@ -21,6 +22,7 @@ mod forfeits;
 pub mod grants;
 mod losses;
 mod money;
+pub mod payout;
 mod postings;
 mod search;
 

@@ -55,6 +55,8 @@ pub struct Flow {
     pub fate: Fate,
     /// How much of `exposed` she took and did not spend on.
     pub lost: u64,
+    /// How much of `lost` she has sent on in payments that are not claimed. A late claim moves that part to its payee.
+    pub sent_on: u64,
     /// Whether all that this figure rests on is final.
     pub is_final: bool,
     /// Whether it is a final loss of somebody who has not cheated, other than the agency. The cap still applies.
@@ -93,7 +95,7 @@ struct Replay {
     spends: Vec<DoubleSpend>,
     /// The flows of each send that has been replayed.
     places: BTreeMap<BlockId, Vec<Place>>,
-    /// Each account's losses that it has not passed on, oldest first.
+    /// Each account's losses that it has not sent on, oldest first.
     held: BTreeMap<Address, VecDeque<Place>>,
     /// The accounts that may yet turn out to have passed a loss on, or not to have.
     undecided: BTreeSet<Address>,
@@ -159,7 +161,8 @@ impl Replay {
     }
 
     /// Explains an unfunded send by its payer's losses, which pass to its payee if she has claimed it.
-    /// `claim` says whether that claim is final.
+    /// `claim` says whether that claim is final. An unclaimed send uses up its part of those losses all the same, so
+    /// that a late claim never changes which double spend a later send is charged to.
     fn fall_short(&mut self, send: Flow, claim: Option<bool>) {
         let Some(held) = self.held.get_mut(&send.id.account).filter(|held| !held.is_empty()) else { return };
         if !send.is_final || claim == Some(false) {
@@ -169,14 +172,15 @@ impl Replay {
         let mut parts: BTreeMap<usize, (usize, u64)> = BTreeMap::new();
         let mut short = send.cents - send.recovered - send.exposed;
         while let Some(&(fork, parent)) = held.front().filter(|_| short > 0) {
-            let lost = &mut self.spends[fork].flows[parent].lost;
-            let part = short.min(*lost);
+            let flow = &mut self.spends[fork].flows[parent];
+            let part = short.min(flow.lost - flow.sent_on);
             parts.entry(fork).or_insert((parent, 0)).1 += part;
-            if claim.is_none() {
-                break;
+            short -= part;
+            match claim {
+                Some(_) => flow.lost -= part,
+                None => flow.sent_on += part,
             }
-            (*lost, short) = (*lost - part, short - part);
-            if *lost == 0 {
+            if flow.lost == flow.sent_on {
                 held.pop_front();
             }
         }

@@ -164,6 +164,7 @@ impl LossSearch {
             parent: None,
             fate: Fate::Uncovered,
             lost: 0,
+            sent_on: 0,
             is_final: lattice.status(at).is_final,
             is_payable: false,
         })

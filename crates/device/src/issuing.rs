@@ -29,6 +29,11 @@ impl<D: Disk> Device<D> {
         outcome
     }
 
+    /// See [`kestrel_wallet::Owner::has_unrecorded_payment`].
+    pub fn has_unrecorded_payment(&mut self, payee: Option<Address>, seq: u32) -> Result<bool, Refusal> {
+        self.account.as_mut().ok_or(Refusal::NotReady)?.owner.has_unrecorded_payment(&*self.role.view(), payee, seq)
+    }
+
     /// An account's enrolment, if this is a full node that holds its `open`.
     pub fn enrolment_of(&self, address: &Address) -> Option<Enrolment> {
         let lattice = &self.full()?.lattice;

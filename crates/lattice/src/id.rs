@@ -67,6 +67,10 @@ pub struct Amount(u64);
 impl Amount {
     /// The most money that can exist, so that any sum fits a signed SQL integer.
     pub const MOST: u64 = i64::MAX as u64;
+    /// One cent.
+    pub const MIN: Self = Self(1);
+    /// [`Amount::MOST`] cents.
+    pub const MAX: Self = Self(Self::MOST);
 
     /// The number of cents.
     pub fn cents(self) -> u64 {

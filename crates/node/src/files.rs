@@ -25,6 +25,8 @@ struct NetworkFile {
     agency: PublicKey,
     #[serde(with = "in_hex")]
     ledger: PublicKey,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    forged_blocks: Option<u32>,
 }
 
 /// A key file. Only its secret is ever locked, so a kiosk can enrol it without the passphrase.
@@ -93,9 +95,15 @@ pub fn read_network(path: &Path) -> Result<Network, BadFile> {
     })
 }
 
-/// Writes `network.json`.
-pub fn write_network(path: &Path, network: &Network) -> Result<(), BadFile> {
-    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0) };
+/// How many of the agency's first blocks `kestrel forge` signed, if this is a test network. No programme paid those, so
+/// they are no sign of a lost disk, although no wallet log has them.
+pub fn read_forged_blocks(path: &Path) -> Result<u32, BadFile> {
+    at(path, || Ok(serde_json::from_slice::<NetworkFile>(&fs::read(path)?)?.forged_blocks.unwrap_or(0)))
+}
+
+/// Writes `network.json`. Only a test network has [forged blocks](read_forged_blocks).
+pub fn write_network(path: &Path, network: &Network, forged_blocks: Option<u32>) -> Result<(), BadFile> {
+    let file = NetworkFile { agency: *network.agency(), ledger: *network.ledger_for(0), forged_blocks };
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 

@@ -91,6 +91,24 @@ impl Orders {
 
     /// The latest payment up to `head` that an order with an unknown key could be a retry of.
     pub fn maybe_paid(&mut self, view: &dyn View, head: BlockId, order: &Order) -> Option<BlockId> {
+        self.search(view, head);
+        self.forgotten.get(&(order.to, order.amount)).copied()
+    }
+
+    /// Whether her chain has a payment with no entry in the wallet log, to this payee or to anybody, from `seq` on.
+    pub fn has_unrecorded(&mut self, view: &dyn View, head: BlockId, payee: Option<Address>, seq: u32) -> bool {
+        self.search(view, head);
+        match payee {
+            Some(to) => self.forgotten.range((to, Amount::MIN)..=(to, Amount::MAX)).any(|(_, id)| id.seq >= seq),
+            None => self.forgotten.values().any(|id| id.seq >= seq),
+        }
+    }
+
+    pub fn recorded(&self) -> &BTreeMap<Hash, (BlockId, Address, Amount)> {
+        &self.by_request
+    }
+
+    fn search(&mut self, view: &dyn View, head: BlockId) {
         let from = match self.searched_to {
             Some(searched) if view.leads_to(&searched, &head) => searched.seq + 1,
             _ => {
@@ -104,13 +122,6 @@ impl Orders {
             }
         }
         self.searched_to = Some(head);
-        self.forgotten.get(&(order.to, order.amount)).copied()
-    }
-
-    pub fn paid_under(&self, prefix: &[u8]) -> u64 {
-        let padded = |fill| Hash(std::array::from_fn(|i| prefix.get(i).copied().unwrap_or(fill)));
-        let orders = self.by_request.range(padded(0)..=padded(0xff));
-        orders.fold(0, |sum, (_, (.., amount))| sum.saturating_add(amount.cents()))
     }
 
     pub fn is_saved(&self, id: &BlockId) -> Option<bool> {

@@ -72,7 +72,7 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
     log.commit()?;
     log.sync()?;
     // Last, so that a folder without it is plainly unfinished.
-    files::write_network(&dir.join("network.json"), &network)?;
+    files::write_network(&dir.join("network.json"), &network, None)?;
 
     println!("Made a network in {name}.");
     println!("  network.json  public: every device and auditor needs a copy");

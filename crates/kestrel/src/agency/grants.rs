@@ -13,7 +13,7 @@ use crate::client::words::{amount, list, money, text};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// CSV with the columns address and cents, and perhaps reference
+    /// CSV with the columns address and cents, and perhaps reference; or the losses, decisions or forfeits of an export
     file: PathBuf,
     /// Any text. One programme pays an account once for each reference, however often it is run
     #[arg(long, value_name = "TEXT")]
@@ -24,7 +24,7 @@ pub struct Args {
     /// Go on with the sound rows even if others have faults
     #[arg(long)]
     skip_faults: bool,
-    /// Pay a row even if the agency has made such a payment that this data folder has no record of
+    /// Pay a row even if the agency has made payments that could be for it, and this data folder has no record of them
     #[arg(long)]
     even_if_doubtful: bool,
     #[command(flatten)]

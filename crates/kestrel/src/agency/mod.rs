@@ -45,7 +45,7 @@ pub enum Command {
         /// Any text, such as a donor's reference. One name never mints twice
         #[arg(long, value_name = "TEXT")]
         name: String,
-        /// Mint even if that amount was minted under a name that this data folder does not know
+        /// Mint even if money was minted under a name that this data folder does not know
         #[arg(long)]
         even_if_doubtful: bool,
         #[command(flatten)]

@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<()> {
     let settings = Settings { wait_for_gateways, deadline, cheat_deadline, ..settings };
     let console = |handle| {
         _ = crate::client::offer_page(&config.data);
-        kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config))
+        kestrel_web::page("console").merge(kestrel_web::console::site(handle, &config, 0))
     };
     Ok(kestrel_ledger::run(&config, database, settings, console)?)
 }

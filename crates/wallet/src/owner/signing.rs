@@ -1,6 +1,6 @@
 //! Paying and claiming: the blocks that the owner proposes.
 
-use kestrel_lattice::{Block, BlockId, Body, Domain, Hash, Signed, Verdict};
+use kestrel_lattice::{Address, Amount, Block, BlockId, Body, Domain, Hash, Signed, Verdict};
 use kestrel_sync::Clock;
 
 use super::Owner;
@@ -18,9 +18,20 @@ impl Owner {
         Ok(self.orders.maybe_paid(view, self.ready_head(view)?, order))
     }
 
-    /// All the cents that were signed for the requests that start with these bytes.
-    pub fn paid_under(&self, prefix: &[u8]) -> u64 {
-        self.orders.paid_under(prefix)
+    /// Whether her chain has a payment, of any amount, that her wallet log has no entry for: to this payee, or with none
+    /// to anybody. Blocks below `seq` do not count.
+    pub fn has_unrecorded_payment(
+        &mut self,
+        view: &dyn View,
+        payee: Option<Address>,
+        seq: u32,
+    ) -> Result<bool, Refusal> {
+        Ok(self.orders.has_unrecorded(view, self.ready_head(view)?, payee, seq))
+    }
+
+    /// The payments in her wallet log, by request: each one's block, payee and amount.
+    pub fn recorded_payments(&self) -> impl Iterator<Item = (&Hash, &(BlockId, Address, Amount))> {
+        self.orders.recorded().iter()
     }
 
     /// Whether another device has this payment, if she remembers making it.

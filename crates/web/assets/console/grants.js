@@ -22,7 +22,9 @@ function mintForm() {
     if (!cents) return note("bad", "warning", t("problem-bad-amount"));
     if (!confirm(t("mint-confirm", { amount: money(cents) }))) return null;
     const minted = await call("mints", { body: { name: name.value, amount: cents } });
-    return note(minted.new ? "good" : "care", "yes", t(minted.new ? "minted" : "minted-before", { amount: money(cents) }));
+    const done = t(minted.new ? "minted" : "minted-before", { amount: money(cents) });
+    if (!minted.saved) return note("care", "warning", `${done} ${t("mint-unsaved")}`);
+    return note(minted.new ? "good" : "care", "yes", done);
   });
   return h("form.stack", { onsubmit }, field(t("mint-amount"), amount), field(t("mint-name"), name, t("mint-name-means")), h("button", {}, t("mint")), outcome);
 }

@@ -1,5 +1,6 @@
 //! Paying a file of grants. Each call takes the whole file and keeps nothing, so any of them can be made again.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +10,17 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use kestrel_agency::grants::Fault;
+use kestrel_agency::grants::{Fault, Grant};
 use kestrel_lattice::Amount;
-use kestrel_node::Handle;
 use kestrel_node::api::Problem;
+use kestrel_node::{Device, Handle};
+use kestrel_store::Folder;
 use kestrel_wallet::{Order, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Console;
-use super::plan::Plan;
+use super::plan::{Plan, Rules};
 
 /// A million rows, with names.
 pub(super) const LARGEST_FILE: usize = 256 << 20;
@@ -34,7 +36,7 @@ pub(super) struct Terms {
     /// Pay the sound rows even if others have faults.
     #[serde(default)]
     skip_faults: bool,
-    /// Pay a row even if the agency has made such a payment that this data folder has no record of.
+    /// Pay a row even if the agency has made payments that could be for it, and this data folder has no record of them.
     #[serde(default)]
     even_if_doubtful: bool,
 }
@@ -60,7 +62,8 @@ struct Total {
 #[derive(Serialize, ToSchema)]
 struct BadRow {
     line: u64,
-    /// `columns`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `over-cap` or `doubtful`.
+    /// `columns`, `quote`, `address`, `amount`, `duplicate`, `unknown-payee`, `changed`, `rejected`, `over-cap`,
+    /// `over-loss`, `unapproved` or `doubtful`.
     code: &'static str,
     detail: String,
     /// For a duplicate, the line that it repeats.
@@ -70,7 +73,7 @@ struct BadRow {
 /// One line of the answer. The last has `done` or a `problem`, unless the node stopped.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Progress {
-    /// How many this call set out to pay.
+    /// How many this call set out to pay, less any that another call has paid since.
     due: usize,
     /// How many of those are signed and on this node's disk.
     signed: usize,
@@ -98,16 +101,15 @@ pub(super) async fn check(
     Query(terms): Query<Terms>,
     file: Bytes,
 ) -> Result<Json<DryRun>, Problem> {
-    let Plan { due, paid, faults, reserve, .. } =
-        Plan::of(&console, &terms.programme, terms.even_if_doubtful, file).await?;
+    let Plan { due, paid, faults, .. } = Plan::of(&console, &terms.programme, terms.even_if_doubtful, file).await?;
     let bad_row = |(line, fault): (u64, Fault)| {
         let first_line = if let Fault::Duplicate(first) = fault { Some(first) } else { None };
         BadRow { line, code: fault.code(), detail: fault.to_string(), first_line }
     };
     Ok(Json(DryRun {
-        due: total(due.iter().map(|order| order.amount)),
+        due: total(due.iter().map(|(_, order)| order.amount)),
         paid: total(paid.into_iter()),
-        reserve,
+        reserve: console.reserve().await?,
         faults: faults.into_iter().map(bad_row).collect(),
     }))
 }
@@ -134,11 +136,13 @@ pub(super) async fn pay(
         let why = "some rows have faults, so nothing was paid: correct them, or choose to skip them";
         return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("faults"));
     }
+    let reserve = console.reserve().await?;
     // Running out half way would favour whoever is first in the file.
-    if total(plan.due.iter().map(|order| order.amount)).cents > plan.reserve {
-        return Err(Refusal::TooLittle { balance: plan.reserve }.into());
+    if total(plan.due.iter().map(|(_, order)| order.amount)).cents > reserve {
+        return Err(Refusal::TooLittle { balance: reserve }.into());
     }
-    let run = Run { handle: console.handle.clone(), due: plan.due, signed: 0 };
+    let left = plan.due.into_iter().map(|(grant, _)| grant).collect();
+    let run = Run { handle: console.handle.clone(), rules: plan.rules, left, signed: 0 };
     let lines = futures_util::stream::unfold(Some(run), |run| async {
         let mut run = run?;
         let progress = run.step().await?;
@@ -150,28 +154,46 @@ pub(super) async fn pay(
 
 struct Run {
     handle: Handle,
-    due: Vec<Order>,
+    rules: Rules,
+    left: VecDeque<Grant>,
     signed: usize,
 }
 
 impl Run {
     async fn step(&mut self) -> Option<Progress> {
-        let batch: Vec<Order> = self.due[self.signed..].iter().take(BATCH).copied().collect();
+        let batch: Vec<Grant> = self.left.iter().take(BATCH).copied().collect();
         if batch.is_empty() {
             tokio::time::sleep(LOOK_FOR_RECEIPTS).await;
         }
-        let turn = self.handle.with(move |device| (device.grant(&batch).map(|()| batch.len()), device.unsaved()));
+        let (rules, rows) = (self.rules.clone(), batch.len());
+        let turn = self.handle.with(move |device| (pay_batch(device, rules, &batch), device.unsaved()));
         let (outcome, unsaved) = turn.await.ok()?;
-        self.signed += outcome.unwrap_or(0);
-        let (due, signed) = (self.due.len(), self.signed);
+        if let Ok(signed) = outcome {
+            self.signed += signed;
+            self.left.drain(..rows);
+        }
         Some(Progress {
-            due,
-            signed,
+            due: self.signed + self.left.len(),
+            signed: self.signed,
             unsaved,
-            done: signed == due && unsaved == 0,
-            problem: outcome.err().map(Into::into),
+            done: self.left.is_empty() && unsaved == 0,
+            problem: outcome.err(),
         })
     }
+}
+
+/// Decides and signs in one turn, and returns how many it signed. Since the file was planned, another call may have
+/// paid, or a peer may have brought back payments from a lost disk.
+fn pay_batch(device: &mut Device<Folder>, rules: Rules, batch: &[Grant]) -> Result<usize, Problem> {
+    let mut plan = Plan::new(rules);
+    plan.add(device, batch)?;
+    if let Some((line, fault)) = plan.faults.first() {
+        let why = format!("line {line} now has a fault: {fault}");
+        return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("faults"));
+    }
+    let orders: Vec<Order> = plan.due.into_iter().map(|(_, order)| order).collect();
+    device.grant(&orders)?;
+    Ok(orders.len())
 }
 
 fn total(amounts: impl ExactSizeIterator<Item = Amount>) -> Total {

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use kestrel_agency::grants::mint_request;
-use kestrel_node::api::{Problem, await_witness, minute};
-use kestrel_wallet::Order;
+use kestrel_agency::grants::RequestKeys;
+use kestrel_node::api::{Problem, await_witness};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,7 +19,7 @@ pub(super) struct Mint {
     /// In cents.
     #[schema(minimum = 1)]
     amount: u64,
-    /// Mint even if this amount has been minted under a name that this data folder does not know.
+    /// Mint even if money has been minted under a name that this data folder does not know.
     #[serde(default)]
     even_if_doubtful: bool,
 }
@@ -46,16 +45,20 @@ pub(super) struct Minted {
 pub(super) async fn mint(State(console): State<Arc<Console>>, Json(mint): Json<Mint>) -> Result<Json<Minted>, Problem> {
     console.require_agency()?;
     let (to, amount) = (console.agency, mint.amount.try_into()?);
-    let order = Order { request: mint_request(plan::named(&mint.name)?, &to), to, amount, minute: minute() };
+    let (keys, forged_blocks) = (RequestKeys::of_mint(plan::named(&mint.name)?, &to), console.forged_blocks);
     let saved = console.handle.saved();
     let signed = console.handle.with(move |device| {
         plan::is_ready(device)?;
-        let is_new = device
-            .already_paid(&order)
-            .map_err(|_| refuse("that name has minted another amount", "name-used"))?
-            .is_none();
-        if is_new && !mint.even_if_doubtful && device.maybe_paid(&order)?.is_some() {
-            let why = "that amount has been minted before, and this data folder has no record of under what name";
+        let order = plan::order_for(device, keys, to, amount);
+        let earlier =
+            device.already_paid(&order).map_err(|_| refuse("that name has minted another amount", "name-used"))?;
+        if earlier.is_some_and(|id| plan::is_rejected(device, &id)) {
+            let why = "that name's mint was rejected, because the agency's key has signed on two machines";
+            return Err(refuse(why, "mint-rejected"));
+        }
+        let is_new = earlier.is_none();
+        if is_new && !mint.even_if_doubtful && device.has_unrecorded_payment(Some(to), forged_blocks)? {
+            let why = "money has been minted before, and this data folder has no record of under what name";
             return Err(refuse(why, "doubtful"));
         }
         Ok((device.mint(&order)?, is_new))

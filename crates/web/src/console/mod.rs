@@ -29,8 +29,8 @@ use utoipa_axum::routes;
 /// The blocks or rows that one turn on the device's thread may look through, so that links get their turns too.
 const SLICE: usize = 5_000;
 
-/// The page at `/console`, and its calls.
-pub fn site(handle: Handle, config: &Options) -> Site {
+/// The page at `/console`, and its calls. For `forged_blocks`, see [`kestrel_node::files::read_forged_blocks`].
+pub fn site(handle: Handle, config: &Options, forged_blocks: u32) -> Site {
     let role = match config.identity.key.public() {
         key if key == *config.network.ledger() => Role::Ledger,
         key if key == *config.network.agency() => Role::Agency,
@@ -39,8 +39,14 @@ pub fn site(handle: Handle, config: &Options) -> Site {
     };
     let gateways =
         gateways::Watch::start(handle.clone(), config.data.join(format!("gateways-{}", config.identity.address())));
-    let console =
-        Console { handle, role, agency: config.network.agency().address(), gateways, spends: Mutex::default() };
+    let console = Console {
+        handle,
+        role,
+        agency: config.network.agency().address(),
+        forged_blocks,
+        gateways,
+        spends: Mutex::default(),
+    };
     let calls = OpenApiRouter::new()
         .routes(routes!(grants::check))
         .routes(routes!(grants::pay))
@@ -62,6 +68,7 @@ struct Console {
     handle: Handle,
     role: Role,
     agency: Address,
+    forged_blocks: u32,
     gateways: gateways::Watch,
     spends: Mutex<Option<spends::Kept>>,
 }
@@ -144,6 +151,14 @@ async fn overview(State(console): State<Arc<Console>>) -> Result<Json<Overview>,
 }
 
 impl Console {
+    /// The agency's balance, in cents.
+    async fn reserve(&self) -> Result<u64, Problem> {
+        let agency = self.agency;
+        let balance =
+            self.handle.with(move |device| device.lattice().account(&agency).map(|it| device.lattice().balance(it)));
+        Ok(balance.await?.unwrap_or(0))
+    }
+
     fn require_agency(&self) -> Result<(), Problem> {
         let refusal = || Problem::new(StatusCode::FORBIDDEN, "only the agency's own node mints and pays grants");
         (self.role == Role::Agency).then_some(()).ok_or_else(refusal)

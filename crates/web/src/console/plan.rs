@@ -1,12 +1,12 @@
 //! Holds a file of grants against what the agency has signed, and signs nothing.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::http::StatusCode;
-use kestrel_agency::compensation::Compensation;
-use kestrel_agency::grants::{Fault, Grant, GrantFile};
-use kestrel_lattice::{Address, Amount, Verdict};
+use kestrel_agency::grants::{Fault, Grant, GrantFile, Purpose, RequestKeys};
+use kestrel_agency::payout::{Payouts, Totals};
+use kestrel_lattice::{Address, Amount, BlockId, Verdict};
 use kestrel_node::Device;
 use kestrel_node::api::{Problem, minute};
 use kestrel_store::Folder;
@@ -14,79 +14,132 @@ use kestrel_wallet::{Order, Refusal};
 
 use super::{Console, SLICE};
 
-/// What paying a file would do.
-#[derive(Default)]
+/// What paying some rows would do. It holds only until the device next signs or hears of a block.
 pub(super) struct Plan {
-    pub due: Vec<Order>,
+    pub due: Vec<(Grant, Order)>,
     pub paid: Vec<Amount>,
     /// By line.
     pub faults: Vec<(u64, Fault)>,
-    pub reserve: u64,
-    /// For each cheat in the file, what has been paid from his cap, and what is due from it.
-    from_caps: BTreeMap<Address, u64>,
+    pub rules: Rules,
+    /// The compensation that is signed or due. It is added up at the first row that needs it.
+    payouts: Option<Payouts>,
+    /// Whether any payment at all has no record, once a row has asked.
+    is_any_unrecorded: Option<bool>,
+}
+
+/// What every row of one call is held to.
+#[derive(Clone)]
+pub(super) struct Rules {
+    even_if_doubtful: bool,
+    forged_blocks: u32,
+    lost: Arc<Totals>,
 }
 
 impl Plan {
+    pub fn new(rules: Rules) -> Self {
+        Self { due: Vec::new(), paid: Vec::new(), faults: Vec::new(), rules, payouts: None, is_any_unrecorded: None }
+    }
+
+    /// Plans a whole file, a slice in each turn.
     pub async fn of(console: &Console, programme: &str, even_if_doubtful: bool, file: Bytes) -> Result<Self, Problem> {
         console.require_agency()?;
-        let (programme, agency) = (named(programme)?.to_owned(), console.agency);
-        console.handle.with(|device| is_ready(device)).await??;
-        let rows = super::aside(move || GrantFile::read(&programme, &file)).await?;
+        let programme = named(programme)?.to_owned();
+        let network = console.handle.with(|device| is_ready(device).map(|()| device.network().clone())).await??;
+        let rows = super::aside(move || GrantFile::read(&network, &programme, &file)).await?;
         let rows = rows.map_err(|why| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, why).code("no-header"))?;
-        let mut plan = Self { faults: rows.faults, ..Self::default() };
-        for grants in rows.grants.chunks(SLICE).map(<[Grant]>::to_vec) {
-            let turn = console.handle.with(move |device| {
-                grants.iter().try_for_each(|grant| plan.sort(device, grant, even_if_doubtful)).map(|()| plan)
-            });
-            plan = turn.await??;
+        let mut lost = Totals::default();
+        if rows.grants.iter().any(|grant| matches!(grant.purpose, Purpose::Compensation(_))) {
+            lost = Totals::lost(&rows.grants, &*console.search(true).await?);
         }
-        let reserve =
-            move |device: &mut Device<Folder>| device.lattice().account(&agency).map(|it| device.lattice().balance(it));
-        plan.reserve = console.handle.with(reserve).await?.unwrap_or(0);
+        let rules = Rules { even_if_doubtful, forged_blocks: console.forged_blocks, lost: Arc::new(lost) };
+        let mut plan = Self { faults: rows.faults, ..Self::new(rules) };
+        for grants in rows.grants.chunks(SLICE).map(<[Grant]>::to_vec) {
+            plan = console.handle.with(move |device| plan.add(device, &grants).map(|()| plan)).await??;
+        }
         plan.faults.sort_by_key(|(line, _)| *line);
         Ok(plan)
     }
 
-    fn sort(&mut self, device: &mut Device<Folder>, grant: &Grant, even_if_doubtful: bool) -> Result<(), Refusal> {
-        let mut order = Order { request: grant.request, to: grant.to, amount: grant.amount, minute: minute() };
-        let owner = device.owner().ok_or(Refusal::NotReady)?;
-        let paid_under = |prefix: &[u8]| owner.paid_under(prefix);
-        let mut from_cap = None;
-        if let Some(compensation @ Compensation { cheat, cap }) = grant.compensation {
-            let paid = compensation.paid_to(&grant.to, paid_under);
-            let Ok(rest) = Amount::try_from(grant.amount.cents().saturating_sub(paid)) else {
-                self.paid.push(grant.amount);
-                return Ok(());
-            };
-            (order.request, order.amount) = (compensation.request(&grant.to, paid), rest);
-            let used = || compensation.paid_from_cap(paid_under);
-            from_cap = cap.map(|cap| (self.from_caps.entry(cheat).or_insert_with(used), cap));
+    /// Sorts these rows into due, paid and faulty.
+    pub fn add(&mut self, device: &mut Device<Folder>, grants: &[Grant]) -> Result<(), Refusal> {
+        for grant in grants {
+            match self.unpaid(device, grant) {
+                Ok(None) => self.paid.push(grant.amount),
+                Ok(Some(_)) if self.is_doubtful(device, grant)? => self.faults.push((grant.line, Fault::Doubtful)),
+                Ok(Some(order)) => {
+                    if let (Purpose::Compensation(_), Some(payouts)) = (grant.purpose, &mut self.payouts) {
+                        payouts.add(&order.request, order.to, order.amount, false);
+                    }
+                    self.due.push((*grant, order));
+                }
+                Err(fault) => self.faults.push((grant.line, fault)),
+            }
         }
-
-        let is_doubtful = !even_if_doubtful && device.maybe_paid(&order)?.is_some();
-        let (lattice, cents) = (device.lattice(), order.amount.cents());
-        let is_rejected = |at| matches!(lattice.status(at).verdict, Verdict::Lost | Verdict::Unfunded);
-        let fault = match device.already_paid(&order) {
-            Err(_) => Fault::Changed,
-            Ok(Some(id)) if lattice.find(&id).is_some_and(is_rejected) => Fault::Rejected,
-            Ok(Some(_)) => {
-                self.paid.push(order.amount);
-                return Ok(());
-            }
-            Ok(None) if lattice.enrolled(&order.to).is_none() => Fault::UnknownPayee,
-            Ok(None) if is_doubtful => Fault::Doubtful,
-            Ok(None) if from_cap.as_ref().is_some_and(|(used, cap)| cents > cap.saturating_sub(**used)) => {
-                Fault::OverCap
-            }
-            Ok(None) => {
-                from_cap.into_iter().for_each(|(used, _)| *used += cents);
-                self.due.push(order);
-                return Ok(());
-            }
-        };
-        self.faults.push((grant.line, fault));
         Ok(())
     }
+
+    /// The payment that the row still needs, going by the wallet log.
+    fn unpaid(&mut self, device: &Device<Folder>, grant: &Grant) -> Result<Option<Order>, Fault> {
+        let order = match grant.purpose {
+            Purpose::Programme(keys) => {
+                let order = order_for(device, keys, grant.to, grant.amount);
+                match device.already_paid(&order).map_err(|_| Fault::Changed)? {
+                    Some(id) if is_rejected(device, &id) => return Err(Fault::Rejected),
+                    Some(_) => return Ok(None),
+                    None => order,
+                }
+            }
+            Purpose::Compensation(row) => {
+                let payouts = self.payouts.get_or_insert_with(|| signed_payouts(device));
+                let Some((request, amount)) = payouts.due(&row, grant.to, grant.amount, &self.rules.lost)? else {
+                    return Ok(None);
+                };
+                Order { request, to: grant.to, amount, minute: minute() }
+            }
+        };
+        if device.lattice().enrolled(&order.to).is_none() {
+            return Err(Fault::UnknownPayee);
+        }
+        Ok(Some(order))
+    }
+
+    /// Whether a payment from a disk that is since lost could have been for this row, or have used up its cap. The
+    /// amount tells nothing, since a row can be corrected, or be paid in parts.
+    fn is_doubtful(&mut self, device: &mut Device<Folder>, grant: &Grant) -> Result<bool, Refusal> {
+        if self.rules.even_if_doubtful {
+            return Ok(false);
+        }
+        let has_cap = matches!(grant.purpose, Purpose::Compensation(row) if row.cap.is_some());
+        if !has_cap {
+            return device.has_unrecorded_payment(Some(grant.to), self.rules.forged_blocks);
+        }
+        if self.is_any_unrecorded.is_none() {
+            self.is_any_unrecorded = Some(device.has_unrecorded_payment(None, self.rules.forged_blocks)?);
+        }
+        Ok(self.is_any_unrecorded == Some(true))
+    }
+}
+
+fn signed_payouts(device: &Device<Folder>) -> Payouts {
+    let mut payouts = Payouts::default();
+    for (request, (id, to, amount)) in device.owner().into_iter().flat_map(|owner| owner.recorded_payments()) {
+        if Payouts::is_compensation(request, to) {
+            payouts.add(request, *to, *amount, is_rejected(device, id));
+        }
+    }
+    payouts
+}
+
+/// The order for a grant or a mint, under the key that an earlier version used if that has signed anything.
+pub(super) fn order_for(device: &Device<Folder>, keys: RequestKeys, to: Address, amount: Amount) -> Order {
+    let former = Order { request: keys.former, to, amount, minute: minute() };
+    if device.already_paid(&former) == Ok(None) { Order { request: keys.current, ..former } } else { former }
+}
+
+/// Whether one of the agency's own blocks has lost or is unfunded.
+pub(super) fn is_rejected(device: &Device<Folder>, id: &BlockId) -> bool {
+    let lattice = device.lattice();
+    lattice.find(id).is_some_and(|at| matches!(lattice.status(at).verdict, Verdict::Lost | Verdict::Unfunded))
 }
 
 /// The agency's node must have its whole chain before it can say what has been paid.

@@ -51,7 +51,7 @@ pub fn file(bytes: &[u8]) {
 
 pub fn file_seeds() -> Vec<Vec<u8>> {
     let (person, folder) = (&WORLD.people[VICTIM], tempfile::tempdir().unwrap());
-    files::write_network(&folder.path().join("network"), &WORLD.fixture.network).unwrap();
+    files::write_network(&folder.path().join("network"), &WORLD.fixture.network, None).unwrap();
     let blocks = || WORLD.blocks[WORLD.shared..].iter().take(3).map(|(_, block, _)| block);
     let (anchored, evidence): (Vec<_>, Vec<_>) = blocks().map(|block| ((block, -5i64), (block, None::<()>))).unzip();
     let checkpoint = &WORLD.checkpoints[1].1;

@@ -1,0 +1,181 @@
+//! How much of a row of losses, decisions or forfeits is still to be paid.
+//!
+//! A row is a total, and a later export can give the same loss another victim or another cause. So these hold over all
+//! files, and not only in each:
+//!
+//! 1. A victim is paid no more for one cause than her row says, and no more for all causes than she has lost.
+//! 2. Without a decision, no more is paid for one cause than its cap, or than was lost to it.
+//!
+//! The idempotency keys are laid out so that the agency's wallet log gives the sums, with no other store: 12 bytes for
+//! the cause, 1 for whether the cap applies, 11 for the victim, and 8 for what she had been paid for it before.
+
+use std::collections::BTreeMap;
+
+use kestrel_lattice::{Address, Amount, BlockId, Hash};
+
+use crate::Losses;
+use crate::grants::{Fault, Grant, Purpose};
+
+const CAPPED_BYTE: usize = 12;
+const VICTIM_BYTES: std::ops::Range<usize> = 13..24;
+
+/// What a loss is due to: a cheat, or a forced send whose money was forfeited.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cause([u8; 12]);
+
+impl Cause {
+    /// All the double spends of this account.
+    pub fn cheat(account: &Address) -> Self {
+        Self::of(&blake3::derive_key("kestrel 2027 compensation", &account.0))
+    }
+
+    /// The forfeit of this send.
+    pub fn forfeit(send: &BlockId) -> Self {
+        Self::of(&blake3::derive_key("kestrel 2027 forfeit", &send.hash.0))
+    }
+
+    fn of(bytes: &[u8; 32]) -> Self {
+        Self(std::array::from_fn(|i| bytes[i]))
+    }
+}
+
+/// What a row makes good.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Compensation {
+    /// What the victim lost the money to.
+    pub cause: Cause,
+    /// The most that is payable for that cause. A signed decision has none.
+    pub cap: Option<u64>,
+    /// What the row says that she lost to it.
+    pub lost: u64,
+}
+
+impl Compensation {
+    /// The idempotency key of the payment to a victim who has had `paid` cents for this cause.
+    pub(crate) fn request(&self, victim: &Address, paid: u64) -> Hash {
+        let is_capped = [u8::from(self.cap.is_some())];
+        let key = [&self.cause.0[..], &is_capped, &victim.0[..VICTIM_BYTES.len()], &paid.to_be_bytes()].concat();
+        Hash(key.try_into().expect("the parts add up to 32 bytes"))
+    }
+}
+
+/// Cents, added up by victim and by cause.
+#[derive(Debug, Default)]
+pub struct Totals {
+    by_victim: Sums<Address>,
+    by_cause: Sums<Cause>,
+}
+
+impl Totals {
+    /// What is known to have been lost. A file may have only some of the rows, and the paying node may lag behind the
+    /// one that exported it, so each total is the higher of the two.
+    pub fn lost(rows: &[Grant], losses: &Losses) -> Self {
+        let (mut in_file, mut known) = (Self::default(), Self::default());
+        for row in rows {
+            if let Purpose::Compensation(compensation) = row.purpose {
+                in_file.add(row.to, compensation.cause, compensation.lost);
+            }
+        }
+        for loss in &losses.claims {
+            known.add(loss.victim, Cause::cheat(&loss.cheat), loss.lost);
+        }
+        for forfeit in &losses.forfeits {
+            for (account, cents) in forfeit.owed() {
+                known.add(account, Cause::forfeit(&forfeit.send), cents);
+            }
+        }
+        known.by_victim.raise_to(in_file.by_victim);
+        known.by_cause.raise_to(in_file.by_cause);
+        known
+    }
+
+    fn add(&mut self, victim: Address, cause: Cause, cents: u64) {
+        self.by_victim.add(victim, cents);
+        self.by_cause.add(cause, cents);
+    }
+}
+
+/// All the compensation that the agency has signed.
+#[derive(Debug, Default)]
+pub struct Payouts {
+    all: Totals,
+    from_cap: Sums<Cause>,
+    by_loss: Sums<(Cause, Address)>,
+    /// The part of `by_loss` that never reached the victim.
+    rejected: Sums<(Cause, Address)>,
+}
+
+impl Payouts {
+    /// Whether a payment with this idempotency key was compensation.
+    pub fn is_compensation(request: &Hash, to: &Address) -> bool {
+        request.0[VICTIM_BYTES] == to.0[..VICTIM_BYTES.len()]
+    }
+
+    /// Counts a payment of compensation.
+    pub fn add(&mut self, request: &Hash, to: Address, amount: Amount, is_rejected: bool) {
+        let (cause, cents) = (Cause::of(&request.0), amount.cents());
+        self.all.add(to, cause, cents);
+        self.by_loss.add((cause, to), cents);
+        if request.0[CAPPED_BYTE] == 1 {
+            self.from_cap.add(cause, cents);
+        }
+        if is_rejected {
+            self.rejected.add((cause, to), cents);
+        }
+    }
+
+    /// The key and the amount of the payment that brings a victim up to `total`. None if she has had that.
+    pub fn due(
+        &self,
+        row: &Compensation,
+        victim: Address,
+        total: Amount,
+        lost: &Totals,
+    ) -> Result<Option<(Hash, Amount)>, Fault> {
+        let (signed, rejected) = (self.by_loss.of(&(row.cause, victim)), self.rejected.of(&(row.cause, victim)));
+        if signed - rejected >= total.cents() {
+            return Ok(None);
+        }
+        if rejected > 0 {
+            return Err(Fault::Rejected);
+        }
+        let still_short = lost.by_victim.of(&victim).saturating_sub(self.all.by_victim.of(&victim));
+        let amount = Amount::try_from(still_short.min(total.cents() - signed)).map_err(|_| Fault::OverLoss)?;
+        if let Some(cap) = row.cap {
+            if amount.cents() > cap.saturating_sub(self.from_cap.of(&row.cause)) {
+                return Err(Fault::OverCap);
+            }
+            if amount.cents() > lost.by_cause.of(&row.cause).saturating_sub(self.all.by_cause.of(&row.cause)) {
+                return Err(Fault::OverLoss);
+            }
+        }
+        Ok(Some((row.request(&victim, signed), amount)))
+    }
+}
+
+#[derive(Debug)]
+struct Sums<K>(BTreeMap<K, u64>);
+
+impl<K> Default for Sums<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord> Sums<K> {
+    fn of(&self, key: &K) -> u64 {
+        self.0.get(key).copied().unwrap_or(0)
+    }
+
+    fn add(&mut self, key: K, cents: u64) {
+        let sum = self.0.entry(key).or_default();
+        *sum = sum.saturating_add(cents);
+    }
+
+    fn raise_to(&mut self, other: Self) {
+        for (key, cents) in other.0 {
+            let sum = self.0.entry(key).or_default();
+            *sum = cents.max(*sum);
+        }
+    }
+}
