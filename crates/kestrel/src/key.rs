@@ -133,7 +133,7 @@ impl NewFile {
     fn write(&self, identity: &Identity) -> Result<()> {
         let passphrase = new_passphrase(self.file.passphrase_file.as_deref(), self.lock)?;
         self.check_is_free()?;
-        KeyFile::new(identity, passphrase.as_deref()).write(&self.file.key)?;
+        KeyFile::new(identity, passphrase.as_deref()).create(&self.file.key)?;
         println!("{}", identity.address());
         Ok(())
     }
@@ -161,6 +161,7 @@ pub fn new_passphrase(file: Option<&Path>, lock: bool) -> Result<Option<String>>
 }
 
 fn accept(answer: EnrolmentText, args: &Args, network: &Path) -> Result<()> {
+    let _lock = files::lock(&args.key)?;
     let (mut file, network) = (KeyFile::read(&args.key)?, files::read_network(network)?);
     let role = match answer {
         EnrolmentText::Voucher(enrolment) => {

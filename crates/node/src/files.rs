@@ -3,13 +3,14 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
 use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 /// A file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +76,11 @@ impl KeyFile {
         at(path, || replace(path, 0o600, &serde_json::to_vec_pretty(self)?))
     }
 
+    /// [`KeyFile::write`] for a new key. It never overwrites a file.
+    pub fn create(&self, path: &Path) -> Result<(), BadFile> {
+        at(path, || create(path, 0o600, &serde_json::to_vec_pretty(self)?))
+    }
+
     /// Whether [`KeyFile::open`] needs a passphrase.
     pub fn is_locked(&self) -> bool {
         matches!(self.secret, Secret::Locked { .. })
@@ -135,16 +141,47 @@ pub fn read_api(data: &Path) -> Result<(String, String), BadFile> {
     Ok((read("api-address")?, read("api-token")?))
 }
 
-/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one.
+/// A reader sees the old file or the new one, never a part, and a crash afterwards leaves the new one. A symbolic link
+/// stays, and the file that it leads to is replaced.
 pub fn replace(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("draft");
-    // A draft that is already there would keep its own mode.
-    _ = fs::remove_file(&draft);
-    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_data()?;
-    fs::rename(draft, path)?;
+    let path = match path.canonicalize() {
+        Ok(target) => target,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => path.into(),
+        Err(error) => return Err(error),
+    };
+    draft_beside(&path, mode, bytes)?.persist(&path)?;
+    sync_parent(&path)
+}
+
+/// [`replace`] for a new file. It fails if the name is taken, even by another process at the same moment.
+fn create(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<()> {
+    draft_beside(path, mode, bytes)?.persist_noclobber(path)?;
     sync_parent(path)
+}
+
+/// A durable file under a name that nothing else has. Dropping it removes it.
+fn draft_beside(path: &Path, mode: u32, bytes: &[u8]) -> io::Result<NamedTempFile> {
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let mut draft =
+        tempfile::Builder::new().prefix(".draft-").permissions(fs::Permissions::from_mode(mode)).tempfile_in(folder)?;
+    draft.write_all(bytes)?;
+    draft.as_file().sync_data()?;
+    Ok(draft)
+}
+
+/// Waits until no other process has this file locked, and locks it until the result is dropped. A command that reads a
+/// file in order to replace it takes this first, so that two at once do not lose each other's change.
+pub fn lock(path: &Path) -> Result<fs::File, BadFile> {
+    at(path, || {
+        loop {
+            let file = fs::File::open(path)?;
+            file.lock()?;
+            // The last holder may have replaced the file.
+            if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+                return Ok(file);
+            }
+        }
+    })
 }
 
 /// Makes it durable that this file was created, renamed or removed.

@@ -13,9 +13,15 @@ use std::{fs, io};
 
 use crate::files::{self, BadFile};
 
+/// How a marker begins. Any other file of its name, such as a key, is left alone.
+const MARKER_START: &str = "inode ";
+
 /// Records that the key in this file has never run a node.
 pub fn mark(key_file: &Path) -> Result<(), BadFile> {
     let marker = marker_of(key_file)?;
+    if fs::read(&marker).is_ok_and(|other| !other.starts_with(MARKER_START.as_bytes())) {
+        return Ok(());
+    }
     files::at(&marker, || files::replace(&marker, 0o600, fingerprint(key_file)?.as_bytes()))
 }
 
@@ -26,7 +32,8 @@ pub fn take(key_file: &Path) -> Result<bool, BadFile> {
     let marker = marker_of(key_file)?;
     files::at(&marker, || {
         let recorded = match fs::read(&marker) {
-            Ok(recorded) => recorded,
+            Ok(recorded) if recorded.starts_with(MARKER_START.as_bytes()) => recorded,
+            Ok(_) => return Ok(false),
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
             Err(error) => return Err(error),
         };
@@ -50,7 +57,7 @@ fn marker_of(key_file: &Path) -> Result<PathBuf, BadFile> {
 
 fn fingerprint(key_file: &Path) -> io::Result<String> {
     let metadata = fs::metadata(key_file)?;
-    Ok(format!("inode {}, changed at {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+    Ok(format!("{MARKER_START}{}, changed at {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use kestrel_agency::compensation::{DECISIONS_HEADER, Decision};
 use kestrel_lattice::{Address, Amount};
 use kestrel_node::files;
 
-use super::export::{self, DECISIONS};
+use super::export::{self, DECISIONS, EVIDENCE};
 use crate::client::{self, words::money};
 use crate::key;
 
@@ -43,6 +43,8 @@ pub fn run(Args { dir, victim, double_spender, cents, by, reason, network, agenc
     let (agency, audit) = (agency.open()?.key, export::examine(dir, network)?);
     let (network, about) = (audit.lattice.network(), (*victim, *double_spender));
     ensure!(agency.public() == *network.agency(), "that is not the key of this network's agency");
+    // The file of decisions may not exist yet, so the evidence stands in for it.
+    let _lock = files::lock(&dir.join(EVIDENCE))?;
     let is_decided = export::decisions(&audit, dir)?.iter().any(|made| (made.victim, made.cheat) == about);
     ensure!(!is_decided, "this export already has a decision on that loss. To raise it, make a new export");
 

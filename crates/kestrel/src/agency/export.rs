@@ -16,7 +16,7 @@ use crate::client::words::money;
 use crate::folder;
 use crate::spinner::busy;
 
-const EVIDENCE: &str = "evidence.bin";
+pub(super) const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";

@@ -64,8 +64,8 @@ pub fn create(Create { dir, lock, passphrase_file, database }: &Create) -> Resul
         None => kestrel_ledger::create(&dir.join("ledger"), &network)?,
     }
     let enrolment = Some(network.enrol(&agency, None, agency.public()));
-    KeyFile::new(&Identity { key: agency, enrolment }, passphrase.as_deref()).write(&dir.join("agency.key"))?;
-    KeyFile::new(&Identity { key: ledger, enrolment: None }, passphrase.as_deref()).write(&dir.join("ledger.key"))?;
+    KeyFile::new(&Identity { key: agency, enrolment }, passphrase.as_deref()).create(&dir.join("agency.key"))?;
+    KeyFile::new(&Identity { key: ledger, enrolment: None }, passphrase.as_deref()).create(&dir.join("ledger.key"))?;
     // Nothing has happened yet, so this folder lacks nothing. Every other must catch up from one that has.
     let mut log = Log::open(&mut Folder::create(&dir.join("agency"))?, &network)?;
     log.set_caught_up(true);

@@ -75,7 +75,7 @@ pub fn run(Args { dir, side, network, agency, lock, database, even_if_incomplete
     fs::write(dir.join("conflicts.csv"), conflicts_csv(&changes))?;
     // Last, so that an unfinished ledger cannot be started.
     let enrolment = Some(network.enrol(&agency, None, key.public()));
-    KeyFile::new(&Identity { key, enrolment }, passphrase.as_deref()).write(&dir.join("ledger.key"))?;
+    KeyFile::new(&Identity { key, enrolment }, passphrase.as_deref()).create(&dir.join("ledger.key"))?;
 
     let (common, last) = (plan.common(), merged.last_checkpoint().0);
     println!("Made a new ledger in {}. It goes on from checkpoint {common}, and has {last} so far.", dir.display());
