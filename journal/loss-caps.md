@@ -38,6 +38,6 @@ A decision to pay more is a row signed by the agency's key, with a name and a re
 - A cheat with a friend can still double his money once.
 - Compensation is clean money, and a cap that was paid can shrink when an earlier cheat is found. So a ring that spends one key
   for each payout gets more. The blocks do not say which grants were compensation.
-- If the agency's disk is lost, so are the sums paid. Only a row that repeats an earlier payee and amount is then held back.
+- If the agency's disk is lost, so are the sums paid. Every capped row is then [held back](b08-agency-paid-twice.md) for a person.
 - A losing branch is believed at the face value of what it received, so that the victim of two cheats in a row is listed. A ring can
   inflate the *listed* loss that way, but not the payable one.

@@ -270,3 +270,112 @@ fn a_cap_holds_over_all_exports_and_only_a_recorded_decision_pays_more() {
     machine.write("out4/decisions.csv", &machine.read("out4/decisions.csv").replace("Amal", "Badr"));
     machine.refuses(audit, "FAILED");
 }
+
+#[test]
+fn a_lost_disk_lets_no_cap_be_paid_again_and_no_name_mint_again() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0,1,2,3 --certify 0");
+    // Two exports give all of one cheat's cap, first to one victim and then to another.
+    let address = |account| machine.run(&format!("kestrel key address --key net/keys/{account}.key")).trim().to_owned();
+    for (file, victim) in [("may.csv", 2), ("june.csv", 3)] {
+        machine.write(
+            file,
+            &format!("address,cents,double_spender,cap,lost\n{},900,{},900,900\n", address(victim), address(1)),
+        );
+    }
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 5000 --name losses --data net/all");
+    machine.run("kestrel grants may.csv --programme losses --data net/all --pay");
+    let june = "kestrel grants june.csv --programme losses --data net/all --pay";
+    machine.refuses(june, "above his cap");
+
+    machine.kill("net/all");
+    machine.run("rm -r net/all");
+    machine.start(AGENCY);
+    machine.refuses(june, "no record");
+    machine.refuses("kestrel mint 5500 --name losses --data net/all", "no record");
+    assert_eq!(machine.get("net/all", "console")["money"]["reserve"], 4100);
+}
+
+#[test]
+fn programmes_with_different_dates_each_pay() {
+    let mut machine = Machine::new();
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0,1 --certify 0");
+    machine.run("printf 'address,cents\\n%s,5\\n' $(kestrel key address --key net/keys/1.key) > food.csv");
+    machine.start(LEDGER);
+    machine.start(AGENCY);
+    machine.run("kestrel mint 5000 --name appeal --data net/all");
+    for (programme, rows) in [("Food 1 11", 1), ("Food 11 1", 1), ("food1  11", 0)] {
+        let said = machine.run(&format!("kestrel grants food.csv --programme '{programme}' --data net/all --pay"));
+        assert!(said.contains(&format!("Paid {rows} grants")), "{programme}: {said}");
+    }
+}
+
+#[test]
+fn a_mint_that_lost_is_not_called_minted() {
+    let mut machine = Machine::new();
+    // On the other side the agency has signed something else in the place of the mint, and that is anchored first.
+    machine.write("trace.csv", &format!("{TRACE_HEADER}0,all,0,1,900,1\n1,other,0,1,5,1\n"));
+    machine.run("kestrel forge trace.csv net --keys 0,1,2 --certify 0,1,2 && cp -r net/all kiosk");
+    let node = |key: u64, data: &str| {
+        let line = AGENCY.replace("0.key", &format!("{key}.key")).replace("net/all", data);
+        line.replace("7702", &format!("771{key}")).replace("7782", &format!("779{key}"))
+    };
+    machine.start(&node(2, "kiosk").replace(" --ledger 127.0.0.1:7701", ""));
+    machine.start(&AGENCY.replace("--ledger 127.0.0.1:7701", "--peer 127.0.0.1:7712"));
+    let mint = "kestrel mint 5000 --name appeal --data net/all";
+    machine.run(mint);
+    machine.kill("kiosk");
+    machine.kill("net/all");
+
+    machine.start(LEDGER);
+    machine.start(&node(1, "net/other"));
+    PATIENCE.until(|| machine.get("net/other", "status")["provisional"] == 0);
+    machine.start(AGENCY);
+    PATIENCE.until(|| machine.get("net/all", "status")["provisional"] == 0);
+    machine.refuses(mint, "was rejected");
+}
+
+#[test]
+fn a_new_key_never_takes_the_place_of_another() {
+    let machine = Machine::new();
+    let address = |file: &str| machine.run(&format!("kestrel key address --key {file}"));
+    for round in 0..10 {
+        let file = format!("{round}.key");
+        let make = || machine.shell(&format!("kestrel key new --key {file}")).output().unwrap();
+        let outputs =
+            std::thread::scope(|scope| [(); 4].map(|()| scope.spawn(make)).map(|maker| maker.join().unwrap()));
+        let printed = Vec::from_iter(outputs.into_iter().map(|output| String::from_utf8(output.stdout).unwrap()));
+        assert_eq!(printed.concat(), address(&file), "exactly one command makes the file");
+    }
+    machine.run("kestrel key new --key me.draft && kestrel key new --key me.key.unused");
+    let before = ["me.draft", "me.key.unused"].map(address);
+    machine.run("kestrel key new --key me.key && kestrel create-network relief");
+    machine.run(
+        "kestrel certify $(kestrel key public --key me.key) --network relief/network.json --key relief/agency.key > c",
+    );
+    machine.run("kestrel key accept c --network relief/network.json --key me.key");
+    assert_eq!(["me.draft", "me.key.unused"].map(address), before);
+}
+
+#[test]
+fn answers_that_are_accepted_at_once_and_through_a_link_all_reach_the_key_file() {
+    let machine = Machine::new();
+    machine.run("kestrel create-network relief && mkdir card");
+    for round in 0..5 {
+        machine.run(&format!("kestrel key new --key card/{round}.key && ln -s card/{round}.key {round}.key"));
+        let network = "--network relief/network.json";
+        for command in ["certify", "certify-node"] {
+            let public = format!("$(kestrel key public --key {round}.key)");
+            machine.run(&format!("kestrel {command} {public} {network} --key relief/agency.key > {command}.txt"));
+        }
+        let accept = |answer| format!("kestrel key accept {answer}.txt {network} --key {round}.key");
+        machine.run(&format!("{} & {} && wait $!", accept("certify"), accept("certify-node")));
+        assert!(machine.dir.path().join(format!("{round}.key")).is_symlink());
+        let file = kestrel_node::files::KeyFile::read(&machine.dir.path().join(format!("card/{round}.key"))).unwrap();
+        assert!(file.enrolment.is_some() && file.node_certificate.is_some());
+    }
+}

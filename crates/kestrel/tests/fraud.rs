@@ -183,3 +183,46 @@ fn a_proven_cheat_forfeits_the_money_that_comes_after_his_send_was_forced() {
 fn a_payer_who_waits_out_the_deadline_gains_nothing() {
     spend_a_forced_send("--deadline 3", false);
 }
+
+/// The money for a forced send comes in two parts. The agency pays it out as the operator's guide says.
+#[test]
+fn a_forfeit_is_paid_out_once_although_it_grows_and_the_agency_loses_its_disk() {
+    const AGENCY: usize = 99;
+    let cluster = cluster();
+    fs::copy(cluster.folder().join("keys/0.key"), cluster.folder().join("keys/99.key")).unwrap();
+    let (ledger, gateway) = (cluster.start_with(0, &[], "--cheat-deadline 3"), cluster.start(1, &[0]));
+    let agency = cluster.start(AGENCY, &[0]);
+    let [cheat, friend, stall] = [CHEAT, FRIEND, STALL].map(|account| Cheat::new(&cluster, account));
+    let (first, first_funds) = friend.sign(&friend.head, vec![send(cheat.head.account, 2000, 0)]);
+    let (second, second_funds) = friend.sign(&first, vec![send(cheat.head.account, 1000, 0)]);
+    let mut bodies = vec![send(cluster.addresses[AWAY], GRANT, 0)];
+    bodies.extend([first, second].map(|source| Body::Receive { source }));
+    bodies.push(send(stall.head.account, 3000, 0));
+    let (paid, payment) = cheat.sign(&cheat.head, bodies);
+    cheat.give(&gateway, [payment, cheat.sign(&paid, vec![Body::Receive { source: first }]).1]);
+    eventually("it is forced", || ledger.get(&format!("payments/{paid}")).1["final"] == true);
+    stall.give(&gateway, [stall.sign(&stall.head, vec![Body::Receive { source: paid }]).1]);
+
+    let run = |line: String| cluster.command(&Vec::from_iter(line.split(' ')));
+    let pay =
+        |export: &str| run(format!("grants {export}/forfeits.csv --programme forfeits --data 99 --pay --skip-faults"));
+    let reserve = |agency: &Process| agency.get("console").1["money"]["reserve"].take();
+    run("mint 10000 --name forfeits --data 99".into());
+    for (export, funds, forfeited) in [("may", first_funds, 2000), ("june", second_funds, 3000)] {
+        friend.give(&gateway, [funds]);
+        eventually("it is forfeited", || ledger.get("forfeits").1["forfeits"][0]["cents"] == forfeited);
+        run(format!("export {export} --network network.json --data ledger"));
+        assert!(pay(export).contains("Paid 1 grants") && pay(export).contains("Paid 0 grants"));
+        assert_eq!(reserve(&agency), 10_000 - forfeited);
+    }
+    assert!(pay("may").contains("Paid 0 grants"));
+
+    settle(&[&ledger, &agency]);
+    let data = agency.data.clone();
+    drop(agency);
+    fs::remove_dir_all(data).unwrap();
+    let agency = cluster.start(AGENCY, &[0]);
+    let said = pay("june");
+    assert!(said.contains("no record") && said.contains("Paid 0 grants"), "{said}");
+    assert_eq!(reserve(&agency), 7000);
+}

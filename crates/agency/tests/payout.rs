@@ -1,0 +1,154 @@
+//! Files of losses, decisions and forfeits from one export after another, and what each pays.
+#![allow(clippy::unwrap_used)]
+
+use kestrel_agency::compensation::{DECISIONS_HEADER, Decision, losses_csv};
+use kestrel_agency::grants::{Fault, GrantFile, Purpose};
+use kestrel_agency::payout::{Payouts, Totals};
+use kestrel_agency::{LossSearch, forfeits_csv};
+use kestrel_lattice::fixture::send;
+use kestrel_lattice::town::Town;
+use kestrel_lattice::{Block, Body};
+
+/// The agency's record of what it has paid.
+#[derive(Default)]
+struct Agency {
+    payouts: Payouts,
+}
+
+impl Agency {
+    /// Pays a file, and returns each new payment or fault with its payee's number.
+    fn pay(&mut self, town: &Town, file: &str) -> Vec<(usize, Result<u64, Fault>)> {
+        let rows = GrantFile::read(&town.fixture.network, "losses", file.as_bytes()).unwrap();
+        assert_eq!(rows.faults, []);
+        let (lost, mut outcomes) = (Totals::lost(&rows.grants, &LossSearch::whole(&town.lattice)), Vec::new());
+        for grant in rows.grants {
+            let Purpose::Compensation(row) = grant.purpose else { panic!("it was read as an ordinary grant") };
+            let payee = town.heads.iter().position(|head| head.account == grant.to).unwrap();
+            match self.payouts.due(&row, grant.to, grant.amount, &lost) {
+                Ok(None) => {}
+                Ok(Some((request, amount))) => {
+                    assert!(Payouts::is_compensation(&request, &grant.to));
+                    self.payouts.add(&request, grant.to, amount, false);
+                    outcomes.push((payee, Ok(amount.cents())));
+                }
+                Err(fault) => outcomes.push((payee, Err(fault))),
+            }
+        }
+        outcomes.sort_by_key(|(payee, _)| *payee);
+        outcomes
+    }
+
+    fn pay_losses(&mut self, town: &Town) -> Vec<(usize, Result<u64, Fault>)> {
+        self.pay(town, &losses_csv(&LossSearch::whole(&town.lattice).claims))
+    }
+
+    fn pay_forfeits(&mut self, town: &Town) -> Vec<(usize, Result<u64, Fault>)> {
+        self.pay(town, &forfeits_csv(&LossSearch::whole(&town.lattice).forfeits))
+    }
+}
+
+/// The cheat pays all that he has to the agency for good, and then pays `cents` of it to the victim too.
+fn cheat(town: &mut Town, cheat: usize, victim: usize, cents: u64) {
+    let before = town.heads[cheat];
+    town.pay(cheat, 0, town.lattice.balance(town.account(cheat)));
+    town.anchor();
+    town.heads[cheat] = before;
+    town.pay(cheat, victim, cents);
+}
+
+/// The account claims a send of the payer's that is not known yet. Returns what the payer is to sign.
+fn claim_early(town: &mut Town, account: usize, payer: usize, cents: u64) -> Body {
+    let late = Block::after(&town.heads[payer], send(town.heads[account].account, cents));
+    town.sign(account, Body::Receive { source: town.fixture.network.id(&late) });
+    late.body
+}
+
+fn decision(town: &Town, victim: usize, cheat: usize, cents: u64, signer: usize) -> String {
+    let [victim, cheat] = [victim, cheat].map(|account| town.heads[account].account);
+    let decision =
+        Decision { victim, cents, cheat, by: " Amal ".into(), reason: "a,\n\"b\"".into(), time: "May".into() };
+    let row = decision.signed_row(&town.fixture.network, &town.keys[signer]);
+    format!("{DECISIONS_HEADER}\n{}", String::from_utf8(row).unwrap())
+}
+
+#[test]
+fn a_late_claim_is_paid_to_its_payee_and_nobody_else_is_paid_for_it() {
+    let (mut town, mut agency) = (Town::new(&[200, 200, 0, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 50);
+    cheat(&mut town, 2, 3, 50);
+    let source = town.send(3, 4, 50);
+    town.pay(3, 5, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(5, Ok(50))]);
+    town.sign(4, Body::Receive { source });
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(50))]);
+}
+
+#[test]
+fn a_loss_that_moves_on_after_it_was_paid_needs_a_decision_even_below_the_cap() {
+    let (mut town, mut agency) = (Town::new(&[200, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 2, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(2, Ok(50))]);
+    town.pay(2, 3, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(3, Err(Fault::OverLoss))]);
+    assert_eq!(agency.pay(&town, &decision(&town, 3, 1, 50, 0)), [(3, Ok(50))]);
+}
+
+#[test]
+fn a_victim_of_two_cheats_is_paid_for_both_and_no_more() {
+    let (mut town, mut agency) = (Town::new(&[200, 200, 200, 0]), Agency::default());
+    cheat(&mut town, 1, 4, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(50))]);
+    cheat(&mut town, 2, 4, 70);
+    town.anchor();
+    assert_eq!(agency.pay(&town, &decision(&town, 4, 2, 70, 0)), [(4, Ok(70))]);
+    assert_eq!(agency.pay_losses(&town), []);
+    assert_eq!(agency.pay(&town, &decision(&town, 4, 3, 50, 0)), [(4, Err(Fault::OverLoss))]);
+}
+
+#[test]
+fn a_loss_that_a_forfeit_explains_later_is_not_paid_again() {
+    let (mut town, mut agency) = (Town::new(&[200, 50, 0, 0]), Agency::default());
+    cheat(&mut town, 1, 3, 50);
+    let late = claim_early(&mut town, 3, 2, 50);
+    town.pay(3, 4, 50);
+    town.anchor();
+    assert_eq!(agency.pay_losses(&town), [(4, Ok(50))]);
+    town.sign(2, late);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Err(Fault::OverLoss))]);
+}
+
+#[test]
+fn a_forfeit_is_paid_out_once_as_it_grows_and_moves_on() {
+    let (mut town, mut agency) = (Town::new(&[20, 30, 0, 0, 0]), Agency::default());
+    let (first, second) = (claim_early(&mut town, 3, 1, 20), claim_early(&mut town, 3, 2, 30));
+    let source = town.send(3, 4, 50);
+    town.anchor();
+    town.sign(1, first);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(20))], "it was meant for account 4, which has not claimed it");
+    town.sign(4, Body::Receive { source });
+    town.sign(2, second);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(4, Ok(30))]);
+    assert_eq!(agency.pay_forfeits(&town), []);
+    town.pay(4, 5, 50);
+    town.anchor();
+    assert_eq!(agency.pay_forfeits(&town), [(5, Err(Fault::OverCap))]);
+}
+
+#[test]
+fn a_row_with_no_cap_must_be_a_decision_that_the_agency_signed() {
+    let town = Town::new(&[200, 0]);
+    let signed = decision(&town, 2, 1, 50, 0);
+    let bare = format!("address,cents,double_spender\n{},50,{}\n", town.heads[2].account, town.heads[1].account);
+    for file in [signed.replace(",50,", ",500,"), signed.replace("Amal", "Badr"), decision(&town, 2, 1, 50, 2), bare] {
+        let rows = GrantFile::read(&town.fixture.network, "losses", file.as_bytes()).unwrap();
+        assert_eq!((rows.grants.len(), rows.faults), (0, vec![(2, Fault::Unapproved)]), "{file}");
+    }
+}
