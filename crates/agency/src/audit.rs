@@ -61,6 +61,14 @@ pub enum Finding {
         /// What should be there.
         due: String,
     },
+    /// A line of the file of missing sends is not what the blocks give.
+    #[error("line {line} of the missing sends should be `{due}`")]
+    MissingSend {
+        /// Counted from 1.
+        line: usize,
+        /// What should be there.
+        due: String,
+    },
     /// A row of `decisions.csv`, counted from 1, has been changed or made up.
     #[error("decision {0} was not signed by this network's agency as it stands")]
     Decision(usize),
@@ -185,6 +193,30 @@ impl Audit {
         let decisions = Decision::read_all(self.lattice.network(), file).map_err(Finding::Decision)?;
         let overpaid = decisions.iter().position(|decision| decision.loss(&self.losses.claims).is_none());
         overpaid.map_or(Ok(decisions), |index| Err(Finding::Overpaid(index + 1)))
+    }
+
+    /// The file of claims whose send the evidence lacks. Only the send has the amount, so these are in no other file.
+    pub fn missing_sends_csv(&self) -> String {
+        let (lattice, mut rows) = (&self.lattice, BTreeSet::new());
+        for at in (0..lattice.len()).map(Ref) {
+            let verdict = lattice.status(at).verdict;
+            if matches!(verdict, Verdict::Waiting | Verdict::BadSource)
+                && let Some(send) = lattice.block(at).source_id()
+                && lattice.find(&send).is_none()
+            {
+                let receive = lattice.id(at);
+                rows.insert(format!("{},{},{receive},{send},{}\n", receive.account, send.account, verdict.name()));
+            }
+        }
+        format!("payee,payer,receive,send,verdict\n{}", String::from_iter(rows))
+    }
+
+    /// Requires exactly those claims.
+    pub fn check_missing_sends(&self, file: &str) -> Result<(), Finding> {
+        match first_difference(&self.missing_sends_csv(), file) {
+            Some((line, due)) => Err(Finding::MissingSend { line, due }),
+            None => Ok(()),
+        }
     }
 
     /// Its figures.

@@ -5,13 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use kestrel_lattice::{Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
-use kestrel_wallet::provenance::{Horizon, Provenance};
+use kestrel_lattice::{Acct, Address, BlockId, BlockStore, Hash, Lattice, LocalBody, Record, Ref, Verdict};
+use kestrel_wallet::provenance::{Horizon, Learnt, Provenance};
 
 use crate::{DoubleSpend, Fate, Flow, Losses, losses};
 
-/// The steps for finding where one cheat's money came from. Money that is not traced by then does not raise his cap.
-const TRACE_BUDGET: u32 = 20_000;
+/// The steps for finding where the cheats' money came from. Each cheat has some of his own, so that another's long past
+/// cannot starve him, and then draws on those that all share. Money that is not traced by then does not raise his cap.
+const OWN_STEPS: u32 = 20_000;
+const SHARED_STEPS: u32 = 2_000_000;
 
 /// A search under way.
 #[derive(Default)]
@@ -19,6 +21,12 @@ pub struct LossSearch {
     queue: VecDeque<Address>,
     queued: BTreeSet<Address>,
     walk: Walk,
+    /// The cap of the account at the head of the queue, once its chain has been read.
+    cap: Option<Cap>,
+    learnt: Learnt<Acct, Ref>,
+    shared_steps_used: u32,
+    /// [`Lattice::resets`] at the start.
+    resets: u32,
     found: Found,
 }
 
@@ -58,6 +66,18 @@ struct Walk {
     income: Vec<Ref>,
 }
 
+/// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
+/// no more than reached him without passing through a cheat, so that a ring cannot count one sum for each member.
+struct Cap {
+    peak: u64,
+    clean: u64,
+    /// The sends that brought his money and are still to be counted.
+    income: VecDeque<Ref>,
+    /// What the first of those still needs to have traced.
+    needed: Vec<Ref>,
+    steps: u32,
+}
+
 impl LossSearch {
     /// Finds the cheats, and the payers who have forfeited money.
     pub fn start(lattice: &Lattice<impl BlockStore>) -> Self {
@@ -65,13 +85,28 @@ impl LossSearch {
         let caps = queued.iter().map(|cheat| (*cheat, 0)).collect();
         queued.extend(lattice.forfeits().map(|(send, _)| lattice.address(lattice.fields(send).account)));
         let found = Found { caps, agency: lattice.network().agency().address(), ..Found::default() };
-        Self { queue: queued.iter().copied().collect(), queued, found, ..Self::default() }
+        Self { queue: queued.iter().copied().collect(), queued, found, resets: lattice.resets(), ..Self::default() }
     }
 
     /// Reads about `most` more blocks. True once there are none left.
     pub fn step(&mut self, lattice: &Lattice<impl BlockStore>, most: usize) -> bool {
+        if lattice.resets() != self.resets {
+            // A new ledger key may have changed what was final.
+            *self = Self::start(lattice);
+        }
         let mut read = 0;
         while let Some(&address) = self.queue.front().filter(|_| read < most) {
+            if let Some(mut cap) = self.cap.take() {
+                read += self.trace(lattice, &mut cap, most - read);
+                if cap.is_known() {
+                    self.shared_steps_used += cap.steps.saturating_sub(OWN_STEPS);
+                    self.found.caps.insert(address, cap.clean.min(cap.peak));
+                    self.queue.pop_front();
+                } else {
+                    self.cap = Some(cap);
+                }
+                continue;
+            }
             let account = lattice.account(&address).into_iter();
             let rivals: Vec<Ref> = account.flat_map(|account| lattice.at_seq(account, self.walk.seq)).collect();
             read += rivals.len().max(1);
@@ -79,12 +114,11 @@ impl LossSearch {
             rivals.iter().rev().for_each(|at| self.read(lattice, address, *at));
             self.walk.seq += 1;
             if rivals.is_empty() {
-                self.queue.pop_front();
-                let walk = std::mem::take(&mut self.walk);
-                if let Some(cap) = self.found.caps.get_mut(&address) {
-                    let mut provenance = Provenance::new(lattice, Horizon::Agency, TRACE_BUDGET);
-                    *cap = walk.cap(&mut provenance);
-                    read += (TRACE_BUDGET - provenance.budget()) as usize;
+                let Walk { peak, income, .. } = std::mem::take(&mut self.walk);
+                if self.found.caps.contains_key(&address) {
+                    self.cap = Some(Cap { peak, clean: 0, income: income.into(), needed: Vec::new(), steps: 0 });
+                } else {
+                    self.queue.pop_front();
                 }
             }
         }
@@ -102,6 +136,31 @@ impl LossSearch {
         let mut search = Self::start(lattice);
         search.step(lattice, usize::MAX);
         search.finish()
+    }
+
+    /// Works on a cap for at most `most` steps, and returns how many it took.
+    fn trace(&mut self, lattice: &Lattice<impl BlockStore>, cap: &mut Cap, most: usize) -> usize {
+        let left = OWN_STEPS + SHARED_STEPS - self.shared_steps_used - cap.steps;
+        let slice = left.min(most.try_into().unwrap_or(u32::MAX));
+        let mut provenance = Provenance::new(lattice, Horizon::Agency, slice).resume(std::mem::take(&mut self.learnt));
+        while !cap.is_known() {
+            let source = cap.income[0];
+            if cap.needed.is_empty() {
+                cap.needed.push(source);
+            }
+            provenance.trace(&mut cap.needed);
+            let can_go_on_later = slice < left;
+            if !cap.needed.is_empty() && can_go_on_later {
+                break;
+            }
+            cap.needed.clear();
+            cap.clean = cap.clean.saturating_add(provenance.of(source).clean);
+            cap.income.pop_front();
+        }
+        let steps = slice - provenance.budget();
+        cap.steps += steps;
+        self.learnt = provenance.suspend();
+        steps as usize
     }
 
     fn read(&mut self, lattice: &Lattice<impl BlockStore>, account: Address, at: Ref) {
@@ -183,17 +242,11 @@ impl Walk {
             self.income.extend(lattice.source(at, record).filter(|_| moved > 0));
         }
     }
+}
 
-    /// What a cheat really had: his highest settled balance, so that paying the same money to himself adds nothing; and
-    /// no more than reached him without passing through a cheat, so that a ring cannot count one sum for each member.
-    fn cap(&self, provenance: &mut Provenance<'_, impl BlockStore>) -> u64 {
-        let mut clean = 0u64;
-        for source in &self.income {
-            if clean < self.peak {
-                clean = clean.saturating_add(provenance.of(*source).clean);
-            }
-        }
-        clean.min(self.peak)
+impl Cap {
+    fn is_known(&self) -> bool {
+        self.clean >= self.peak || self.income.is_empty()
     }
 }
 

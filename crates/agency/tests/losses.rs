@@ -120,6 +120,20 @@ fn a_friend_who_pays_the_cheat_back_again_and_again_does_not_raise_his_cap() {
 }
 
 #[test]
+fn wages_from_an_account_with_a_long_history_count_towards_the_cap() {
+    let mut town = Town::new(&[0, 500, 0, 0]);
+    for _ in 0..10_100 {
+        town.pay(2, 3, 1);
+        town.pay(3, 2, 1);
+    }
+    town.pay(2, CHEAT, 100);
+    spend_for_good(&mut town, CHEAT, 3, 100);
+    town.pay(CHEAT, 4, 100);
+    town.anchor();
+    assert_eq!(payable(&town), [(4, 100)]);
+}
+
+#[test]
 fn a_ring_that_passes_one_sum_around_through_mules_has_one_cap() {
     // Cheats 1, 3 and 5 each hold all the money in turn, with 2 and 4 between them, and each "pays" it to 7 too.
     let mut town = Town::new(&[100, 0, 10, 0, 0, 0, 0]);
@@ -247,6 +261,22 @@ fn a_forfeit_follows_the_shortfall_to_whoever_bore_it_last_and_is_not_payable_un
     for doctored in [file.replace(",25\n", ",26\n"), forfeits_csv(&[])] {
         assert!(audit.check_forfeits(&doctored).is_err());
     }
+}
+
+#[test]
+fn a_claim_is_listed_for_as_long_as_its_send_is_missing() {
+    let mut town = town();
+    let late = Block::after(&town.heads[3], send(town.heads[4].account, 50));
+    let source = town.fixture.network.id(&late);
+    let receive = town.sign(4, Body::Receive { source });
+    town.anchor();
+    let audit = |town: &Town| Audit::of(&town.fixture.network, &evidence(town)[..]).unwrap();
+    let header = "payee,payer,receive,send,verdict\n";
+    let file = format!("{header}{},{},{receive},{source},waiting\n", receive.account, source.account);
+    assert_eq!(audit(&town).missing_sends_csv(), file);
+    assert!(audit(&town).check_missing_sends(header).is_err());
+    town.sign(3, late.body);
+    assert_eq!(audit(&town).missing_sends_csv(), header);
 }
 
 #[test]

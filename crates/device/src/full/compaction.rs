@@ -1,6 +1,7 @@
-//! When the log is compacted: a slice at a time, and never while a large bundle is going in.
+//! When the log is compacted: a slice at a time, and never while a large bundle is going in or an export is going out.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::{Compactor, Disk};
@@ -14,11 +15,22 @@ pub(super) struct Compaction<F> {
     compactor: Compactor<F>,
     /// The timer that must run out before the next slice, and when it started.
     pause: (Timer, Duration),
+    /// Each [`CompactionPause`] has a clone.
+    readers: Arc<()>,
+}
+
+/// No log is compacted while one of these exists.
+pub struct CompactionPause {
+    _reader: Arc<()>,
 }
 
 impl<F> Default for Compaction<F> {
     fn default() -> Self {
-        Self { compactor: Compactor::default(), pause: (Timer::CompactionSlice, Duration::ZERO) }
+        Self {
+            compactor: Compactor::default(),
+            pause: (Timer::CompactionSlice, Duration::ZERO),
+            readers: Arc::default(),
+        }
     }
 }
 
@@ -26,6 +38,12 @@ impl<D: Disk> Device<D> {
     /// Whether the log has work left to do in the background.
     pub fn is_compacting(&self) -> bool {
         self.full().is_some_and(|full| full.is_compacting(&self.cx))
+    }
+
+    /// For a reader that takes many turns. Compaction drops a block's signature once a later block or checkpoint proves
+    /// it, and the reader may stop short of those.
+    pub fn pause_compaction(&self) -> Option<CompactionPause> {
+        Some(CompactionPause { _reader: self.full()?.compaction.readers.clone() })
     }
 }
 
@@ -39,6 +57,10 @@ impl<D: Disk> Full<D> {
     pub(super) fn compact(&mut self, cx: &mut Context<D>) -> io::Result<()> {
         if self.sessions.is_admitting() {
             self.compaction.pause = (Timer::CompactionAfterMerge, cx.clock.now());
+        }
+        if Arc::strong_count(&self.compaction.readers) > 1 {
+            cx.clock.wake_after(Timer::Retry);
+            return Ok(());
         }
         let (timer, since) = self.compaction.pause;
         if self.is_compacting(cx) && cx.clock.expired(timer, since) {

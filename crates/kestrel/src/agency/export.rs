@@ -20,11 +20,12 @@ pub(super) const EVIDENCE: &str = "evidence.bin";
 const POSTINGS: &str = "postings.csv";
 const LOSSES: &str = "losses.csv";
 const FORFEITS: &str = "forfeits.csv";
+const MISSING_SENDS: &str = "missing-sends.csv";
 pub(super) const DECISIONS: &str = "decisions.csv";
 
 #[derive(clap::Args)]
 pub struct Export {
-    /// An empty or missing folder for the four files
+    /// An empty or missing folder for the five files
     dir: PathBuf,
     /// The network's public keys
     #[arg(long, value_name = "FILE")]
@@ -42,7 +43,7 @@ pub struct Audit {
     network: PathBuf,
 }
 
-/// The three tables are worked out from the copy, so that all the files are of one moment while the node goes on.
+/// The tables are worked out from the copy, so that all the files are of one moment while the node goes on.
 pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     folder::require_empty(dir)?;
     let api = node.api()?;
@@ -53,6 +54,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     let audit = examine(dir, network)?;
     fs::write(dir.join(LOSSES), losses_csv(&audit.losses.claims))?;
     fs::write(dir.join(FORFEITS), forfeits_csv(&audit.losses.forfeits))?;
+    fs::write(dir.join(MISSING_SENDS), audit.missing_sends_csv())?;
     busy("writing the postings", || {
         let mut file = BufWriter::with_capacity(1 << 16, File::create(dir.join(POSTINGS))?);
         writeln!(file, "{}", Posting::HEADER)?;
@@ -64,7 +66,7 @@ pub fn export(Export { dir, network, node }: &Export) -> Result<()> {
     })?;
     let through = audit.lattice.last_checkpoint().0;
     println!(
-        "Wrote {POSTINGS}, {LOSSES}, {FORFEITS} and {EVIDENCE} in {}, through checkpoint {through}.",
+        "Wrote {POSTINGS}, {LOSSES}, {FORFEITS}, {MISSING_SENDS} and {EVIDENCE} in {}, through checkpoint {through}.",
         dir.display()
     );
     print_caps(&audit);
@@ -76,6 +78,10 @@ pub fn audit(Audit { dir, network }: &Audit) -> Result<()> {
     let postings = busy("checking the postings", || audit.check_postings(open(dir, POSTINGS)?).context("FAILED"))?;
     audit.check_losses(&std::io::read_to_string(open(dir, LOSSES)?)?).context("FAILED")?;
     audit.check_forfeits(&std::io::read_to_string(open(dir, FORFEITS)?)?).context("FAILED")?;
+    // Earlier versions did not write this file.
+    if dir.join(MISSING_SENDS).exists() {
+        audit.check_missing_sends(&std::io::read_to_string(open(dir, MISSING_SENDS)?)?).context("FAILED")?;
+    }
     let decisions = decisions(&audit, dir)?;
 
     let Summary { checkpoint: (number, hash), uncounted, unexplained, money: all } = audit.summary();
@@ -113,6 +119,10 @@ fn print_caps(audit: &audit::Audit) {
     let payable = claims().map(|loss| loss.payable).fold(0, u64::saturating_add);
     let above = claims().map(|loss| loss.lost - loss.payable).fold(0, u64::saturating_add);
     println!("{} of losses is payable.", money(payable));
+    let missing = audit.missing_sends_csv().lines().count() - 1;
+    if missing > 0 {
+        println!("{missing} claims name a payment that has not arrived. Each may be a loss: see {MISSING_SENDS}.");
+    }
     if above > 0 {
         println!("{} more is above the caps, and needs a decision: see `kestrel approve-loss`.", money(above));
     }

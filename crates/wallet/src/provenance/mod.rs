@@ -121,6 +121,18 @@ pub struct Search<C: Chains> {
     sends: BTreeMap<C::Send, Funds>,
 }
 
+/// What a search has learnt, so that it can go on in a later turn. That is sound only if it reads final blocks alone.
+pub struct Learnt<Start, Send> {
+    replays: BTreeMap<Start, Replay<Send>>,
+    sends: BTreeMap<Send, Funds>,
+}
+
+impl<Start, Send> Default for Learnt<Start, Send> {
+    fn default() -> Self {
+        Self { replays: BTreeMap::new(), sends: BTreeMap::new() }
+    }
+}
+
 /// One account, as far as it has been replayed.
 struct Replay<S> {
     next_seq: u32,
@@ -148,10 +160,28 @@ impl<C: Chains> Search<C> {
         self.budget
     }
 
+    /// Goes on from what an earlier search learnt.
+    pub fn resume(self, Learnt { replays, sends }: Learnt<C::Start, C::Send>) -> Self {
+        Self { replays, sends, ..self }
+    }
+
+    /// What [`Search::resume`] needs.
+    pub fn suspend(self) -> Learnt<C::Start, C::Send> {
+        Learnt { replays: self.replays, sends: self.sends }
+    }
+
     /// Follows the money that a send moved.
     pub fn of(&mut self, send: C::Send) -> Funds {
+        self.trace(&mut vec![send]);
+        match self.known(send) {
+            Lookup::Known(funds) => funds,
+            Lookup::ReplayFrom(start) => self.give_up(send, start),
+        }
+    }
+
+    /// Follows a stack of sends, and those that they need, until none is left or the budget has run out.
+    pub fn trace(&mut self, needed: &mut Vec<C::Send>) {
         // A block's sources were signed before it, so no account is ever needed beyond the send at which it waits.
-        let mut needed = vec![send];
         while let Some(&top) = needed.last() {
             match self.known(top) {
                 Lookup::Known(_) => _ = needed.pop(),
@@ -161,10 +191,6 @@ impl<C: Chains> Search<C> {
                     needed.extend(self.advance(start));
                 }
             }
-        }
-        match self.known(send) {
-            Lookup::Known(funds) => funds,
-            Lookup::ReplayFrom(start) => self.give_up(send, start),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -14,11 +15,14 @@ use kestrel_lattice::Posting;
 use kestrel_node::api::Problem;
 use kestrel_node::{Device, Handle, Stopped};
 use kestrel_store::Folder;
+use tokio::sync::oneshot;
 
 use super::Console;
 
 const CSV: [(header::HeaderName, &str); 1] = [(header::CONTENT_TYPE, "text/csv")];
 const PART: usize = 256 << 10;
+/// An export of evidence pauses compaction, so it is broken off if it takes longer than this.
+const LONGEST_EXPORT: Duration = Duration::from_secs(6 * 3600);
 
 /// The postings, through the last checkpoint that counts here
 #[utoipa::path(get, path = "/v1/export/postings.csv", responses(
@@ -68,9 +72,17 @@ pub(super) async fn evidence(State(console): State<Arc<Console>>) -> Result<impl
         if device.is_admitting() {
             return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "this node is in a merge").code("not-ready"));
         }
-        super::has_history(device).map(|()| Evidence::start(device.lattice()))
+        super::has_history(device).map(|()| (Evidence::start(device.lattice()), device.pause_compaction()))
     });
-    let parts = parts(console.handle.clone(), start.await??, |evidence, device| evidence.step(device.lattice(), PART));
+    let (evidence, pause) = start.await??;
+    // A client that stops reading never runs the stream again, so a task of its own has to end the pause.
+    let (reading, ended) = oneshot::channel::<()>();
+    tokio::spawn(async move {
+        _ = tokio::time::timeout(LONGEST_EXPORT, ended).await;
+        drop(pause);
+    });
+    let parts = parts(console.handle.clone(), evidence, |evidence, device| evidence.step(device.lattice(), PART));
+    let parts = parts.map(move |part| if reading.is_closed() { Err(Stopped) } else { part });
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(parts)))
 }
 
