@@ -34,12 +34,6 @@ impl<D: Disk> Device<D> {
         self.account.as_mut().ok_or(Refusal::NotReady)?.owner.has_unrecorded_payment(&*self.role.view(), payee, seq)
     }
 
-    /// An account's enrolment, if this is a full node that holds its `open`.
-    pub fn enrolment_of(&self, address: &Address) -> Option<Enrolment> {
-        let lattice = &self.full()?.lattice;
-        lattice.enrolment(lattice.account(address)?)
-    }
-
     /// Vouches for a key, if this is a full node that may, and opens its account, so that it can be paid before it is ever seen.
     pub fn enrol(&mut self, key: PublicKey) -> Option<Enrolment> {
         let enrolment = self.cx.identity.enrol(self.full()?.lattice.network(), key)?;

@@ -12,6 +12,7 @@ use api::{Api, Problem};
 use kestrel_lattice::{Amount, BlockId};
 use kestrel_web::wallet::Request;
 use reqwest::Method;
+use reqwest::header::HeaderValue;
 use serde_json::{Value, json};
 
 /// A wallet that has just started listens to its neighbours before it may sign.
@@ -92,12 +93,19 @@ pub struct Pay {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Pay(order) => order.node.show(|api| pay(api, &order), words::paid),
+        Command::Pay(order) => {
+            let paid = order.node.ask(|api| pay(api, &order))?;
+            order.node.report_signed(&paid, words::paid);
+            Ok(())
+        }
         Command::Balance(node) => node.show(balance, words::balance),
         Command::History { node, last, all } => {
             node.show(|api| history(api, if all { usize::MAX } else { last }), words::history)
         }
-        Command::Claim { id, yes, node } => node.show(|api| claim(api, id, yes), words::claimed),
+        Command::Claim { id, yes, node } => {
+            node.report_signed(&node.ask(|api| claim(api, id, yes))?, words::claimed);
+            Ok(())
+        }
         Command::Status(node) => node.show(|api| api.get("status"), words::status),
         Command::Page { data, console: false } => print(&Api::of(&data)?.page()),
         Command::Page { data, console: true } => print(&Api::of(&data)?.page().replacen("/#", "/console#", 1)),
@@ -114,16 +122,31 @@ pub fn offer_page(data: &Path) -> Result<()> {
 
 impl Target {
     fn show(&self, ask: impl FnOnce(&Api) -> Result<Value>, say: fn(&Value) -> String) -> Result<()> {
-        match Api::of(&self.data).and_then(|api| ask(&api)) {
-            Ok(answer) => print(&if self.json { answer.to_string() } else { say(&answer) }),
-            Err(error) => {
-                if self.json {
-                    let problem = error.downcast_ref().map(|Problem(problem)| problem.clone());
-                    print(&problem.unwrap_or_else(|| json!({ "detail": format!("{error:#}") })).to_string())?;
-                }
-                Err(error)
-            }
+        print(&self.text(&self.ask(ask)?, say))
+    }
+
+    fn ask(&self, ask: impl FnOnce(&Api) -> Result<Value>) -> Result<Value> {
+        let answer = Api::of(&self.data).and_then(|api| ask(&api));
+        if let Err(error) = &answer
+            && self.json
+        {
+            let problem = error.downcast_ref().map(|Problem(problem)| problem.clone());
+            // The error matters more than a failure to print it.
+            _ = print(&problem.unwrap_or_else(|| json!({ "detail": format!("{error:#}") })).to_string());
         }
+        answer
+    }
+
+    /// A command that has signed succeeds even if it cannot print, since a script would take a failure for a refusal.
+    fn report_signed(&self, answer: &Value, say: fn(&Value) -> String) {
+        let text = self.text(answer, say);
+        if let Err(error) = print(&text) {
+            _ = writeln!(std::io::stderr(), "{text}\nThat is done, but it could not be written to the output: {error}");
+        }
+    }
+
+    fn text(&self, answer: &Value, say: fn(&Value) -> String) -> String {
+        if self.json { answer.to_string() } else { say(answer) }
     }
 }
 
@@ -136,9 +159,11 @@ fn pay(api: &Api, order: &Pay) -> Result<Value> {
         confirm(api, &to, amount)?;
     }
     let key = order.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+    let header = HeaderValue::from_bytes(key.as_bytes()).ok().filter(|_| !key.trim().is_empty());
+    let header = header.context("the idempotency key must be one line of text, and not blank; nothing was paid")?;
     let body =
         json!({ "to": to, "amount": amount.cents(), "distinct_from": order.distinct_from.map(|id| id.to_string()) });
-    let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &key).json(&body));
+    let send = || api.send(api.request(Method::POST, "payments").header("Idempotency-Key", &header).json(&body));
     let paid = api::when_ready(WAIT_UNTIL_READY, WHY_NOT_READY, send);
     paid.map_err(|error| match api::code(&error) {
         Some("maybe-paid") => error.context("if this is a different payment, add --distinct-from and that one's id"),

@@ -33,6 +33,39 @@ fn a_script_pays_once_and_is_told_what_went_wrong() {
 }
 
 #[test]
+fn a_key_in_any_script_pays_once_and_paying_succeeds_with_no_room_for_its_output() {
+    let mut town = Town::new();
+    town.start_both();
+    let pay = format!("pay --config payer.toml {} 100", town.run("key address --key net/keys/2.key"));
+    let with_key = format!("{pay} --idempotency-key أرز");
+    let full = std::fs::File::create("/dev/full").unwrap();
+    let output = town.command(&format!("{with_key} --json")).stdout(full).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert!(String::from_utf8(output.stderr).unwrap().contains(town.json(&with_key)["id"].as_str().unwrap()));
+
+    let output = town.command(&pay).args(["--idempotency-key", "two\nlines"]).output().unwrap();
+    assert!(String::from_utf8(output.stderr).unwrap().contains("nothing was paid"));
+    assert_eq!(town.json("balance --config payer.toml")["balance"], 4900);
+}
+
+#[test]
+fn a_voucher_comes_back_through_two_light_wallets() {
+    let mut town = Town::new();
+    town.run("forge trace.csv wide --keys 1,2,3,4 --certify 2");
+    std::fs::remove_dir_all(town.dir.path().join("net")).unwrap();
+    std::fs::rename(town.dir.path().join("wide"), town.dir.path().join("net")).unwrap();
+    let mut peer = town.start("kiosk", "key = 'net/keys/2.key'\ndata = 'net/all'");
+    for phone in ["3", "4"] {
+        peer = town
+            .start(phone, &format!("key = 'net/keys/{phone}.key'\ndata = '{phone}'\nlight = true\npeer = '{peer}'"));
+    }
+    let restore = format!("key restore --network net/network.json --peer {peer} --key found.key --wait 90");
+    let restored = town.feed(&restore, &town.run("key phrase --key net/keys/1.key"));
+    assert!(restored.status.success(), "{restored:?}");
+    assert!(kestrel_node::files::KeyFile::read(&town.dir.path().join("found.key")).unwrap().enrolment.is_some());
+}
+
+#[test]
 fn a_phrase_restores_a_lost_phone_with_its_voucher_and_it_does_not_fork_or_pay_twice() {
     let mut town = Town::new();
     let (_, stall) = town.start_both();

@@ -1,7 +1,7 @@
 //! Getting a lost phone's voucher back.
 //!
-//! A recovery phrase holds the key and no more, and a link needs a voucher. But every neighbour has that voucher, in
-//! the account's `open`. So a returning key is turned away once, while the neighbour looks it up, and is let in when
+//! A recovery phrase holds the key and no more, and a link needs a voucher. But every full node has that voucher, in
+//! the account's `open`, and a light wallet can ask one. So a returning key is turned away while the neighbour looks it up, and is let in when
 //! it dials again. A key that was never enrolled never gets a link.
 
 use std::collections::VecDeque;
@@ -53,7 +53,7 @@ impl Returning {
 impl LookUps {
     pub async fn run(mut self, handle: Handle) {
         while let Some(key) = self.asked.recv().await {
-            let voucher = handle.with(move |device| device.enrolment_of(&key.address()));
+            let voucher = handle.with(move |device| device.look_up_voucher(&key.address()));
             if let Ok(Some(_)) = voucher.await {
                 let mut found = self.found.lock().unwrap_or_else(PoisonError::into_inner);
                 found.push_front(key);

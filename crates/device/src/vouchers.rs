@@ -1,0 +1,117 @@
+//! Finding the voucher of a key that is being restored from its recovery phrase.
+//!
+//! The voucher is in the account's `open`, which the restoring phone asks for as gossip would. Light wallets take no other
+//! part in gossip, and hold few accounts. So they pass that one request along their route, and its answer back.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kestrel_lattice::{Address, Body, Enrolment, Run};
+use kestrel_store::Disk;
+use kestrel_sync::gossip::{Answer, Form, Message, Name, Want};
+use kestrel_sync::{Peer, Timer};
+
+use crate::Device;
+
+/// A light wallet keeps so many of the vouchers that it has asked for.
+const MOST_KEPT: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Vouchers {
+    found: VecDeque<Enrolment>,
+    /// The last look-up that was passed on for each link, or with None for a key at this device's own gate, and when.
+    asked: BTreeMap<Option<Peer>, (Address, Duration)>,
+}
+
+impl<D: Disk> Device<D> {
+    /// An account's enrolment. If a light wallet lacks it, it asks for it, so that a later call may find it.
+    pub fn look_up_voucher(&mut self, account: &Address) -> Option<Enrolment> {
+        let voucher = self.voucher_of(account);
+        if voucher.is_none() {
+            self.forward_look_up(None, *account);
+        }
+        voucher
+    }
+
+    /// Whether this is such a request or answer, on a link that carries no gossip.
+    pub(crate) fn is_voucher_look_up(&self, peer: Peer, message: &Message) -> bool {
+        let is_light = self.full().is_none();
+        match message {
+            Message::Want(wants) => (is_light || self.cx.is_light(peer)) && self.wanted_account(wants).is_some(),
+            Message::Runs(_) => is_light,
+            _ => false,
+        }
+    }
+
+    pub(crate) fn hear_voucher_look_up(&mut self, peer: Peer, message: Message) {
+        match message {
+            Message::Want(wants) => {
+                let Some(account) = self.wanted_account(&wants) else { return };
+                match self.voucher_of(&account) {
+                    Some(voucher) => self.send_voucher(peer, voucher),
+                    None => self.forward_look_up(Some(peer), account),
+                }
+            }
+            Message::Runs(mut answers) => {
+                if let Some((_, Answer::Full(mut run))) = answers.pop()
+                    && let Some(Body::Open(voucher)) = run.bodies.pop()
+                {
+                    self.hear_voucher(*voucher);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn wanted_account(&self, wants: &[Want]) -> Option<Address> {
+        match wants {
+            [Want { name: Name::Whole(id), .. }] if *id == self.network().open_id(id.account) => Some(id.account),
+            _ => None,
+        }
+    }
+
+    fn voucher_of(&self, account: &Address) -> Option<Enrolment> {
+        match self.full() {
+            Some(full) => full.lattice.enrolment(full.lattice.account(account)?),
+            None => self.vouchers.found.iter().find(|voucher| voucher.key.address() == *account).cloned(),
+        }
+    }
+
+    /// Each asker is served once in a [`Timer::Retry`], which also stops a request that goes round a loop.
+    fn forward_look_up(&mut self, asker: Option<Peer>, account: Address) {
+        let (Some(next_hop), None) = (self.cx.router.next_hop(), self.full()) else { return };
+        let (clock, asked) = (&self.cx.clock, &mut self.vouchers.asked);
+        if asked.get(&asker).is_some_and(|(_, at)| clock.now() < *at + Timer::Retry.period()) {
+            return;
+        }
+        asked.retain(|asker, _| asker.is_none_or(|peer| self.cx.neighbours.contains_key(&peer)));
+        asked.insert(asker, (account, clock.now()));
+        let name = Name::Whole(self.network().open_id(account));
+        self.cx.send(next_hop, Message::Want(vec![Want { name, from: 0, form: Form::Full }]));
+        self.sleep.has_news = true;
+    }
+
+    fn hear_voucher(&mut self, voucher: Enrolment) {
+        let account = voucher.key.address();
+        let askers = self.vouchers.asked.iter().filter(|(_, (wanted, _))| *wanted == account);
+        let askers = Vec::from_iter(askers.map(|(asker, _)| *asker));
+        if askers.is_empty() || self.voucher_of(&account).is_some() || !self.network().enrols(&voucher) {
+            return;
+        }
+        self.vouchers.found.push_front(voucher.clone());
+        self.vouchers.found.truncate(MOST_KEPT);
+        for peer in askers.into_iter().flatten() {
+            if self.cx.neighbours.contains_key(&peer) {
+                self.send_voucher(peer, voucher.clone());
+            }
+        }
+    }
+
+    fn send_voucher(&mut self, peer: Peer, voucher: Enrolment) {
+        let account = voucher.key.address();
+        let name = Name::Whole(self.network().open_id(account));
+        let run =
+            Run { account, seq: 0, prev: Default::default(), bodies: vec![Body::Open(voucher.into())], proof: None };
+        self.cx.send(peer, Message::Runs(vec![(name, Answer::Full(run))]));
+    }
+}

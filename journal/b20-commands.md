@@ -1,0 +1,13 @@
+# Commands that misled
+
+| Seen | Cause | Fix |
+|---|---|---|
+| With its output on a full disk, `pay` paid and exited with 1. | An error in printing was the command's error. | `pay` and `claim` give the result on standard error, and succeed. |
+| An Arabic idempotency key gave "does not answer" and "may have been paid". | The client could not make a header of it, and took that for silence. | It sends the key's bytes. A blank key, or one with a control character, is refused before anything is sent. |
+| `key restore` got no voucher beside a light wallet. | Only a full node looked the key up. | A light wallet passes the request along its route, and keeps the last 16 answers (`device/src/vouchers.rs`). |
+
+**Tests.** `pay_fails_after_paying`, `idempotency_key_must_be_ascii` and `restore_fails_beside_a_light_wallet` in `regressions/surface.py`, and two in
+`crates/kestrel/tests/wallet/commands.rs`.
+
+**Cost.** No new message: gossip's `Want` and `Runs` now also cross light wallets' links, for one `open` at a time. Any key in range can cause
+one such request a second. A restore beside a light wallet takes one more redial, of 4 s, and still needs a route to a full node.
