@@ -207,3 +207,27 @@ fn handshakes_from_forged_addresses_do_not_keep_a_peer_out() {
     assert!((1..=64).contains(&flights), "{flights} handshakes were begun");
     assert!(rig.until(2.0, Rig::is_up).is_some());
 }
+
+#[test]
+fn a_stranger_who_finishes_no_handshake_does_not_keep_a_peer_out() {
+    let other_host = kestrel_link::Route { remote: ([127, 0, 0, 2], 1000).into(), local: None };
+    for from in [other_host, route_to(9)] {
+        let mut rig = Rig::new(CLEAN, 0);
+        let (now, listener) = (rig.clock(1), &mut rig.sides[1].hub);
+        let (mut stranger, mut datagram) = (Side::new(STRANGER).hub, Vec::new());
+        for _ in 0..100 {
+            let dial = stranger.dial(now);
+            stranger.resolved(dial, vec![route_to(1).remote]);
+            while stranger.transmit(now, &mut datagram).is_some() {
+                listener.receive(now, from, &datagram);
+                // It proves its address when it is asked to, and ignores the handshake itself.
+                while listener.transmit(now, &mut datagram).is_some() {
+                    if datagram.len() < 10 || datagram[0] & 0xf0 == 0xf0 {
+                        stranger.receive(now, route_to(1), &datagram);
+                    }
+                }
+            }
+        }
+        assert!(rig.until(2.0, Rig::is_up).is_some());
+    }
+}

@@ -66,7 +66,7 @@ impl Shaper {
 
     pub fn put(&mut self, now: f64, datagram: &[u8]) {
         let size = datagram.len() + 28;
-        assert!(size <= 1500, "a datagram of {size} bytes");
+        assert!(datagram.len() + 48 <= 1280, "a datagram of {size} bytes would not fit the least MTU of IPv6");
         if !self.up || self.busy_until - now > self.profile.queue {
             return;
         }

@@ -28,10 +28,13 @@ const ON_EVERY_ANSWER: [(HeaderName, &str); 6] = [
 ];
 
 /// Compares hashes, whose equality takes constant time.
+pub fn has_token(headers: &HeaderMap, token: &blake3::Hash) -> bool {
+    let offered = headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    offered.is_some_and(|offered| blake3::hash(offered) == *token)
+}
+
 pub async fn authorise(State(token): State<blake3::Hash>, request: Request, next: Next) -> Response {
-    let offered =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    if offered.is_none_or(|offered| blake3::hash(offered) != token) {
+    if !has_token(request.headers(), &token) {
         let advice = "send `Authorization: Bearer` and the text of the node's api-token file";
         return ([(header::WWW_AUTHENTICATE, "Bearer")], Problem::new(StatusCode::UNAUTHORIZED, advice))
             .into_response();

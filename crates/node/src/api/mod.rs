@@ -2,6 +2,7 @@
 //!
 //! Other crates add their routes and pages as a [`Site`], and get the same guard, errors and description.
 
+mod connections;
 mod describe;
 mod guard;
 mod metrics;
@@ -14,7 +15,6 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router, middleware};
 pub use payments::{await_witness, minute};
 pub use problem::Problem;
@@ -45,17 +45,18 @@ impl Site {
 
     /// Serves for ever.
     pub async fn serve(self, listener: TcpListener, token: &str) -> io::Result<()> {
+        let token = blake3::hash(token.as_bytes());
         let (calls, description) = self.calls.split_for_parts();
         let description = Arc::new(description);
         let description = get(move || std::future::ready(Json(describe::complete(&description))));
         let routes = calls
-            .route_layer(middleware::from_fn_with_state(blake3::hash(token.as_bytes()), guard::authorise))
+            .route_layer(middleware::from_fn_with_state(token, guard::authorise))
             .merge(self.open)
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))
             .layer(middleware::from_fn_with_state(listener.local_addr()?.ip().is_loopback(), guard::surround));
-        // A bare router would be copied for each connection, description and all, on the thread that carries the links.
-        axum::serve(listener.tap_io(|stream| _ = stream.set_nodelay(true)), routes.into_make_service()).await
+        // This builds every route once, where each request would otherwise do so on the thread that carries the links.
+        connections::serve(listener, routes.with_state(()), token).await
     }
 }
 
