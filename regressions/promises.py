@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The smallest cases of the promises that history.py finds broken (numbers as in PROMISES.md).
+"""The smallest cases of the promises that history.py finds broken (numbers as in docs/promise-list.md).
 
     promises.py KESTREL [CASE...]
 

@@ -10,6 +10,7 @@
 //! | `bomb` | the false bundles that take most memory |
 //! | `drip` | a false bundle that never finishes arriving |
 //! | `fuzz_targets` | every reader of other people's bytes, as a function for a fuzzer |
+//! | `known_bugs` | the last assertion of a test that is listed as expected to fail |
 //! | `world`, `input` | the small network that those read against, and how a fuzzer's bytes become choices |
 #![allow(clippy::unwrap_used, reason = "all of it is a test")]
 
@@ -21,5 +22,6 @@ pub mod flood;
 pub mod flood_test;
 pub mod fuzz_targets;
 mod input;
+pub mod known_bugs;
 pub mod wire;
 mod world;

@@ -116,7 +116,26 @@ fn a_relay_beside_the_road_that_passes_queries_and_drops_circuits_is_passed_over
         mesh.join(LIAR, GATEWAY);
         drawn.iter().for_each(|wallet| mesh.join(LIAR, *wallet));
         mesh.wait(2);
-        settles_within(&mut mesh, 4 * 3600);
+        settles_within(&mut mesh, 3600);
+    }
+}
+
+/// The same search, with the salts of 300 other starts of the node (B26).
+#[test]
+#[should_panic(expected = "it did not happen within 3600 s")]
+fn such_a_relay_is_passed_over_within_an_hour_whatever_salts_are_drawn() {
+    for starts in 1..=300 {
+        let mut mesh = mesh('l');
+        (0..starts).for_each(|_| mesh.cut_power(NODE));
+        mesh.join(GATEWAY, NODE);
+        mesh.within(60, |mesh| mesh[NODE].may_sign());
+        mesh.cut_off(NODE);
+        lie(&mut mesh, |_, message| is_for_wallets(message));
+        build_road(&mut mesh);
+        mesh.join(LIAR, GATEWAY);
+        ROAD[3..].iter().for_each(|wallet| mesh.join(LIAR, *wallet));
+        mesh.wait(2);
+        settles_within(&mut mesh, 3600);
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_adversary::cheat::{Cheat, minute, send};
 use kestrel_adversary::cluster::{Cluster, GRANT, Process, eventually};
+use kestrel_adversary::known_bugs::assert_unless_listed;
 use kestrel_adversary::wire::Wire;
 use kestrel_lattice::Address;
 use kestrel_light::circuit::{Cell, CircuitId, Data, Salt, Stream};
@@ -46,7 +47,6 @@ fn seesaw(cluster: &Cluster, gateway: &Process, near: &Process, listed: [usize; 
 
 /// The stall's link is new, so she has no query open from before.
 #[test]
-#[ignore = "this attack still works"]
 fn seesaw_a_route_that_lists_two_wallets_by_turns_does_not_keep_finality_from_all_beyond() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -56,11 +56,10 @@ fn seesaw_a_route_that_lists_two_wallets_by_turns_does_not_keep_finality_from_al
         let stall = light(&cluster, STALL, &[FURTHEST]);
         (sees_finality(&cluster, &gateway, &stall), stall.status()["route"].clone())
     });
-    assert!(has_seen, "she has not heard of a final payment, and her route is {route}");
+    assert_unless_listed(has_seen, format!("she has not heard of a final payment, and her route is {route}"));
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn seesaw_nor_does_it_switch_off_her_checks() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -68,13 +67,12 @@ fn seesaw_nor_does_it_switch_off_her_checks() {
     let [stall] = ready(&cluster, [STALL], &[FURTHEST]);
     let [old_leaf, _] = spend_the_grant(&cluster, &Cheat::new(&cluster, CHEAT), &gateway);
     let seen = during(seesaw(&cluster, &gateway, &row[0], [FAR, FURTHEST]), || pay_again(&cluster, &old_leaf, &stall));
-    assert_ne!(seen["advice"], "accept", "{seen}");
+    assert_unless_listed(seen["advice"] != "accept", seen);
 }
 
 /// The cheat takes a restored wallet's queries to a certified node that is behind. A link carries one root in ten minutes,
 /// so her honest neighbour has none that is newer than that node's.
 #[test]
-#[ignore = "this attack still works"]
 fn seesaw_nor_does_it_make_a_restored_wallet_fork() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -100,7 +98,7 @@ fn seesaw_nor_does_it_make_a_restored_wallet_fork() {
         wallet
     });
     let is_branded = happens_within(40, || account(ledger, &head)["cheat"] == true);
-    assert!(!is_branded, "she has signed a sequence number again: {}", page(&wallet, &id));
+    assert_unless_listed(!is_branded, format!("she has signed a sequence number again: {}", page(&wallet, &id)));
 }
 
 /// Takes a certified node that has been cut off to the end of the seven wallets. Says whether its owner's payment becomes final.
@@ -113,7 +111,6 @@ fn settles_beyond_the_row(cluster: &Cluster) -> bool {
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn seesaw_nor_does_it_keep_finality_from_a_full_node() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
@@ -121,7 +118,7 @@ fn seesaw_nor_does_it_keep_finality_from_a_full_node() {
     let row = row(&cluster, SEVEN);
     let is_final =
         during(seesaw(&cluster, &nodes[1], &row[0], [SEVEN[2], SEVEN[3]]), || settles_beyond_the_row(&cluster));
-    assert!(is_final, "its payment is not final");
+    assert_unless_listed(is_final, "its payment is not final");
 }
 
 /// The cheat draws the route of `near`, and withdraws it once. Each wallet holds the true route down in turn, so far from him
@@ -345,7 +342,6 @@ fn dawdle(cluster: &Cluster, gateway: &Process, row: &[Process; 7]) -> impl FnMu
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn dawdle_the_patience_of_seven_relays_does_not_add_up_to_more_than_the_stall_s() {
     let cluster = cluster();
     let [_ledger, gateway] = mainland(&cluster);
@@ -358,7 +354,7 @@ fn dawdle_the_patience_of_seven_relays_does_not_add_up_to_more_than_the_stall_s(
         sleep(Duration::from_secs(60));
         sees_finality(&cluster, &gateway, &stall)
     });
-    assert!(has_seen, "she has not heard of a final payment");
+    assert_unless_listed(has_seen, "she has not heard of a final payment");
 }
 
 /// A salt that makes a relay prefer one neighbour to another.
@@ -412,13 +408,15 @@ fn elbow(cluster: &Cluster, near: &Process, middle: &Process) -> impl FnMut() + 
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn elbow_one_key_s_busy_circuits_do_not_keep_finality_from_a_full_node() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
     drop(cut_off_village(&cluster, &nodes));
     let row = row(&cluster, SEVEN);
-    assert!(during(elbow(&cluster, &row[0], &row[1]), || settles_beyond_the_row(&cluster)), "its payment is not final");
+    assert_unless_listed(
+        during(elbow(&cluster, &row[0], &row[1]), || settles_beyond_the_row(&cluster)),
+        "its payment is not final",
+    );
 }
 
 /// Two keys lie about nothing. Each keeps opening a circuit through `middle` and closing it. `middle` passes on one a second
@@ -437,11 +435,13 @@ fn turnstile(cluster: &Cluster, middle: &Process) -> impl FnMut() + Send + use<>
 }
 
 #[test]
-#[ignore = "this attack still works"]
 fn turnstile_two_keys_that_keep_opening_circuits_do_not_keep_finality_from_a_full_node() {
     let cluster = cluster();
     let nodes = mainland(&cluster);
     drop(cut_off_village(&cluster, &nodes));
     let row = row(&cluster, SEVEN);
-    assert!(during(turnstile(&cluster, &row[1]), || settles_beyond_the_row(&cluster)), "its payment is not final");
+    assert_unless_listed(
+        during(turnstile(&cluster, &row[1]), || settles_beyond_the_row(&cluster)),
+        "its payment is not final",
+    );
 }

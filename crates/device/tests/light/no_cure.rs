@@ -1,0 +1,94 @@
+//! Broken promises that have no cure offline, or whose cure is a feature that is not built. Each test asserts what a user
+//! would want, and is expected to fail. `journal/no-cure-offline.md` has the arguments.
+
+use kestrel_device::Message;
+use kestrel_lattice::{BlockId, Verdict};
+use kestrel_wallet::Order;
+
+use crate::rig::{BALANCE, LEDGER, Mesh};
+
+const GATEWAY: usize = 1;
+const PAYER: usize = 2;
+const STALL: usize = 3;
+const OTHER: usize = 4;
+
+/// The payer meets one phone, pays, and is told that the payment is saved.
+fn pay_in_passing(mesh: &mut Mesh, witness: usize, payee: usize, cents: u64) -> BlockId {
+    mesh.join(PAYER, witness);
+    mesh.within(60, |mesh| mesh[PAYER].may_sign());
+    let send = mesh.pay(PAYER, payee, cents);
+    mesh.within(5, |mesh| mesh.is_saved(PAYER, &send));
+    mesh.wait(10);
+    mesh.cut_off(PAYER);
+    send
+}
+
+fn reconnect(mesh: &mut Mesh) {
+    mesh.chain(&[LEDGER, GATEWAY, PAYER, STALL, OTHER]);
+    mesh.wait(300);
+}
+
+#[test]
+#[should_panic(expected = "a stall took money that was spent")]
+fn a_cheat_gets_no_sale_from_a_stall_that_is_cut_off() {
+    let mut mesh = Mesh::new("LGlll");
+    let second_phone = mesh.backup(PAYER);
+    let first = pay_in_passing(&mut mesh, STALL, STALL, BALANCE);
+    mesh.start_from(PAYER, second_phone);
+    let second = pay_in_passing(&mut mesh, OTHER, OTHER, BALANCE);
+    let both_took_it = mesh.is_claimed(STALL, &first) && mesh.is_claimed(OTHER, &second);
+    reconnect(&mut mesh);
+    assert!([first, second].iter().any(|send| mesh.verdict(LEDGER, send) == Some(Verdict::Lost)));
+    assert!(!both_took_it, "a stall took money that was spent");
+}
+
+#[test]
+#[should_panic(expected = "the saved payment is gone")]
+fn a_saved_payment_outlives_its_payer_s_disk_though_its_witness_lies() {
+    let mut mesh = Mesh::new("LGlll");
+    let send = pay_in_passing(&mut mesh, OTHER, STALL, 700);
+    mesh.meddle(|from, _, message: Message| if from == OTHER { Vec::new() } else { vec![message] });
+    mesh.lose_disk(PAYER);
+    reconnect(&mut mesh);
+    assert!(mesh.is_final(LEDGER, &send), "the saved payment is gone");
+}
+
+#[test]
+#[should_panic(expected = "the saved payment is gone")]
+fn a_saved_payment_outlives_the_loss_of_both_its_disks() {
+    let mut mesh = Mesh::new("LGlll");
+    let send = pay_in_passing(&mut mesh, OTHER, STALL, 700);
+    mesh.lose_disk(PAYER);
+    mesh.lose_disk(OTHER);
+    reconnect(&mut mesh);
+    assert!(mesh.is_final(LEDGER, &send), "the saved payment is gone");
+}
+
+#[test]
+fn control_a_saved_payment_outlives_its_payer_s_disk() {
+    let mut mesh = Mesh::new("LGlll");
+    let send = pay_in_passing(&mut mesh, OTHER, STALL, 700);
+    mesh.lose_disk(PAYER);
+    reconnect(&mut mesh);
+    assert!(mesh.is_final(LEDGER, &send));
+}
+
+#[test]
+#[should_panic(expected = "it paid an address that nobody has enrolled")]
+fn a_wallet_that_can_ask_nobody_refuses_a_payee_who_is_not_enrolled() {
+    let mut mesh = Mesh::new("LGlll");
+    let order = Order { to: mesh.town.fixture.address(1000), ..mesh.order(STALL, 700) };
+    assert!(mesh.submit(PAYER, &order).is_err(), "it paid an address that nobody has enrolled");
+}
+
+/// The owner and the agency both reach the ledger first, but there is nothing that either could sign to stop the thief.
+#[test]
+#[should_panic(expected = "the thief has spent the balance")]
+fn a_stolen_key_can_be_stopped_from_spending() {
+    let mut mesh = Mesh::new("LGlll");
+    reconnect(&mut mesh);
+    let theft = mesh.town.send(PAYER, OTHER, BALANCE);
+    mesh.publish_to(GATEWAY);
+    mesh.wait(60);
+    assert!(!mesh.is_final(LEDGER, &theft), "the thief has spent the balance");
+}
