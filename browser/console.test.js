@@ -33,6 +33,19 @@ async function check(page, programme, text) {
 }
 
 describe("the console", { concurrency: 2 }, () => {
+  test("a mint that no other device has yet is not shown as done", async (t) => {
+    const rig = new Rig(t);
+    rig.forge([`${TODAY},all,0,1,5000,1`], [0, 1]);
+    const kiosk = await rig.phone(1);
+    const agency = await rig.phone(0, { peers: [kiosk] });
+    await agency.ready();
+    await kiosk.stop();
+    const page = await consoleOf(rig, agency);
+    await click(page, "Grants");
+    await mint(page, "10", "Appeal");
+    await sees(page, ".mint .note.care", "No other device has it yet");
+  });
+
   test("a kiosk enrols a phone while offline, and the agency mints and pays it once", async (t) => {
     const rig = new Rig(t);
     const network = "--network net/network.json";

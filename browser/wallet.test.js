@@ -361,6 +361,30 @@ describe("the wallet", { concurrency: 3 }, () => {
     await sees(await rig.open(`http://${resident.at}/`), "#notices", "This page is locked");
   });
 
+  test("a program that takes a stopped node's port learns no token that works later, and the page carries on", async (t) => {
+    const rig = new Rig(t);
+    rig.forge(GRANTS, [1]);
+    const resident = await rig.phone(1);
+    const page = await rig.open(resident.link);
+    await sees(page, ".total", "50.00");
+    const challenge = (await fetch(`http://${resident.at}/v1/status`)).headers.get("Kestrel-Challenge") ?? "";
+    await resident.stop();
+
+    const [heard, { hostname, port }] = [[], new URL(`http://${resident.at}`)];
+    const squatter = createServer((request, response) => {
+      heard.push(request.headers.authorization);
+      response.writeHead(401, { "Kestrel-Challenge": `${challenge.slice(0, 16)}guess`, Connection: "close" }).end("{}");
+    }).listen(port, hostname);
+    await until(() => heard.length >= 3);
+    await new Promise((closed) => squatter.close(closed).closeAllConnections());
+
+    await resident.start();
+    for (const Authorization of heard) {
+      assert.equal((await fetch(`http://${resident.at}/v1/status`, { headers: { Authorization } })).status, 401);
+    }
+    await until(async () => (await page.evaluate(() => localStorage.getItem("token"))) === resident.token);
+  });
+
   test("a link with a false token does not log the owner out, and a true one replaces a stale token", async (t) => {
     const rig = new Rig(t);
     rig.forge(GRANTS, [1]);

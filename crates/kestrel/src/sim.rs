@@ -53,5 +53,5 @@ async fn serve(mesh: Arc<Mesh>) -> Result<()> {
         offer(&what, &kestrel_web::sim::page_of(&mesh, node).context("a running node has no token")?);
     }
     println!("\nCtrl-C ends it all.");
-    Ok(kestrel_web::sim::site(mesh).serve(listener, &token).await?)
+    Ok(kestrel_web::sim::site(mesh).serve(listener, kestrel_node::api::Token::once(token)).await?)
 }

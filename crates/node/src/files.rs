@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use kestrel_lattice::{Enrolment, Network, NodeCertificate, PublicKey, SecretKey};
@@ -11,6 +11,8 @@ use kestrel_wallet::Identity;
 use kestrel_wallet::keystore::Secret;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
+
+use crate::api::Token;
 
 /// A file that cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -113,17 +115,22 @@ pub fn write_network(path: &Path, network: &Network, forged_blocks: Option<u32>)
     at(path, || replace(path, 0o644, &serde_json::to_vec_pretty(&file)?))
 }
 
-/// Writes `api-token`, and returns its text. A token that this key made is kept, so that clients outlive a restart;
-/// deleting the file revokes it.
-pub(crate) fn write_token(data: &Path, key: &SecretKey) -> Result<String, BadFile> {
+/// Writes a new `api-token`. Deleting the file before a start locks out every page that is open.
+pub(crate) fn write_token(data: &Path, key: &SecretKey, port: u16) -> Result<Token, BadFile> {
     let path = data.join("api-token");
-    let old = fs::read_to_string(&path).unwrap_or_default();
-    let token_of = |salt: &str| format!("{salt}{}", &blake3::keyed_hash(&key.seed(), salt.as_bytes()).to_hex()[..32]);
-    if old.get(..16).is_some_and(|salt| token_of(salt) == old) {
-        return Ok(old);
-    }
-    let token = token_of(&hex::encode(rand::random::<[u8; 8]>()));
-    at(&path, || replace(&path, 0o600, token.as_bytes())).map(|()| token)
+    let token = Token::after(&fs::read_to_string(&path).unwrap_or_default(), key, port);
+    // A full disk has no room for a draft.
+    let overwrite = |_| {
+        fs::File::options()
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(&path)?
+            .write_all(token.text.as_bytes())
+    };
+    at(&path, || replace(&path, 0o600, token.text.as_bytes()).or_else(overwrite))?;
+    Ok(token)
 }
 
 /// Writes `api-address`, by which commands find a running node.

@@ -13,7 +13,7 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 
-use super::guard;
+use super::{Token, guard};
 
 /// Beyond so many connections that have shown no token, the oldest is closed. That is a quarter of the usual limit on
 /// descriptors.
@@ -28,7 +28,7 @@ struct Connection {
 }
 
 /// Serves for ever.
-pub async fn serve(listener: TcpListener, routes: Router, token: blake3::Hash) -> ! {
+pub async fn serve(listener: TcpListener, routes: Router, token: Arc<Token>) -> ! {
     let mut strangers: VecDeque<Connection> = VecDeque::new();
     loop {
         let accepted = listener.accept().await;
@@ -40,7 +40,7 @@ pub async fn serve(listener: TcpListener, routes: Router, token: blake3::Hash) -
             oldest.task.abort();
         }
         match accepted {
-            Ok((stream, _)) => strangers.push_back(Connection::start(stream, routes.clone(), token)),
+            Ok((stream, _)) => strangers.push_back(Connection::start(stream, routes.clone(), token.clone())),
             Err(_) => tokio::time::sleep(PAUSE_AFTER_ERROR).await,
         }
         // The owner's request must be read before a burst of later connections makes hers the oldest.
@@ -49,7 +49,7 @@ pub async fn serve(listener: TcpListener, routes: Router, token: blake3::Hash) -
 }
 
 impl Connection {
-    fn start(stream: TcpStream, routes: Router, token: blake3::Hash) -> Self {
+    fn start(stream: TcpStream, routes: Router, token: Arc<Token>) -> Self {
         _ = stream.set_nodelay(true);
         let (routes, has_shown_token) = (TowerToHyperService::new(routes), Arc::new(AtomicBool::new(false)));
         let shown = has_shown_token.clone();

@@ -4,6 +4,7 @@
 //! it to a request that another site makes. The checks of `Origin` and `Host` are a second wall behind that one.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
@@ -11,6 +12,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
+use super::Token;
 use super::problem::{MEDIA_TYPE, Problem};
 
 /// A page may load from this node and talk to it, and nothing else. No inline script or style runs, and no other
@@ -28,18 +30,20 @@ const ON_EVERY_ANSWER: [(HeaderName, &str); 6] = [
 ];
 
 /// Compares hashes, whose equality takes constant time.
-pub fn has_token(headers: &HeaderMap, token: &blake3::Hash) -> bool {
+pub fn has_token(headers: &HeaderMap, token: &Token) -> bool {
     let offered = headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    offered.is_some_and(|offered| blake3::hash(offered) == *token)
+    offered.is_some_and(|offered| blake3::hash(offered) == blake3::hash(token.text.as_bytes()))
 }
 
-pub async fn authorise(State(token): State<blake3::Hash>, request: Request, next: Next) -> Response {
+pub async fn authorise(State(token): State<Arc<Token>>, request: Request, next: Next) -> Response {
     if !has_token(request.headers(), &token) {
-        let advice = "send `Authorization: Bearer` and the text of the node's api-token file";
-        return ([(header::WWW_AUTHENTICATE, "Bearer")], Problem::new(StatusCode::UNAUTHORIZED, advice))
-            .into_response();
+        let advice = "send `Authorization: Bearer` and the text of the node's api-token file, which each start changes";
+        let challenge = token.renewal.as_ref().map(|renewal| [("kestrel-challenge", &renewal.challenge)]);
+        let refusal = Problem::new(StatusCode::UNAUTHORIZED, advice);
+        return (challenge, [(header::WWW_AUTHENTICATE, "Bearer")], refusal).into_response();
     }
-    next.run(request).await
+    let renewal_key = token.renewal.as_ref().map(|renewal| [("kestrel-renewal-key", &renewal.key)]);
+    (renewal_key, next.run(request).await).into_response()
 }
 
 /// Refuses other sites, makes every error a problem, and tells the browser to be strict.

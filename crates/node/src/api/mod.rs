@@ -9,6 +9,7 @@ mod metrics;
 mod payments;
 mod problem;
 mod reports;
+mod token;
 
 use std::io;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use axum::routing::get;
 use axum::{Json, Router, middleware};
 pub use payments::{await_witness, minute};
 pub use problem::Problem;
+pub use token::Token;
 use tokio::net::TcpListener;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -44,13 +46,13 @@ impl Site {
     }
 
     /// Serves for ever.
-    pub async fn serve(self, listener: TcpListener, token: &str) -> io::Result<()> {
-        let token = blake3::hash(token.as_bytes());
+    pub async fn serve(self, listener: TcpListener, token: Token) -> io::Result<()> {
+        let token = Arc::new(token);
         let (calls, description) = self.calls.split_for_parts();
         let description = Arc::new(description);
         let description = get(move || std::future::ready(Json(describe::complete(&description))));
         let routes = calls
-            .route_layer(middleware::from_fn_with_state(token, guard::authorise))
+            .route_layer(middleware::from_fn_with_state(token.clone(), guard::authorise))
             .merge(self.open)
             .route("/openapi.json", description)
             .layer(DefaultBodyLimit::max(LARGEST_BODY))

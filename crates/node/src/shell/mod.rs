@@ -97,7 +97,7 @@ pub struct Node {
     device: JoinHandle<io::Result<()>>,
     links: Links,
     listener: TcpListener,
-    token: String,
+    token: api::Token,
     signals: [Signal; 2],
 }
 
@@ -121,11 +121,11 @@ impl Node {
         if let Some(certificate) = certificate {
             device.certify(certificate);
         }
-        let token = files::write_token(&config.data, &identity.key)?;
         tracing::info!(address = %identity.address(), blocks = api::Counts::of(&device).blocks, "started");
 
-        // A client that can connect must find the address written.
+        // A client that can connect must find the token and the address written.
         let socket = bind(config.api).map_err(|error| Error::Api(config.api, error))?;
+        let token = files::write_token(&config.data, &identity.key, socket.local_addr()?.port())?;
         files::write_api_address(&config.data, socket.local_addr()?)?;
         let listener =
             runtime.block_on(async { socket.listen(API_BACKLOG) }).map_err(|error| Error::Api(config.api, error))?;
@@ -161,7 +161,7 @@ impl Node {
         let Self { runtime, handle, device, links, listener, token, signals: [mut terminate, mut interrupt] } = self;
         runtime.block_on(async {
             tokio::select! {
-                served = api::of_node(handle.clone()).merge(more).serve(listener, &token) => served?,
+                served = api::of_node(handle.clone()).merge(more).serve(listener, token) => served?,
                 () = handle.stopped() => {}
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}

@@ -14,16 +14,32 @@ if (inLink() !== null) history.replaceState(null, "", location.pathname + locati
 if (offered && !localStorage.getItem("token")) localStorage.setItem("token", offered);
 addEventListener("hashchange", () => inLink() !== null && location.reload());
 
-/** Calls `send(token)` with the offered token, and if that is refused, with the stored one. */
+/** Calls `send(token)` with the offered token, and if that is refused, with the stored one, and then with its successor. */
 async function withToken(send) {
-  const token = offered;
-  if (token) {
+  const attempt = async (token) => {
     const response = await send(token);
     if (response.ok) localStorage.setItem("token", token);
+    const renewalKey = response.headers.get("Kestrel-Renewal-Key");
+    if (renewalKey) localStorage.setItem("renewal-key", renewalKey);
+    return response;
+  };
+  if (offered) {
+    const response = await attempt(offered);
     if (response.ok || response.status === 401) offered = null;
     if (response.status !== 401) return response;
   }
-  return send(localStorage.getItem("token"));
+  const response = await attempt(localStorage.getItem("token"));
+  const renewed = response.status === 401 && (await renew(response.headers.get("Kestrel-Challenge")));
+  return renewed ? attempt(renewed) : response;
+}
+
+/** Each start of a node has a new token: see `node/src/api/token.rs`. Browsers offer an HMAC only on loopback and HTTPS. */
+async function renew(challenge) {
+  const [renewalKey, bytes] = [localStorage.getItem("renewal-key"), (text) => new TextEncoder().encode(text)];
+  if (!challenge || !renewalKey || !crypto.subtle) return null;
+  const key = await crypto.subtle.importKey("raw", bytes(renewalKey), { name: "HMAC", hash: "SHA-256" }, false, ["sign"]);
+  const mac = await crypto.subtle.sign("HMAC", key, bytes(`${challenge}:${location.port || 80}`));
+  return challenge + Array.from(new Uint8Array(mac, 0, 16), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 /** An error that the process answered with. After any other error, it may or may not have acted. */
